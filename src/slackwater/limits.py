@@ -1,0 +1,20 @@
+"""Fixed sizes and times that several parts of the system must agree on."""
+
+KIB = 1 << 10
+MIB = 1 << 20
+GIB = 1 << 30
+
+PROTOCOL_VERSION = 1
+PAGE = 4096
+
+INLINE_BYTES = KIB  # a result this small travels inside control messages
+EMBEDDED_LITERAL_BYTES = 64 * KIB  # a larger literal is uploaded on a data connection
+MAX_PAYLOAD_BYTES = MIB  # one task's own description; its large arguments are literals
+MAX_FRAME_BYTES = 64 * MIB
+MAX_BATCH_TASKS = 2_000
+MAX_SESSION_TASKS = 20_000_000  # tasks that one client may have at the scheduler at once
+MAX_FILE_BYTES = 4 * MIB  # for `upload_file`
+MIN_MEMORY_LIMIT = 96 * MIB
+
+HEARTBEAT_SECONDS = 0.5
+STALL_SECONDS = 4.0  # a transfer that moves no byte for this long has failed

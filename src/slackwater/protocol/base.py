@@ -1,0 +1,78 @@
+"""Types that every link shares.
+
+A key is a 63-bit integer: a client's random session number, then a counter. Clients number
+their own tasks, so two users' "x" never meet, and a key means the same after any restart.
+A key's checksum names its generation: bytes with another checksum are another result.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from enum import IntEnum
+
+import msgspec
+
+COUNTER_BITS = 32
+SESSION_BITS = 31
+KEY_MASK = (1 << 63) - 1
+
+
+def session_of(key: int) -> int:
+    return key >> COUNTER_BITS
+
+
+def as_checksum(digest: int) -> int:
+    """Folds an xxh3-64 digest into a checksum, which is never 0: that means "unknown"."""
+    return digest & KEY_MASK or 1
+
+
+def basis_of(checksums: Iterable[int]) -> int:
+    """Names the exact inputs, in order, that a result was computed from."""
+    basis = 0
+    for checksum in checksums:
+        basis = (basis * 1_000_003 + checksum) & KEY_MASK
+    return basis
+
+
+class Record(msgspec.Struct, array_like=True, gc=False):
+    """A part of a message."""
+
+
+class Message(msgspec.Struct, array_like=True, gc=False, tag=True):
+    """A frame on a control link is a list of these."""
+
+
+class Cause(IntEnum):
+    RAISED = 0  # the task's own exception
+    MEMORY = 1  # it fits on no worker
+    CRASHED = 2  # it kept ending its process
+    CANCELLED = 3
+    NO_ROOM = 4  # the cluster's memory and disks are full
+    DIVERGED = 5  # recomputed differently after part of the first version was delivered
+    LOST = 6  # data that can't be recomputed is gone
+    REFUSED = 7  # past a stated limit
+
+
+class Failure(Record):
+    cause: Cause
+    text: str
+    exception: bytes = b""  # pickled, with its traceback; only clients open it
+    task: str = ""  # the name of the task that failed first
+
+
+class Output(Message):
+    """What a task printed or warned, on its way from the task process to its user."""
+
+    key: int
+    stream: str  # "stdout", "stderr" or "warning" (then the text is "Category: message")
+    text: str
+
+
+class Ping(Message):
+    """Proof of life. The scheduler sends one to every peer that it has nothing else for."""
+
+
+class Rejected(Message):
+    """The scheduler's last word to a peer that it will not take."""
+
+    reason: str

@@ -1,0 +1,94 @@
+"""The link between a worker and one of its task processes: one message a frame.
+
+An allowance is the most anonymous memory that the whole task process may hold. The process
+keeps the kernel's limit in step with it, and blocks on a Need until the worker answers.
+"""
+
+from __future__ import annotations
+
+from slackwater.protocol.base import Failure, Message, Output, Record
+
+
+class Placed(Record):
+    """Where an input's bytes are, until the task ends or its next NeedInputs."""
+
+    key: int
+    checksum: int
+    size: int
+    offset: int  # in the arena, page-aligned; unused if there is `data`
+    data: bytes | None = None
+    shared: bool = False  # map it write-protected; otherwise copy it, within the allowance
+    hot: bool = False  # it will be used again soon, so keep it mapped or deserialised
+
+
+class Execute(Message):
+    key: int
+    payload: bytes
+    inputs: list[Placed] | None  # None: they don't fit together, so ask before each step
+    allowance: int
+    output_offset: int  # arena space set aside for the result
+    output_size: int  # 0 if there is none
+
+
+class Granted(Message):
+    """Answers any Need. The allowance always applies."""
+
+    allowance: int
+    inputs: list[Placed] = []  # for NeedInputs, in the order asked
+    offset: int = 0  # for NeedOutput: in the arena, or in the spill file if `to_disk`
+    to_disk: bool = False
+
+
+class Shrink(Message):
+    """Between tasks: drop every cache, give memory back, and answer with Idle."""
+
+
+class Usage(Record):
+    resident: int  # what the process holds, or can come to hold without the kernel objecting
+    reusable: int  # the part of that which is free heap, ready for the next task
+
+
+class Idle(Message):
+    """Sent on starting, and after a Shrink."""
+
+    usage: Usage
+
+
+class NeedMemory(Message):
+    """Asks for a larger allowance. If no more can ever be had, the worker ends the process."""
+
+    usage: Usage
+    wanted: int  # bytes on top of what is in use, where that is known; otherwise 0
+    failed: bool  # an allocation failed, and the step will be tried again
+    unguarded: bool = False  # about to fork, spawn or map shared memory, which no limit sees
+
+
+class NeedInputs(Message):
+    usage: Usage
+    positions: list[int]  # in the task's inputs; these replace the ones it had
+
+
+class NeedOutput(Message):
+    """The result is ready, its inputs are let go, and it is larger than the space set aside."""
+
+    usage: Usage
+    size: int
+
+
+class Result(Message):
+    usage: Usage
+    size: int
+    checksum: int
+    seconds: float
+    data: bytes | None = None  # a result of up to INLINE_BYTES, which is written nowhere else
+    tainted: bool = False  # user code still refers to the arena, so the process must be replaced
+
+
+class Raised(Message):
+    usage: Usage
+    failure: Failure
+    tainted: bool = False
+
+
+ToSlot = Execute | Granted | Shrink
+FromSlot = Idle | NeedMemory | NeedInputs | NeedOutput | Result | Raised | Output

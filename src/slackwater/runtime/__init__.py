@@ -1,0 +1,1 @@
+"""The processes that carry out what the state machines decide."""
