@@ -1,0 +1,437 @@
+"""Values and exceptions as bytes.
+
+A value is a header (version, flags, buffer count, the pickle's length, each buffer's length),
+a pickle, and its out-of-band buffers, each aligned to 64 bytes with zeros. Nothing here imports
+numpy, and cloudpickle and tblib are imported only once a value needs them.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import io
+import pickle
+import struct
+import sys
+from collections.abc import Callable, Iterator
+from types import FunctionType, NoneType, TracebackType
+from typing import Any
+
+from xxhash import xxh3_64, xxh3_64_intdigest
+
+from slackwater.limits import KIB
+from slackwater.protocol.base import as_checksum
+
+VERSION = 1
+ALIGNMENT = 64
+MAX_EXCEPTION_BYTES = 32 * KIB  # for each exception in a chain
+MAX_CHAIN = 8
+MAX_FRAMES = 100
+MAX_MESSAGE_CHARS = 4000
+
+_HEADER = struct.Struct("<BBIQ")
+_SORTED_SETS = 1  # a flag: the pickle holds sets as persistent ids
+_ZEROS = memoryview(bytes(ALIGNMENT))
+_IN_BAND_BYTES = 256  # a smaller array isn't worth its padding
+_WRITABLE = bytearray()
+_SCALARS = frozenset({NoneType, bool, int, float, str, bytes})
+_SET_OPCODES = (pickle.EMPTY_SET + pickle.MEMOIZE + pickle.MARK, pickle.FROZENSET + pickle.MEMOIZE)
+
+
+class Serialized:
+    """A value's bytes, in parts that may be views of the value itself."""
+
+    __slots__ = ("parts", "size")
+
+    def __init__(self, parts: list[memoryview], size: int) -> None:
+        self.parts = parts
+        self.size = size
+
+    def checksum(self) -> int:
+        digest = xxh3_64()
+        for part in self.parts:
+            digest.update(part)
+        return as_checksum(digest.intdigest())
+
+    def tobytes(self) -> bytes:
+        return b"".join(self.parts)
+
+
+def serialize(value: Any) -> Serialized:
+    kind = type(value)
+    if kind in _SCALARS and (kind not in (str, bytes) or len(value) < KIB):
+        stream = pickle.dumps(value, 5)
+        whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
+        return Serialized([memoryview(whole)], len(whole))
+    if _is_array(kind) and value.nbytes > _IN_BAND_BYTES and value.flags.c_contiguous:
+        code = _dtype_code(value.dtype)
+        if code is not None:
+            head = _array_head(kind, code, value.shape)
+            return Serialized([head, _bytes_of(value)], len(head) + value.nbytes)
+    chunks: list[Any] = []
+    buffers = _dump(value, chunks.append, chunks.clear)
+    if not _may_hold_sets(chunks):
+        return _assemble(0, chunks, buffers)
+    chunks.clear()
+    buffers.clear()
+    return _assemble(_SORTED_SETS, chunks, _dump(value, chunks.append, chunks.clear, True))
+
+
+def deserialize(view: memoryview) -> Any:
+    """Rebuilds a value whose buffers are views of `view`, writable if it is."""
+    version, flags, count, length = _HEADER.unpack_from(view)
+    if version != VERSION:
+        raise ValueError(f"this result has format {version}, and only {VERSION} can be read")
+    start = _HEADER.size + 8 * count
+    end = start + length
+    stream = view[start:end]
+    buffers = []
+    if count:
+        for size in struct.unpack_from(f"<{count}Q", view, _HEADER.size):
+            start = end + -end % ALIGNMENT
+            end = start + size
+            buffers.append(view[start:end])
+    if end > len(view):
+        raise ValueError(f"this result is cut short: {len(view)} of {end} bytes")
+    if flags & _SORTED_SETS:
+        return _SetUnpickler(stream, buffers).load()
+    return pickle.loads(stream, buffers=buffers)
+
+
+def pickle_bytes(view: memoryview) -> int:
+    """How much of a serialised value `deserialize` has to parse, as opposed to point at."""
+    length: int = _HEADER.unpack_from(view)[3]
+    return length
+
+
+def fingerprint(value: Any) -> int | None:
+    """Changes if the value does, within one process. None if the value can't be pickled."""
+    try:
+        if _is_array(type(value)) and value.flags.c_contiguous and not value.dtype.hasobject:
+            layout = hash((value.dtype, value.shape)) & 0xFFFF_FFFF_FFFF_FFFF
+            return xxh3_64_intdigest(_bytes_of(value), layout)
+        digest = xxh3_64()
+        for buffer in _dump(value, digest.update, digest.reset):
+            digest.update(buffer)
+    except Exception:
+        return None
+    return digest.intdigest()
+
+
+def _assemble(flags: int, chunks: list[Any], buffers: list[memoryview]) -> Serialized:
+    parts = [memoryview(chunk).cast("B") for chunk in chunks]
+    size = sum(map(len, parts))
+    header = _HEADER.pack(VERSION, flags, len(buffers), size)
+    if buffers:
+        header += struct.pack(f"<{len(buffers)}Q", *map(len, buffers))
+    parts.insert(0, memoryview(header))
+    size += len(header)
+    for buffer in buffers:
+        padding = -size % ALIGNMENT
+        if padding:
+            parts.append(_ZEROS[:padding])
+        parts.append(buffer)
+        size += padding + len(buffer)
+    return Serialized(parts, size)
+
+
+def _is_array(kind: type) -> bool:
+    return kind.__name__ == "ndarray" and kind.__module__ == "numpy"
+
+
+def _bytes_of(array: Any) -> memoryview:
+    """A C-contiguous array's memory, even if its type (datetime64) has no buffer format."""
+    return memoryview(array.ravel().view("B"))
+
+
+def _dtype_code(dtype: Any) -> str | None:
+    """A short string that says all there is to say about a dtype, if one does."""
+    plain = dtype.kind in "biufcmMSU" and type(dtype).__module__ == "numpy.dtypes"
+    return dtype.str if plain and dtype.metadata is None and dtype.names is None else None
+
+
+@functools.lru_cache(maxsize=256)
+def _array_head(ndarray: Any, code: str, shape: tuple[int, ...]) -> memoryview:
+    """Everything before a plain array's data, which depends only on its dtype and shape."""
+
+    class Template:
+        def __reduce__(self) -> Any:
+            return ndarray, (shape, code, pickle.PickleBuffer(_WRITABLE))
+
+    stream = pickle.dumps(Template(), 5, buffer_callback=lambda _: False)
+    size = ndarray((), code).itemsize
+    for length in shape:
+        size *= length
+    head = _HEADER.pack(VERSION, 0, 1, len(stream)) + struct.pack("<Q", size) + stream
+    return memoryview(head + bytes(-len(head) % ALIGNMENT))
+
+
+class _Output:
+    """The file that a pickler writes to, and the buffers that it leaves out of band."""
+
+    __slots__ = ("arrays", "buffers", "write")
+
+    def __init__(self, write: Callable[[Any], object]) -> None:
+        self.write = write
+        self.buffers: list[memoryview] = []
+        self.arrays: dict[int, memoryview] = {}  # by the id of the buffer that stands in
+
+    def take(self, buffer: pickle.PickleBuffer) -> None:
+        view = self.arrays.pop(id(buffer), None)
+        self.buffers.append(buffer.raw() if view is None else view)
+
+    def reduce_array(self, array: Any) -> Any:
+        if array.dtype.hasobject or not array.dtype.itemsize:
+            return NotImplemented
+        dense, strides = array, None
+        if not array.flags.c_contiguous:
+            # Keeping the axes' order in memory keeps sums of floats the same to the last bit.
+            axes = list(range(array.ndim))
+            if all(array.strides):
+                axes.sort(key=lambda axis: -abs(array.strides[axis]))
+            dense = array.transpose(axes)
+            dense = dense if dense.flags.c_contiguous else dense.copy()
+            strides = tuple(dense.strides[axes.index(axis)] for axis in range(array.ndim))
+        data: Any
+        if array.nbytes <= _IN_BAND_BYTES:
+            data = bytearray(dense.tobytes())
+        else:
+            # Pickle marks read-only buffers as such, so it is shown a writable stand-in.
+            data = pickle.PickleBuffer(_WRITABLE)
+            self.arrays[id(data)] = _bytes_of(dense)
+        dtype = _dtype_code(array.dtype) or array.dtype
+        return type(array), (array.shape, dtype, data, 0, strides)
+
+
+class _PlainPickler(pickle.Pickler):
+    output: _Output
+
+    def reducer_override(self, value: Any) -> Any:
+        kind = type(value)
+        if _is_array(kind):
+            return self.output.reduce_array(value)
+        if (kind is FunctionType or issubclass(kind, type)) and value.__module__ == "__main__":
+            raise pickle.PicklingError("another process has another __main__")
+        return NotImplemented
+
+
+@functools.cache
+def _cloud_pickler() -> Any:
+    import cloudpickle
+
+    class CloudPickler(cloudpickle.Pickler):  # type: ignore[misc]
+        output: _Output
+
+        def reducer_override(self, value: Any) -> Any:
+            if _is_array(type(value)):
+                return self.output.reduce_array(value)
+            return super().reducer_override(value)
+
+    return CloudPickler
+
+
+def _dump(
+    value: Any, write: Callable[[Any], object], rewind: Callable[[], object], sort: bool = False
+) -> list[memoryview]:
+    """Writes a pickle, with plain pickle if that is safe, and returns its buffers."""
+
+    def attempt(kind: Any) -> list[memoryview]:
+        output = _Output(write)
+        pickler = (_with_sorted_sets(kind) if sort else kind)(
+            output, 5, buffer_callback=output.take
+        )
+        pickler.output = output
+        if sort:
+            pickler.sets = {}
+        pickler.dump(value)
+        return output.buffers
+
+    registry = getattr(sys.modules.get("cloudpickle"), "list_registry_pickle_by_value", None)
+    if not (registry and registry()):
+        try:
+            return attempt(_PlainPickler)
+        except MemoryError:
+            raise
+        except Exception:
+            rewind()
+    return attempt(_cloud_pickler())
+
+
+def _may_hold_sets(chunks: list[Any]) -> bool:
+    """A chunk that is much longer than pickle's 64 KiB frames is one bytes or string."""
+    for chunk in chunks:
+        if len(chunk) <= 128 * KIB and (_SET_OPCODES[0] in chunk or _SET_OPCODES[1] in chunk):
+            return True
+    return False
+
+
+def _sort_key(member: Any) -> str:
+    """Orders set members the same in every process. Raises TypeError for unknown kinds."""
+    kind = type(member)
+    if kind in _SCALARS:
+        return hex(member) if kind is int else repr(member)
+    if isinstance(member, tuple) and not hasattr(member, "__dict__"):
+        return f"({','.join(map(_sort_key, member))})"
+    if kind is frozenset:
+        return f"{{{','.join(sorted(map(_sort_key, member)))}}}"
+    if kind.__module__ in ("datetime", "decimal", "numpy", "uuid") or kind is type:
+        return repr(member)
+    raise TypeError
+
+
+@functools.cache
+def _with_sorted_sets(base: Any) -> Any:
+    """None, NaN and classes hash by address, so sets that hold them vary between processes."""
+
+    class SortingPickler(base):  # type: ignore[misc]
+        sets: dict[int, tuple[Any, Any]]
+
+        def persistent_id(self, value: Any) -> Any:
+            kind = type(value)
+            if kind is not set and kind is not frozenset:
+                return None
+            if id(value) not in self.sets:
+                try:
+                    kinds = set(map(type, value))
+                    key = None if kinds in ({str}, {int}) else _sort_key
+                    stand_in = (len(self.sets), kind is set, sorted(value, key=key))
+                except TypeError:
+                    stand_in = None
+                self.sets[id(value)] = (value, stand_in)
+            return self.sets[id(value)][1]
+
+    return SortingPickler
+
+
+class _ViewReader(io.RawIOBase):
+    """A file over a view, which BytesIO would copy."""
+
+    def __init__(self, view: memoryview) -> None:
+        self.rest = view
+
+    def readinto(self, target: Any) -> int:
+        size = min(len(target), len(self.rest))
+        target[:size], self.rest = self.rest[:size], self.rest[size:]
+        return size
+
+
+class _SetUnpickler(pickle.Unpickler):
+    def __init__(self, stream: memoryview, buffers: list[memoryview]) -> None:
+        super().__init__(_ViewReader(stream), buffers=buffers)
+        self.sets: dict[int, Any] = {}
+
+    def persistent_load(self, stand_in: Any) -> Any:
+        number, mutable, members = stand_in
+        if number not in self.sets:
+            self.sets[number] = set(members) if mutable else frozenset(members)
+        return self.sets[number]
+
+
+class RemoteError(Exception):
+    """Stands in for an exception that could not be carried between processes."""
+
+
+def describe_exception(error: BaseException) -> str:
+    """One bounded line such as "KeyError: 'x'"."""
+    return f"{type(error).__name__}: {_message(error)}".removesuffix(": ")
+
+
+def exception_chain(error: BaseException) -> Iterator[BaseException]:
+    """The exception, then what it was raised from or while handling, and so on."""
+    link: BaseException | None = error
+    seen = set()
+    while link is not None and id(link) not in seen:
+        seen.add(id(link))
+        yield link
+        link = link.__cause__ if link.__cause__ is not None else link.__context__
+
+
+def pack_exception(error: BaseException) -> bytes:
+    """Keeps the type, the chain and the tracebacks, as far as they can be kept."""
+    links = [
+        (
+            _pack_alone(link),
+            describe_exception(link),
+            _frames(link.__traceback__),
+            link.__cause__ is not None,
+            link.__suppress_context__,
+        )
+        for link, _ in zip(exception_chain(error), range(MAX_CHAIN), strict=False)
+    ]
+    return pickle.dumps(links, 5)
+
+
+def unpack_exception(data: bytes, text: str) -> BaseException:
+    """Never raises: an exception that can't be rebuilt here becomes a RemoteError."""
+    inner: BaseException | None = None
+    with contextlib.suppress(Exception):
+        for packed, description, frames, caused, suppress in reversed(pickle.loads(data)):
+            error = _unpack_alone(packed)
+            error = RemoteError(description) if error is None else error
+            # Frozen dataclasses refuse plain assignment.
+            BaseException.__setattr__(error, "__cause__" if caused else "__context__", inner)
+            BaseException.__setattr__(error, "__suppress_context__", suppress)
+            inner = error.with_traceback(_traceback(frames))
+        if inner is not None:
+            return inner
+    return RemoteError(text)
+
+
+def _message(error: BaseException) -> str:
+    try:
+        text = str(error)
+    except Exception:
+        return "<unprintable>"
+    text = text if len(text) <= MAX_MESSAGE_CHARS else text[:MAX_MESSAGE_CHARS] + "..."
+    return text.encode(errors="backslashreplace").decode()
+
+
+def _pack_alone(error: BaseException) -> bytes:
+    """The most faithful form that is small and comes back with the same type."""
+    kind, message = type(error), _message(error)
+    state = {name: value for name, value in vars(error).items() if fingerprint(value) is not None}
+    forms = (error, (kind, error.args, state), (kind, (message,), state), (kind, (message,), {}))
+    for exact in (True, False):  # a message may hold an address, or quote its argument
+        for form in forms:
+            with contextlib.suppress(Exception):
+                packed = serialize(form)
+                if packed.size <= MAX_EXCEPTION_BYTES:
+                    copy = _unpack_alone(data := packed.tobytes())
+                    if type(copy) is kind and (not exact or _message(copy) == message):
+                        return data
+    return b""
+
+
+def _unpack_alone(data: bytes) -> BaseException | None:
+    try:
+        form = deserialize(memoryview(bytearray(data)))
+        if isinstance(form, BaseException):
+            return form
+        kind, args, state = form  # its __init__ may want other arguments than it keeps
+        error: BaseException = kind.__new__(kind, *args)
+        BaseException.__setattr__(error, "args", args)
+        vars(error).update(state)
+    except Exception:
+        return None
+    return error
+
+
+def _frames(traceback: TracebackType | None) -> list[tuple[str, str, int]]:
+    frames = []
+    while traceback is not None:
+        code = traceback.tb_frame.f_code
+        frames.append((code.co_filename, code.co_name, traceback.tb_lineno or 0))
+        traceback = traceback.tb_next
+    del frames[MAX_FRAMES // 2 : -MAX_FRAMES // 2]
+    return frames
+
+
+def _traceback(frames: list[tuple[str, str, int]]) -> TracebackType | None:
+    import tblib
+
+    entry = None
+    for filename, name, line in reversed(frames):
+        code = {"co_filename": filename, "co_name": name}
+        frame = {"f_globals": {}, "f_code": code, "f_lineno": line}
+        entry = {"tb_frame": frame, "tb_lineno": line, "tb_next": entry}
+    return tblib.Traceback.from_dict(entry).as_traceback() if entry else None
