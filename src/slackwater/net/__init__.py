@@ -1,0 +1,1 @@
+"""Authenticated links between processes, encrypted when they leave the machine."""

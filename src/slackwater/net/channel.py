@@ -1,0 +1,391 @@
+"""One connection, carrying frames (a 4-byte little-endian length, then msgpack) and raw bytes."""
+
+from __future__ import annotations
+
+import asyncio
+import fcntl
+import logging
+import os
+import socket
+import struct
+import termios
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import msgspec
+from msgspec.msgpack import Decoder
+
+from slackwater.limits import KIB, MAX_FRAME_BYTES, MIB, STALL_SECONDS
+from slackwater.net.tls import TlsLayer, TlsSession
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+BUFFER_BYTES = 4 * KIB  # a larger frame gets a buffer of its own, freed once it is decoded
+_DIRECT_BYTES = MIB  # most raw bytes written in one turn of the loop
+_COPIED_BYTES = 64 * KIB  # most raw bytes that wait in the transport
+_STALL_CHECKS = 4  # counted, not timed, so that a pause of this process is not blamed on the peer
+
+_LENGTH = struct.Struct("<I")
+_HEADER = _LENGTH.size
+_INCOMPLETE: Any = object()
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Channel(asyncio.BufferedProtocol):
+    """One task at a time may read, and nothing else may be sent during `send_bytes`.
+
+    The read buffer is reused, so decoded types must not borrow from it (`Raw`, `memoryview`).
+    A raw transfer that fails or is cancelled aborts the channel: the stream has lost its place.
+    """
+
+    _transport: asyncio.Transport
+    _descriptor: int
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self.peer_host = ""
+        self.local_host = ""
+        self.reused = False  # taken from a pool, so the peer may be closing it as idle right now
+        self.last_heard = self._loop.time()
+        self._tls: TlsLayer | None = None
+        self._failure: OSError | None = None
+        self._buffer = self._small_buffer = memoryview(bytearray(BUFFER_BYTES))
+        self._start = self._end = 0  # the unread part of the buffer
+        self._paused = False
+        self._target: memoryview | None = None
+        self._filled = 0
+        self._pumping: tuple[Decoder[Any], Callable[[Any], None], int] | None = None
+        self._handler_error: Exception | None = None
+        self._awaiting_frame_since: float | None = None
+        self._reader: asyncio.Future[None] | None = None
+        self._writers: list[asyncio.Future[None]] = []
+        self._linger: _StallWatch | None = None
+
+    @property
+    def closed(self) -> bool:
+        return self._failure is not None or self._transport.is_closing()
+
+    @property
+    def encrypted(self) -> bool:
+        return self._tls is not None
+
+    @property
+    def unsent(self) -> int:
+        return self._transport.get_write_buffer_size()
+
+    @property
+    def idle_since(self) -> float | None:
+        """When `receive` began to wait, if it still does and no byte is buffered either way."""
+        if self._start < self._end or self.closed or self.unsent:
+            return None
+        return self._awaiting_frame_since
+
+    def send(self, message: object) -> None:
+        """Encodes and queues one frame. Does nothing once the channel is closed."""
+        payload = _encode(message)
+        self.write(_LENGTH.pack(len(payload)) + payload)
+
+    def write(self, data: bytes) -> None:
+        """Queues raw bytes. Does nothing once the channel is closed."""
+        if not self.closed:
+            (self._tls or self._transport).write(data)
+
+    async def send_bytes(self, view: memoryview) -> None:
+        """Sends raw bytes. However this ends, nothing refers to `view` afterwards."""
+        try:
+            with view.cast("B") as data:
+                sent = 0
+                while sent < len(data):
+                    await self.drain()
+                    sent += self._send_piece(data, sent)
+                    if sent < len(data):
+                        await asyncio.sleep(0)
+            await self.drain()
+        except BaseException:
+            self.abort()
+            raise
+
+    def _send_piece(self, data: memoryview, start: int) -> int:
+        # uvloop holds a view until a turn of the loop after an abort, so it only gets copies.
+        if self._tls is None:
+            try:
+                return os.write(self._descriptor, data[start : start + _DIRECT_BYTES])
+            except BlockingIOError:
+                pass
+        piece = bytes(data[start : start + _COPIED_BYTES])
+        self.write(piece)
+        return len(piece)
+
+    async def drain(self) -> None:
+        """Waits until the kernel has taken all that was sent, under the stall rule."""
+        while not self.closed and self.unsent:
+            writer = self._loop.create_future()
+            self._writers.append(writer)
+            watch = _StallWatch(self._unacknowledged, self._stall)
+            try:
+                await writer
+            finally:
+                watch.cancel()
+                self._writers.remove(writer)
+        self._raise_if_closed()
+
+    def _unacknowledged(self) -> int:
+        # The kernel's queue counts: on a slow link it takes seconds to make room for a write.
+        try:
+            queued = fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, bytes(_HEADER))
+        except OSError:
+            return 0
+        return self.unsent + int.from_bytes(queued, "little")
+
+    async def receive(self, decoder: Decoder[T], limit: int = MAX_FRAME_BYTES) -> T:
+        """Returns the next frame, however long it takes. Cancelling this loses nothing."""
+        while (message := self._take_frame(decoder, limit)) is _INCOMPLETE:
+            self._awaiting_frame_since = self._loop.time()
+            await self._wait_for_bytes()
+        return message
+
+    async def pump(
+        self, decoder: Decoder[T], handle: Callable[[T], None], limit: int = MAX_FRAME_BYTES
+    ) -> None:
+        """Calls `handle` with each frame until the link closes or sends garbage."""
+        self._pumping = (decoder, handle, limit)
+        try:
+            self._deliver(decoder, handle, limit)
+            while self._failure is None:
+                await self._wait_for_bytes()
+        except OSError:
+            pass  # the link closed
+        finally:
+            self._pumping = None
+        if self._handler_error is not None:
+            raise self._handler_error
+
+    async def receive_into(self, view: memoryview) -> None:
+        """Fills `view` with raw bytes. However this ends, nothing refers to it afterwards."""
+        watch = _StallWatch(lambda: self._filled, self._stall)
+        try:
+            await self._fill(view)
+        finally:
+            watch.cancel()
+
+    async def receive_exactly(self, size: int) -> bytes:
+        """Returns a few raw bytes, however long they take."""
+        data = bytearray(size)
+        await self._fill(memoryview(data))
+        return bytes(data)
+
+    async def _fill(self, view: memoryview) -> None:
+        try:
+            with view.cast("B") as target:
+                self._filled = min(len(target), self._end - self._start)
+                target[: self._filled] = self._buffer[self._start : self._start + self._filled]
+                self._start += self._filled
+                self._make_room(_HEADER)
+                while self._filled < len(target):
+                    self._target = target
+                    await self._wait_for_bytes()
+        except BaseException:
+            self._target = None
+            self.abort()
+            raise
+
+    def _take_frame(self, decoder: Decoder[T], limit: int) -> T:
+        """Returns the next frame or, with room made for the rest of it, `_INCOMPLETE`."""
+        start, size = self._start + _HEADER, 0
+        if start <= self._end:
+            (size,) = _LENGTH.unpack_from(self._buffer, self._start)
+            if size > limit:
+                raise self._garbage(f"a frame of {size} bytes, past the limit of {limit}")
+        end = start + size
+        if end > self._end:
+            self._make_room(_HEADER + size)
+            return _INCOMPLETE  # type: ignore[no-any-return]
+        try:
+            message = decoder.decode(self._buffer[start:end])
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
+            raise self._garbage(f"a frame that can't be decoded: {error!r:.200}") from None
+        if end == self._end:
+            self._buffer, self._start, self._end = self._small_buffer, 0, 0
+        else:
+            self._start = end
+        return message
+
+    def _deliver(self, decoder: Decoder[T], handle: Callable[[T], None], limit: int) -> None:
+        while self._start < self._end:
+            try:
+                message = self._take_frame(decoder, limit)
+            except ConnectionError:
+                return
+            if message is _INCOMPLETE:
+                return
+            try:
+                handle(message)
+            except Exception as error:
+                self._handler_error = error
+                self.abort()
+
+    def _make_room(self, size: int) -> None:
+        """Moves the unread bytes to the front of a buffer of at least `size` bytes."""
+        if self._start == 0 and size <= len(self._buffer):
+            return
+        unread = self._buffer[self._start : self._end]
+        size = max(size, len(unread))
+        self._buffer = self._small_buffer if size <= BUFFER_BYTES else memoryview(bytearray(size))
+        self._buffer[: len(unread)] = unread
+        self._start, self._end = 0, len(unread)
+
+    async def _wait_for_bytes(self) -> None:
+        assert self._reader is None, "two tasks are reading one channel"
+        self._reader = self._loop.create_future()
+        try:
+            self._raise_if_failed()
+            if self._paused:
+                self._paused = False
+                (self._tls or self._transport).resume_reading()
+            await self._reader
+        finally:
+            self._reader = self._awaiting_frame_since = None
+
+    async def start_tls(self, session: TlsSession) -> None:
+        """Encrypts all that follows. The peer must not have sent its first TLS bytes yet."""
+        self._raise_if_closed()
+        if self._start < self._end:
+            raise ConnectionError(f"{self.peer_host} spoke out of turn")
+        self._tls = TlsLayer(self._transport, self, session)
+        await self._tls.handshake()
+        self._raise_if_closed()
+
+    def close(self) -> None:
+        """Closes once all is sent, or once the peer has stopped taking it."""
+        self._drop_unread()
+        self._close(ConnectionError(f"the link to {self._peer} was closed"))
+
+    def abort(self) -> None:
+        self._abort(ConnectionAbortedError(f"the link to {self._peer} was aborted"))
+
+    def _close(self, failure: OSError) -> None:
+        self._fail(failure)
+        if not self._transport.is_closing():
+            if self.unsent:
+                self._linger = _StallWatch(self._unacknowledged, self.abort)
+            self._transport.close()
+
+    def _abort(self, failure: OSError) -> None:
+        self._drop_unread()
+        self._fail(failure)
+        self._transport.abort()
+
+    def _stall(self) -> None:
+        self._abort(TimeoutError(f"no byte moved to or from {self._peer} for {STALL_SECONDS:g} s"))
+
+    def _garbage(self, what: str) -> ConnectionError:
+        failure = ConnectionError(f"{self._peer} sent {what}")
+        log.warning("closing a link: %s", failure)
+        self._abort(failure)
+        return failure
+
+    def _drop_unread(self) -> None:
+        self._buffer, self._start, self._end = self._small_buffer, 0, 0
+
+    def _fail(self, failure: OSError) -> None:
+        self._failure = self._failure or failure
+        _wake(self._reader)
+        self.resume_writing()
+
+    def _raise_if_failed(self) -> None:
+        if self._failure is not None:
+            # A fresh one, or its traceback would keep callers' views alive along with the channel.
+            raise type(self._failure)(*self._failure.args)
+
+    def _raise_if_closed(self) -> None:
+        self._raise_if_failed()
+        if self.closed:
+            raise ConnectionError(f"the link to {self._peer} was lost")
+
+    @property
+    def _peer(self) -> str:
+        return self.peer_host or "a local process"
+
+    # The transport's callbacks.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)  # uvloop sets TCP_NODELAY
+        self._transport.set_write_buffer_limits(0)  # `resume_writing` then means "all is sent"
+        self._descriptor = transport.get_extra_info("socket").fileno()
+        self.peer_host = _host_of(transport.get_extra_info("peername"))
+        self.local_host = _host_of(transport.get_extra_info("sockname"))
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        if self._target is not None:
+            return self._target[self._filled :]
+        return self._buffer[self._end :]
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.last_heard = self._loop.time()
+        if self._target is not None:
+            self._filled += nbytes
+            if self._filled == len(self._target):
+                self._target = None
+                _wake(self._reader)
+            return
+        self._end += nbytes
+        if self._pumping is not None:
+            self._deliver(*self._pumping)
+            return
+        if self._end == len(self._buffer):
+            self._paused = True
+            (self._tls or self._transport).pause_reading()
+        _wake(self._reader)
+
+    def resume_writing(self) -> None:
+        for writer in self._writers:
+            _wake(writer)
+
+    def eof_received(self) -> None:
+        self._close(ConnectionError(f"{self._peer} closed the link"))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._linger is not None:
+            self._linger.cancel()
+        self._fail(ConnectionError(f"the link to {self._peer} was lost: {exc or 'closed'}"))
+
+
+class _StallWatch:
+    """Calls `stalled` once `progress()` has stood still for STALL_SECONDS."""
+
+    def __init__(self, progress: Callable[[], int], stalled: Callable[[], None]) -> None:
+        self._progress = progress
+        self._stalled = stalled
+        self._schedule(progress(), _STALL_CHECKS)
+
+    def _schedule(self, seen: int, checks_left: int) -> None:
+        self._timer = asyncio.get_running_loop().call_later(
+            STALL_SECONDS / _STALL_CHECKS, self._check, seen, checks_left
+        )
+
+    def _check(self, seen: int, checks_left: int) -> None:
+        if (now := self._progress()) != seen:
+            self._schedule(now, _STALL_CHECKS)
+        elif checks_left > 1:
+            self._schedule(seen, checks_left - 1)
+        else:
+            self._stalled()
+
+    def cancel(self) -> None:
+        self._timer.cancel()
+
+
+def _wake(waiter: asyncio.Future[None] | None) -> None:
+    if waiter is not None and not waiter.done():
+        waiter.set_result(None)
+
+
+def _host_of(address: object) -> str:
+    return str(address[0]).removeprefix("::ffff:") if isinstance(address, tuple) else ""
+
+
+async def wrap(sock: socket.socket) -> Channel:
+    """Takes over a connected socket, with no proof asked of its peer."""
+    _, channel = await asyncio.get_running_loop().connect_accepted_socket(Channel, sock)
+    return channel

@@ -1,0 +1,134 @@
+"""How two ends agree on a link and prove that they know the token, without sending it.
+
+    client: preamble (magic, version, purpose, whether it wants TLS, nonce)
+    server: greeting (magic, version, verdict, nonce)
+    both:   a TLS 1.3 handshake, if either end sees the other on another machine
+    client: its proof
+    server: its proof, or zeros if the client's was wrong
+
+A proof is an HMAC of the sender's role, the preamble, the greeting and the digest of the server's
+certificate, so a relay with a certificate of its own can't pass one on. The client goes first, so
+a stranger who connects gets nothing to test guesses against. Every piece has a fixed size, and the
+magic and version must keep their places in all versions.
+"""
+
+from __future__ import annotations
+
+import hmac
+import ipaddress
+import os
+import struct
+from enum import IntEnum
+
+from slackwater.limits import PROTOCOL_VERSION
+from slackwater.net.channel import Channel
+from slackwater.net.tls import Certificate, TlsSession
+
+MAGIC = b"SLKW"
+NONCE_BYTES = 16
+PROOF_BYTES = 32
+PREAMBLE = struct.Struct(f"<4sHB?{NONCE_BYTES}s")
+GREETING = struct.Struct(f"<4sHB{NONCE_BYTES}s")
+
+
+class Purpose(IntEnum):
+    CONTROL = 0
+    DATA = 1
+
+
+class Verdict(IntEnum):
+    PLAIN = 0
+    TLS = 1
+    NO_CERTIFICATE = 2
+    OTHER_VERSION = 3
+
+
+class WrongToken(PermissionError):
+    """The two ends don't share a token."""
+
+
+class WrongVersion(ConnectionError):
+    """The two ends speak different protocols, so trying again won't help."""
+
+
+def is_local(channel: Channel) -> bool:
+    """Whether the link's bytes stay on this machine."""
+    peer = channel.peer_host
+    return bool(peer) and (peer == channel.local_host or ipaddress.ip_address(peer).is_loopback)
+
+
+def _proof(token: str, role: bytes, transcript: bytes) -> bytes:
+    return hmac.digest(token.encode(errors="surrogateescape"), role + transcript, "sha256")
+
+
+async def introduce(
+    channel: Channel, address: str, token: str, purpose: Purpose, force_tls: bool
+) -> None:
+    """The connecting end's part."""
+    wants_tls = force_tls or not is_local(channel)
+    preamble = PREAMBLE.pack(MAGIC, PROTOCOL_VERSION, purpose, wants_tls, os.urandom(NONCE_BYTES))
+    channel.write(preamble)
+    greeting = await channel.receive_exactly(GREETING.size)
+    magic, version, verdict, _ = GREETING.unpack(greeting)
+    if magic != MAGIC:
+        raise ConnectionError(f"what listens at {address} is not Slackwater")
+    if version != PROTOCOL_VERSION:
+        raise WrongVersion(
+            f"{address} speaks Slackwater protocol {version} and this process speaks "
+            f"{PROTOCOL_VERSION}: install the same version of Slackwater on both"
+        )
+    transcript = preamble + greeting
+    if verdict == Verdict.TLS:
+        session = TlsSession()
+        await channel.start_tls(session)
+        transcript += session.server_digest()
+    elif verdict == Verdict.NO_CERTIFICATE:
+        raise ConnectionRefusedError(f"{address} has no certificate yet to encrypt the link with")
+    elif verdict != Verdict.PLAIN or wants_tls:
+        raise ConnectionRefusedError(f"{address} would not encrypt the link")
+    channel.write(_proof(token, b"client", transcript))
+    answer = await channel.receive_exactly(PROOF_BYTES)
+    if not hmac.compare_digest(answer, _proof(token, b"server", transcript)):
+        raise WrongToken(f"wrong token for {address}: set SLACKWATER_TOKEN to the cluster's token")
+
+
+class Applicant:
+    """The listening end's part, in steps, so that a listener can ration each."""
+
+    def __init__(self, channel: Channel, token: str, preamble: bytes) -> None:
+        magic, version, purpose, wants_tls, _ = PREAMBLE.unpack(preamble)
+        self._channel = channel
+        self._token = token
+        self._transcript = preamble
+        if magic == MAGIC and version != PROTOCOL_VERSION:
+            self._greet(Verdict.OTHER_VERSION)
+            raise WrongVersion(f"{channel.peer_host} speaks protocol {version}")
+        if magic != MAGIC or purpose not in list(Purpose):
+            raise ConnectionError(f"{channel.peer_host} is not Slackwater")
+        self.purpose = Purpose(purpose)
+        self.needs_tls: bool = wants_tls or not is_local(channel)
+
+    async def check(self, certificate: Certificate | None) -> None:
+        """Returns only if the peer proves that it knows the token."""
+        if not self.needs_tls:
+            self._greet(Verdict.PLAIN)
+        elif certificate is None:
+            self._greet(Verdict.NO_CERTIFICATE)
+            raise ConnectionRefusedError("no certificate yet")
+        else:
+            self._greet(Verdict.TLS)
+            session = TlsSession(certificate)
+            await self._channel.start_tls(session)
+            self._transcript += session.server_digest()
+        proof = await self._channel.receive_exactly(PROOF_BYTES)
+        if not hmac.compare_digest(proof, _proof(self._token, b"client", self._transcript)):
+            self._channel.write(bytes(PROOF_BYTES))
+            raise WrongToken(f"{self._channel.peer_host} has a wrong token")
+
+    def welcome(self) -> None:
+        self._channel.write(_proof(self._token, b"server", self._transcript))
+
+    def _greet(self, verdict: Verdict) -> None:
+        greeting = GREETING.pack(MAGIC, PROTOCOL_VERSION, verdict, os.urandom(NONCE_BYTES))
+        self._transcript += greeting
+        self._channel.write(greeting)

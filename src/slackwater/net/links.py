@@ -1,0 +1,104 @@
+"""Opens links to other processes and keeps them for reuse. Also the package's front door."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+from slackwater.limits import STALL_SECONDS
+from slackwater.net.addresses import format_address, parse_address
+from slackwater.net.channel import Channel
+from slackwater.net.handshake import Purpose, WrongToken, WrongVersion, introduce
+from slackwater.net.listener import Listener, listen
+
+__all__ = [
+    "Listener",
+    "Pool",
+    "Purpose",
+    "WrongToken",
+    "WrongVersion",
+    "connect",
+    "format_address",
+    "listen",
+    "parse_address",
+]
+
+POOL_IDLE_SECONDS = 5.0
+
+
+async def connect(
+    address: str,
+    token: str,
+    purpose: Purpose,
+    timeout: float = STALL_SECONDS,
+    *,
+    force_tls: bool = False,
+) -> Channel:
+    """Makes one attempt. `force_tls` encrypts even a link that stays on this machine."""
+    host, port = parse_address(address)
+    try:
+        async with asyncio.timeout(timeout):
+            _, channel = await asyncio.get_running_loop().create_connection(Channel, host, port)
+            try:
+                await introduce(channel, address, token, purpose, force_tls)
+            except BaseException:
+                channel.abort()
+                raise
+    except TimeoutError:
+        raise TimeoutError(f"{address} did not answer within {timeout:g} s") from None
+    return channel
+
+
+class Pool:
+    """Keeps at most `size` idle data channels, for a few seconds. Those in use are not limited."""
+
+    def __init__(self, token: str, size: int) -> None:
+        self._token = token
+        self._size = size
+        self._idle: dict[Channel, tuple[str, asyncio.TimerHandle]] = {}  # oldest first
+
+    @contextlib.asynccontextmanager
+    async def channel(self, address: str, *, fresh: bool = False) -> AsyncIterator[Channel]:
+        """Lends a channel, which must be left with nothing more to read.
+
+        A full listener closes idle channels, and that can cross with a request. So a
+        ConnectionError on a `reused` one says nothing of the peer: try again with `fresh`.
+        """
+        channel = None if fresh else self._take(address)
+        channel = channel or await connect(address, self._token, Purpose.DATA)
+        try:
+            yield channel
+        except BaseException:
+            channel.abort()
+            raise
+        if not channel.closed:
+            self._keep(address, channel)
+
+    def close(self) -> None:
+        """Closes the idle channels now, and the others as they come back."""
+        self._size = 0
+        self._trim()
+
+    def _take(self, address: str) -> Channel | None:
+        for channel, (peer, expiry) in reversed(self._idle.items()):
+            if peer == address and not channel.closed:
+                expiry.cancel()
+                del self._idle[channel]
+                channel.reused = True
+                return channel
+        return None
+
+    def _keep(self, address: str, channel: Channel) -> None:
+        expiry = asyncio.get_running_loop().call_later(POOL_IDLE_SECONDS, self._discard, channel)
+        self._idle[channel] = (address, expiry)
+        self._trim()
+
+    def _trim(self) -> None:
+        while len(self._idle) > self._size:
+            self._discard(next(iter(self._idle)))
+
+    def _discard(self, channel: Channel) -> None:
+        _, expiry = self._idle.pop(channel)
+        expiry.cancel()
+        channel.close()
