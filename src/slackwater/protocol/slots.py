@@ -55,7 +55,7 @@ class Idle(Message):
 
 
 class NeedMemory(Message):
-    """Asks for a larger allowance. If no more can ever be had, the worker ends the process."""
+    """Asks for a larger allowance. If no more can ever be had, the same one is granted again."""
 
     usage: Usage
     wanted: int  # bytes on top of what is in use, where that is known; otherwise 0
@@ -69,7 +69,7 @@ class NeedInputs(Message):
 
 
 class NeedOutput(Message):
-    """The result is ready, its inputs are let go, and it is larger than the space set aside."""
+    """The result is larger than the space set aside. Inputs stay: it may be a view of one."""
 
     usage: Usage
     size: int
@@ -92,3 +92,5 @@ class Raised(Message):
 
 ToSlot = Execute | Granted | Shrink
 FromSlot = Idle | NeedMemory | NeedInputs | NeedOutput | Result | Raised | Output
+
+DISK_FAILED_EXIT = 75  # how a task process ends when the spill file refuses its result

@@ -141,7 +141,7 @@ class Run(Message):
     size_hint: int  # what similar tasks returned, or 0
     scratch: int  # what similar tasks needed, or 0
     writes_inputs: bool
-    next_use: int  # how many tasks wait for the result, as a hint for eviction
+    next_use: int  # the last task known to want the result, or 0, as a hint for eviction
     urgent: bool = False
 
 

@@ -1,0 +1,1 @@
+"""One worker: its ledger, its store and its slots."""

@@ -1,0 +1,260 @@
+"""Starts tasks, and feeds running ones, only with memory that has been reserved first.
+
+At any moment one claimant is first in line: a running task that asked for more, or else the
+head of the queue. Only it may push out other tasks' inputs, and nothing overtakes it for
+memory. So it always gets either what it asked for or all there is, and nothing deadlocks.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from itertools import islice
+
+from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.slots import Job, Phase, Slot, Slots
+from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
+from slackwater.limits import INLINE_BYTES, MIB
+from slackwater.protocol import slots as process
+from slackwater.protocol.base import Cause
+from slackwater.protocol.workers import Input
+
+LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early
+LEAST_GRANT = 2 * MIB
+
+
+class Admission:
+    def __init__(
+        self,
+        ledger: Ledger,
+        store: Store,
+        slots: Slots,
+        end: Callable[[Job, Cause | None], None],
+    ) -> None:
+        """`end` fails a job that will never fit here, or with no cause gives it back."""
+        self.queue: list[Job] = []
+        self.blocked = False  # the claimant is waiting for memory
+        self._ledger = ledger
+        self._store = store
+        self._slots = slots
+        self._end = end
+
+    def advance(self) -> None:
+        self.blocked = False
+        asking = [slot for slot in self._slots.all if slot.need is not None]
+        # Results go first: storing one ends a task, which frees memory for the rest.
+        asking.sort(key=lambda slot: (not isinstance(slot.need, process.NeedOutput), slot.started))
+        for slot in asking:
+            if slot.need is not None and not self._feed(slot):
+                return
+        while self._advance_queue():
+            pass
+
+    def _advance_queue(self) -> bool:
+        """One pass over the queue. True if it took a task off it."""
+        store, slot = self._store, self._slots.idle()
+        for place, job in enumerate(islice(self.queue, LOOKAHEAD)):
+            claimant = slot if place == 0 else None
+            if job.staged_at != store.losses and not job.stepwise:
+                short = self._stage(job, job.stored, early=claimant is None)
+                if short is None:
+                    return self._dismiss(job, None)
+                if short > 0 and claimant is None:
+                    if place <= len(self._slots.all):
+                        store.evict(short)
+                    return False
+                if short > 0:
+                    stuck = not self._reclaim(short, job, claimant)
+                    return self._dismiss(job, Cause.MEMORY) if stuck else not self.blocked
+            if slot is not None and self._arrived(job):
+                return self._start(job, slot, first=place == 0)
+        return False
+
+    def _stage(self, job: Job, inputs: list[Input], early: bool) -> int | None:
+        """Brings inputs in, all or none. Returns the bytes lacking, or None if one is stale."""
+        store, absent, awaited, size = self._store, [], [], 0
+        for each in inputs:
+            copy = store.copies.get(each.key)
+            if copy is not None and copy.checksum != each.checksum:
+                return None
+            if copy is None or not copy.ready:
+                awaited.append(each)
+                if copy is None or copy.offset < 0:
+                    absent.append(each)
+                    size += whole_pages(each.size) + COPY_BOOKKEEPING
+        if absent:
+            margin = self._ledger.usable >> 5 if early else 0
+            if (short := size + margin - self._ledger.available) > 0:
+                return short
+            for each in absent:
+                store.bring(each.key, each.size, each.checksum, each.hot)
+        job.awaited, job.staged_at = awaited, store.losses
+        return 0
+
+    def _arrived(self, job: Job) -> bool:
+        awaited, copies = job.awaited, self._store.copies
+        while awaited and copies[awaited[-1].key].ready:
+            awaited.pop()
+        return not awaited
+
+    def _start(self, job: Job, slot: Slot, first: bool) -> bool:
+        ledger, run, count = self._ledger, job.run, len(self._slots.all)
+        scratch, crowded = job.grant([] if job.stepwise else job.stored, ledger.usable, count)
+        base = slot.usage.resident - slot.usage.reusable
+        growth = max(base + scratch - slot.allowance, 0)
+        hint = run.size_hint
+        output = whole_pages(hint) if INLINE_BYTES < hint <= ledger.usable // (8 * count) else 0
+        if (short := growth + output - ledger.available) > 0:
+            if not first:
+                self._store.evict(short)
+                return False
+            if self._reclaim(short, job, slot):
+                return not self.blocked
+            growth, output = min(growth, ledger.available), 0
+            if slot.allowance + growth - base < LEAST_GRANT or growth < 0:
+                return self._dismiss(job, Cause.MEMORY)
+        self.queue.remove(job)
+        slot.phase, slot.job, slot.started = Phase.RUNNING, job, self._store.now
+        slot.base, slot.mapped = base, False
+        offset = ledger.allocate(output) if output else 0
+        slot.output = Copy(run.key, output, 0, offset=offset) if output else None
+        slot.standing = slot.allowance + growth
+        # Memory that nothing else wants is lent too, so that few tasks ever meet their limit.
+        spare = (ledger.untouched if hint else ledger.available) - growth
+        self._slots.allow(slot, slot.standing + max(spare, 0) // (2 * count))
+        placed = None if job.stepwise else self._slots.pin(slot, job, run.inputs, crowded)
+        self._slots.tell(
+            slot, process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)
+        )
+        return True
+
+    def _dismiss(self, job: Job, cause: Cause | None) -> bool:
+        self.queue.remove(job)
+        self._end(job, cause)
+        return True
+
+    def _feed(self, slot: Slot) -> bool:
+        """Answers a running task's need, if it can be yet."""
+        need, job = slot.need, slot.job
+        assert job is not None
+        while slot.need is not None and not self.blocked:
+            if isinstance(need, process.NeedMemory):
+                self._feed_memory(slot, job, need)
+            elif isinstance(need, process.NeedOutput):
+                self._feed_output(slot, job, need.size)
+            elif isinstance(need, process.NeedInputs) and not self._feed_inputs(slot, job, need):
+                break
+        return slot.need is None
+
+    def _feed_memory(self, slot: Slot, job: Job, need: process.NeedMemory) -> None:
+        ledger = self._ledger
+        scratch = slot.allowance - slot.base
+        if need.unguarded:
+            growth = ledger.usable // (2 * len(self._slots.all)) - scratch
+            growth = max(growth, ledger.untouched // (2 * len(self._slots.all)), 0)
+        elif need.wanted > ledger.usable:
+            growth = 0  # hopeless, so nothing is spilled for it
+        elif need.failed:
+            growth = max(scratch // 2, need.wanted) if need.wanted else scratch
+        else:
+            growth = max(need.wanted, LEAST_GRANT)
+        if growth > max(ledger.available, 0):
+            self._slots.drop_output(slot)
+        if growth > max(ledger.available, 0):
+            if self._reclaim(growth - ledger.available, job, slot):
+                return
+            growth, job.had_everything = max(ledger.available, 0), True
+        slot.unguarded |= need.unguarded
+        if need.failed and growth:
+            job.scratch = scratch + growth
+        slot.standing = slot.allowance + growth
+        self._grant(slot, process.Granted(slot.standing))
+
+    def _feed_output(self, slot: Slot, job: Job, size: int) -> None:
+        ledger = self._ledger
+        short = whole_pages(size) - ledger.available
+        inputs = sum(copy.size for copy in slot.pinned)
+        could_fit = size + inputs + slot.allowance < ledger.usable
+        if short <= 0:
+            slot.output = Copy(job.run.key, size, 0, offset=ledger.allocate(size))
+            self._grant(slot, process.Granted(slot.allowance, offset=slot.output.offset))
+        elif could_fit and self._store.evict(short) and self._store.leaving:
+            self.blocked = whole_pages(size) > ledger.available
+        elif whole_pages(size) <= ledger.available:
+            return
+        elif (offset := self._store.reserve_disk(size)) is not None:
+            slot.output = Copy(job.run.key, size, 0, disk=offset)
+            self._grant(slot, process.Granted(slot.allowance, offset=offset, to_disk=True))
+        else:
+            self._abort(slot, job, Cause.MEMORY)
+
+    def _feed_inputs(self, slot: Slot, job: Job, need: process.NeedInputs) -> bool:
+        """False while the inputs are on their way."""
+        inputs = [job.run.inputs[position] for position in need.positions]
+        stored = [each for each in inputs if each.data is None]
+        short = self._stage(job, stored, early=False)
+        if short is None:
+            self._abort(slot, job, None)
+        elif short > 0:
+            if not self._reclaim(short, job, slot, stored):
+                self._abort(slot, job, Cause.MEMORY)
+        elif self._arrived(job):
+            placed = self._slots.pin(slot, job, inputs, crowded=True)
+            self._grant(slot, process.Granted(slot.allowance, placed))
+        else:
+            return False
+        return True
+
+    def _grant(self, slot: Slot, granted: process.Granted) -> None:
+        slot.need = None
+        self._slots.allow(slot, granted.allowance)
+        self._slots.tell(slot, granted)
+
+    def _abort(self, slot: Slot, job: Job, cause: Cause | None) -> None:
+        self._slots.respawn(slot)
+        self._end(job, cause)
+
+    def _reclaim(
+        self, short: int, job: Job, own: Slot | None, inputs: list[Input] | None = None
+    ) -> bool:
+        """Frees memory for the claimant, gentlest means first. False if there is no more.
+
+        Sets `blocked` unless the memory is already there.
+        """
+        ledger, store, slots = self._ledger, self._store, self._slots
+        target = ledger.available + short
+        enough = store.evict(short)
+        idle = [slot for slot in slots.all if slot.phase is Phase.IDLE]
+        others = [slot for slot in slots.all if slot is not own and slot.phase is not Phase.IDLE]
+        coming = any(slot.need is None for slot in others)
+        if not enough and not coming:
+            for slot in idle:
+                if not slot.shrunk:
+                    slots.shrink(slot)
+                    coming = True
+        if not enough and not coming:
+            if inputs is None:
+                inputs = [] if job.stepwise else job.stored
+            enough = store.evict(target - ledger.available, {each.key for each in inputs})
+        if ledger.available >= target:
+            return True
+        self.blocked = True
+        if enough or coming or store.leaving or store.in_flight:
+            return True
+        # A process that a queued task would start in is replaced only if nothing fits otherwise.
+        for slot in idle:
+            if slot.bloated and (slot is not own or not job.had_everything):
+                job.had_everything |= slot is own
+                slots.respawn(slot)
+                return True
+        if others:  # every running task waits for another's memory, so the youngest starts again
+            youngest = max(others, key=lambda slot: slot.started)
+            assert youngest.job is not None
+            youngest.job.scratch = 2 * (youngest.allowance - youngest.base)
+            youngest.job.staged_at = -1
+            self.queue.append(youngest.job)
+            slots.respawn(youngest)
+            return True
+        self.blocked = False
+        return False

@@ -1,0 +1,95 @@
+"""What a worker's state machine asks of the world. Effects are carried out in order."""
+
+from __future__ import annotations
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+from slackwater.protocol.slots import ToSlot
+
+
+class Busy(IntEnum):
+    NO = 0
+    OFFERED = 1
+    WRITING = 2
+    READING = 3
+    LOCATING = 4
+    FETCHING = 5
+
+
+class Copy(Struct, gc=False, eq=False):
+    """One result on this worker: in memory, on disk, both, or on its way."""
+
+    key: int
+    size: int
+    checksum: int
+    basis: int = 0
+    number: int = 0  # 0 while the scheduler has no record of it
+    offset: int = -1  # in the arena
+    data: bytes | None = None  # instead of an offset, when tiny
+    disk: int = -1  # offset in the spill file
+    ready: bool = False  # its bytes are in memory
+    busy: Busy = Busy.NO
+    pins: int = 0  # running tasks and peers that are reading it
+    hot: bool = False
+    elsewhere: bool = False  # another worker may hold it too
+    asked_for: bool = False  # by the scheduler, not by a task
+    lives: int = 0  # times that eviction will pass it over
+    next_use: int = 0
+    touched: float = 0.0
+
+
+class Tell(Struct, gc=False):
+    slot: int
+    message: ToSlot
+
+
+class Respawn(Struct, gc=False):
+    """Kill the slot's process tree, if any, and start another. Report Idle when it is up."""
+
+    slot: int
+
+
+class Punch(Struct, gc=False):
+    """Give a range's pages back to the system, before any later effect."""
+
+    offset: int
+    size: int
+    on_disk: bool = False
+
+
+class Fill(Struct, gc=False):
+    offset: int
+    data: bytes
+
+
+class Write(Struct, gc=False):
+    """Arena to spill file. Report with `written`."""
+
+    copy: Copy
+
+
+class Read(Struct, gc=False):
+    """Spill file to arena, checking the checksum. Report with `loaded`."""
+
+    copy: Copy
+
+
+class Fetch(Struct, gc=False):
+    """Peer to arena, checking the checksum. Report with `fetched`."""
+
+    copy: Copy
+    address: str
+
+
+class Install(Struct, gc=False):
+    name: str
+    content: bytes
+
+
+class Exit(Struct, gc=False):
+    """The worker has been retired."""
+
+
+Effect = Tell | Respawn | Punch | Fill | Write | Read | Fetch | Install | Exit

@@ -1,0 +1,189 @@
+"""A worker's tasks and task processes, and how much memory each is granted."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from enum import Enum
+
+from slackwater.core.worker.effects import Copy, Effect, Respawn, Tell
+from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.store import Store
+from slackwater.limits import KIB, MIB
+from slackwater.protocol import slots as process
+from slackwater.protocol.workers import Input, Run
+
+FRESH_PROCESS = 16 * MIB  # reserved while a task process starts
+ALWAYS_SHARED = 12 * MIB  # larger inputs are mapped, not copied, until a task writes to one
+SHARED_IF_HOT = 256 * KIB
+BLOATED = 32 * MIB  # growth past which replacing an idle process is worth its imports
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    """One task, from its arrival here to its end."""
+
+    run: Run
+    stored: list[Input]  # the inputs that come from the store, not with the message
+    stepwise: bool  # its inputs don't fit together, so each step asks for its own
+    scratch: int  # the grant it is known to need, or 0
+    writes_inputs: bool
+    awaited: list[Input] = field(default_factory=list)  # inputs on their way into memory
+    staged_at: int = -1  # Store.losses when every input was last in memory or on its way
+    crashes: int = 0
+    had_everything: bool = False  # it was once granted all that this worker has
+    abandoned: bool = False
+
+    def shares(self, wanted: Input, crowded: bool) -> bool:
+        if self.writes_inputs:
+            return False
+        return wanted.size >= (SHARED_IF_HOT if wanted.hot or crowded else ALWAYS_SHARED)
+
+    def grant(self, inputs: list[Input], usable: int, slots: int) -> tuple[int, bool]:
+        """The scratch memory to start with, and whether even modest inputs must be mapped."""
+        crowded = sum(each.size for each in inputs if not each.hot) > usable // (8 * slots)
+        copied = [each.size for each in inputs if not self.shares(each, crowded)]
+        working = min(2 * max([self.run.size_hint, *copied]), usable // (4 * slots))
+        return max(sum(copied) + working + usable // (24 * slots), self.scratch), crowded
+
+
+class Phase(Enum):
+    STARTING = "starting"
+    IDLE = "idle"
+    SHRINKING = "shrinking"
+    RUNNING = "running"
+
+
+@dataclass(slots=True, eq=False)
+class Slot:
+    index: int
+    phase: Phase = Phase.STARTING
+    allowance: int = 0
+    usage: process.Usage = field(default_factory=lambda: process.Usage(0, 0))
+    fresh_size: int = FRESH_PROCESS
+    shrunk: bool = True
+    outdated: bool = False  # it must be replaced when its task ends
+    job: Job | None = None
+    started: float = 0.0
+    base: int = 0  # what the process held before this task
+    standing: int = 0  # the allowance that its latest task really needed
+    pinned: list[Copy] = field(default_factory=list)
+    mapped: bool = False  # this task has write-protected inputs
+    output: Copy | None = None  # space set aside for the result
+    need: process.NeedMemory | process.NeedInputs | process.NeedOutput | None = None
+    unguarded: bool = False  # this task can take memory that no kernel limit sees
+    retired: Retired | None = None
+
+    @property
+    def bloated(self) -> bool:
+        return self.allowance > self.fresh_size + BLOATED
+
+
+@dataclass(slots=True)
+class Retired:
+    """What a killed process may still touch. It is released once its successor is up."""
+
+    pinned: list[Copy]
+    outputs: list[Copy]
+
+
+class Slots:
+    def __init__(self, count: int, ledger: Ledger, store: Store, effects: list[Effect]) -> None:
+        self.all = [Slot(index) for index in range(count)]
+        self._ledger = ledger
+        self._store = store
+        self._effects = effects
+        for slot in self.all:
+            self.respawn(slot)
+
+    def idle(self) -> Slot | None:
+        for slot in self.all:
+            if slot.phase is Phase.IDLE:
+                return slot
+        return None
+
+    def allow(self, slot: Slot, allowance: int) -> None:
+        self._ledger.allowances += allowance - slot.allowance
+        slot.allowance = allowance
+        self._ledger.settle()
+
+    def tell(self, slot: Slot, message: process.ToSlot) -> None:
+        self._effects.append(Tell(slot.index, message))
+
+    def respawn(self, slot: Slot) -> None:
+        slot.retired = slot.retired or Retired([], [])
+        slot.retired.pinned += slot.pinned
+        slot.retired.outputs += filter(None, [slot.output])
+        slot.pinned, slot.output, slot.job, slot.need = [], None, None, None
+        slot.phase, slot.outdated, slot.unguarded, slot.standing = Phase.STARTING, False, False, 0
+        self.allow(slot, max(slot.allowance, slot.fresh_size))
+        self._effects.append(Respawn(slot.index))
+
+    def shrink(self, slot: Slot) -> None:
+        slot.phase = Phase.SHRINKING
+        self.tell(slot, process.Shrink())
+
+    def rested(self, slot: Slot, usage: process.Usage) -> None:
+        """A process has started or shrunk."""
+        if slot.retired is not None:
+            slot.fresh_size = usage.resident
+            for copy in slot.retired.pinned:
+                self._store.unpin(copy)
+            for output in slot.retired.outputs:
+                self._free(output)
+            slot.retired = None
+        self.vacate(slot, usage)
+        slot.shrunk, slot.standing = True, 0
+
+    def vacate(self, slot: Slot, usage: process.Usage) -> None:
+        self.unpin(slot)
+        self.drop_output(slot)
+        slot.phase, slot.job, slot.usage = Phase.IDLE, None, usage
+        slot.shrunk = slot.unguarded = False
+        self.allow(slot, usage.resident)
+        if slot.outdated:
+            self.respawn(slot)
+
+    def pin(self, slot: Slot, job: Job, inputs: list[Input], crowded: bool) -> list[process.Placed]:
+        placed = []
+        for each in inputs:
+            if each.data is not None:
+                placed.append(process.Placed(each.key, each.checksum, each.size, 0, each.data))
+                continue
+            copy = self._store.copies[each.key]
+            copy.pins += 1
+            slot.pinned.append(copy)
+            shared = job.shares(each, crowded)
+            slot.mapped |= shared
+            placed.append(
+                process.Placed(
+                    each.key, each.checksum, each.size, copy.offset, copy.data, shared, each.hot
+                )
+            )
+        return placed
+
+    def unpin(self, slot: Slot) -> None:
+        for copy in slot.pinned:
+            self._store.unpin(copy)
+        slot.pinned = []
+
+    def take_output(self, slot: Slot, size: int) -> Copy:
+        """The space that a finished task wrote to, cut down to the result's size."""
+        output, slot.output = slot.output, None
+        assert output is not None
+        if output.offset >= 0:
+            kept = whole_pages(size)
+            self._ledger.arena.free(output.offset + kept, whole_pages(output.size) - kept)
+        output.size = size
+        return output
+
+    def drop_output(self, slot: Slot) -> None:
+        if slot.output is not None:
+            self._free(slot.output)
+            slot.output = None
+
+    def _free(self, output: Copy) -> None:
+        if output.offset >= 0:
+            self._ledger.arena.free(output.offset, output.size)
+        else:
+            self._store.disk.free(output.disk, output.size)

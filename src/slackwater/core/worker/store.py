@@ -1,0 +1,366 @@
+"""A worker's results, and their moves between memory, disk and peers."""
+
+from __future__ import annotations
+
+from collections.abc import Container
+
+from slackwater.core.worker.effects import Busy, Copy, Effect, Fetch, Fill, Punch, Read, Write
+from slackwater.core.worker.eviction import Eviction
+from slackwater.core.worker.extents import Extents, whole_pages
+from slackwater.core.worker.ledger import Ledger
+from slackwater.limits import KIB, MIB, PAGE
+from slackwater.protocol import workers as link
+
+COPY_BOOKKEEPING = 512  # bytes of heap for each result
+OFFER_SECONDS = 0.5
+LEAST_OFFERED = 256 * KIB  # a smaller replica is cheaper to spill than to ask about
+DISK_RETRY_SECONDS = 1.0
+MOST_LIVES = 3
+REMEMBERED_EXITS = 256
+
+
+class Store:
+    def __init__(
+        self, ledger: Ledger, disk_limit: int, effects: list[Effect], outbox: list[link.FromWorker]
+    ) -> None:
+        self.ledger = ledger
+        self.disk = Extents(disk_limit & -PAGE or 1 << 43)
+        self.copies: dict[int, Copy] = {}
+        self.uses: dict[int, int] = {}  # by tasks that are queued or running here
+        self.eviction = Eviction()
+        self.now = 0.0
+        self.connected = False
+        self.losses = 0  # rises whenever a task's input leaves memory
+        self.leaving = 0  # bytes being written out or offered
+        self.in_flight = 0  # reads, fetches and sends, whose end may free memory
+        self.disk_error = ""
+        self.spilled = 0
+        self.read_back = 0
+        self._effects = effects
+        self._outbox = outbox
+        self._last_number = 0
+        self._disk_retry = 0.0
+        self._offers: dict[int, tuple[Copy, float]] = {}
+        self._exits: dict[int, int] = {}  # how often each hot key has been evicted
+        self._residence = link.Spilled([], [])
+
+    def add(self, copy: Copy) -> None:
+        """Takes a finished result, whose space is already reserved."""
+        if (old := self.copies.get(copy.key)) is not None:
+            self._delete(old)
+        ledger = self.ledger
+        if copy.data is not None and ledger.heap > ledger.cap >> 4 and ledger.available > MIB:
+            # The heap can't be spilled, so past this point tiny results take a page each.
+            copy.offset = ledger.allocate(copy.size)
+            self._effects.append(Fill(copy.offset, copy.data))
+            copy.data = None
+        ledger.heap += COPY_BOOKKEEPING + len(copy.data or b"")
+        self.copies[copy.key] = copy
+        self._number(copy)
+        if not copy.ready:
+            self.spilled += copy.size
+            self._residence.keys.append(copy.key)
+        self._rest(copy)
+
+    def use(self, wanted: link.Input) -> bool:
+        """Notes a task's need of an input. False if another generation of it is on record."""
+        self.uses[wanted.key] = self.uses.get(wanted.key, 0) + 1
+        if (copy := self.copies.get(wanted.key)) is None:
+            return True
+        if copy.checksum != wanted.checksum:
+            if copy.number:
+                return False
+            self._delete(copy)
+            return True
+        self.eviction.discard(copy)
+        copy.hot |= wanted.hot
+        if not copy.number and copy.busy < Busy.LOCATING:
+            self._announce(copy)  # struck from the record, but needed again before it went
+        return True
+
+    def unuse(self, key: int) -> None:
+        if (count := self.uses[key] - 1) > 0:
+            self.uses[key] = count
+            return
+        del self.uses[key]
+        if (copy := self.copies.get(key)) is not None:
+            if copy.hot:
+                copy.lives = min(self._exits.get(key, 0), MOST_LIVES)
+            self._rest(copy)
+
+    def unpin(self, copy: Copy) -> None:
+        copy.pins -= 1
+        if not copy.pins:
+            self._rest(copy)
+
+    def bring(self, key: int, size: int, checksum: int, hot: bool) -> Copy:
+        """Starts loading or fetching a result. The caller has checked that there is room."""
+        copy = self.copies.get(key)
+        if copy is None:
+            copy = self.copies[key] = Copy(key, size, checksum, hot=hot, elsewhere=True)
+            self.ledger.heap += COPY_BOOKKEEPING
+            copy.busy = Busy.LOCATING
+            self._outbox.append(link.Locate(key))
+        else:
+            copy.busy = Busy.READING
+        copy.offset = self.ledger.allocate(copy.size)
+        self.in_flight += 1
+        if copy.busy is Busy.READING:
+            self._effects.append(Read(copy))
+        return copy
+
+    def source(self, key: int, address: str | None) -> None:
+        copy = self.copies.get(key)
+        if copy is None or copy.busy is not Busy.LOCATING:
+            return
+        if address is None:
+            self._give_up(copy)
+        else:
+            copy.busy = Busy.FETCHING
+            self._effects.append(Fetch(copy, address))
+
+    def fetched(self, copy: Copy, address: str, intact: bool) -> None:
+        current = self.copies.get(copy.key) is copy
+        if current and intact:
+            self.in_flight -= 1
+            copy.busy, copy.ready = Busy.NO, True
+            self._announce(copy)
+            self._rest(copy)
+        elif current and self.connected and (copy.key in self.uses or copy.asked_for):
+            copy.busy = Busy.LOCATING
+            self._outbox.append(link.Locate(copy.key, address))
+        else:
+            self._give_up(copy)
+
+    def loaded(self, copy: Copy, intact: bool) -> None:
+        self.in_flight -= 1
+        copy.busy, copy.ready = Busy.NO, intact
+        if intact:
+            self.read_back += copy.size
+            self._residence.loaded.append(copy.key)
+            self._rest(copy)
+        else:
+            self.damaged(copy)
+
+    def damaged(self, copy: Copy) -> None:
+        if copy.number:
+            self._outbox.append(link.Damaged(copy.key, copy.number))
+        self._delete(copy)
+
+    def lend(self, key: int, checksum: int) -> Copy | None:
+        """Pins a copy while a peer reads it, from memory if it is `ready`, or else from disk."""
+        copy = self.copies.get(key)
+        if copy is None or copy.checksum != checksum or copy.busy >= Busy.LOCATING:
+            return None
+        self.eviction.discard(copy)
+        self.in_flight += 1
+        copy.pins += 1
+        copy.elsewhere = True
+        return copy
+
+    def returned(self, copy: Copy) -> None:
+        self.in_flight -= 1
+        self.unpin(copy)
+
+    def evict(self, size: int, spare: Container[int] | None = None) -> bool:
+        """Starts freeing this much, counting what is already leaving. False if it can't.
+
+        With `spare`, inputs of queued tasks may go too, except those keys.
+        """
+        target = self.ledger.available + size
+        while self.ledger.available + self.leaving < target:
+            victim = self.eviction.pop(self.now) or self._queued_input(spare)
+            if victim is None:
+                return False
+            if not self._push_out(victim):
+                self._rest(victim)
+                return False
+        return True
+
+    def written(self, copy: Copy, error: str) -> None:
+        self.leaving -= whole_pages(copy.size)
+        copy.busy = Busy.NO
+        if error:
+            self.disk.free(copy.disk, copy.size)
+            copy.disk = -1
+            self.disk_failed(error)
+        else:
+            self.disk_error = ""
+            self.spilled += copy.size
+            if not copy.pins and copy.key not in self.uses:
+                self._unload(copy)
+        self._rest(copy)
+
+    def reserve_disk(self, size: int) -> int | None:
+        if self.disk_error and self.now < self._disk_retry:
+            return None
+        offset = self.disk.allocate(size)
+        if offset is None:
+            self.trim_disk()
+            offset = self.disk.allocate(size)
+        if offset is None:
+            self.disk_failed("the spill limit is reached")
+        return offset
+
+    def disk_failed(self, error: str) -> None:
+        self.disk_error = error
+        self._disk_retry = self.now + DISK_RETRY_SECONDS
+
+    def trim_disk(self) -> None:
+        self._effects.extend(Punch(*extent, True) for extent in self.disk.cool(self.disk.warm))
+
+    def free(self, key: int, number: int) -> None:
+        copy = self.copies.get(key)
+        if copy is not None and copy.number == number:
+            copy.number = 0
+            if copy.busy is Busy.OFFERED:
+                self._end_offer(copy)
+                self._note_exit(copy)
+            self._rest(copy)
+
+    def keep(self, key: int) -> None:
+        """An offer was turned down or not answered, so the copy is spilled instead."""
+        if key in self._offers:
+            copy = self._offers[key][0]
+            self._end_offer(copy)
+            copy.elsewhere = False
+            if copy.pins or key in self.uses or not self._push_out(copy):
+                self._rest(copy)
+
+    def expire_offers(self) -> None:
+        for key in [key for key, (_, deadline) in self._offers.items() if deadline <= self.now]:
+            self.keep(key)
+
+    def vouch(self, keys: list[int]) -> list[tuple[int, int]]:
+        found = (self.copies.get(key) for key in keys)
+        return [(copy.key, copy.number) for copy in found if copy is not None and copy.number]
+
+    def refuse_incoming(self) -> None:
+        for copy in [copy for copy in self.copies.values() if copy.busy is Busy.LOCATING]:
+            if copy.key not in self.uses or not self.connected:
+                self._give_up(copy)
+
+    def inventory(self) -> list[link.Held]:
+        """Numbers every copy afresh, so that no order from an earlier connection can name one."""
+        self._residence = link.Spilled([], [])
+        held = []
+        for copy in self.copies.values():
+            if copy.number:
+                self._number(copy)
+                on_disk = not copy.ready
+                held.append(
+                    link.Held(copy.key, copy.number, copy.size, copy.checksum, copy.basis, on_disk)
+                )
+        return held
+
+    def report_residence(self) -> None:
+        changed = self._residence
+        if changed.keys or changed.loaded:
+            known = (self.copies.get(key) for key in dict.fromkeys(changed.keys + changed.loaded))
+            report = link.Spilled([], [])
+            for copy in filter(None, known):
+                (report.loaded if copy.ready else report.keys).append(copy.key)
+            self._outbox.append(report)
+            self._residence = link.Spilled([], [])
+
+    def _number(self, copy: Copy) -> None:
+        self._last_number = copy.number = self._last_number + 1
+
+    def _announce(self, copy: Copy) -> None:
+        self._number(copy)
+        self._outbox.append(link.Fetched(copy.key, copy.number, copy.checksum))
+
+    def _give_up(self, copy: Copy) -> None:
+        if self.copies.get(copy.key) is copy:
+            self._outbox.append(link.Declined(copy.key))
+        self.in_flight -= 1
+        copy.busy = Busy.NO
+        self._delete(copy)
+
+    def _rest(self, copy: Copy) -> None:
+        """Puts a copy where it belongs once something has finished with it."""
+        if copy.busy is Busy.LOCATING and not copy.asked_for and copy.key not in self.uses:
+            self._give_up(copy)
+        elif copy.pins or copy.busy:
+            return
+        elif self.copies.get(copy.key) is not copy:
+            self._release(copy)
+        elif copy.key in self.uses:
+            return
+        elif not copy.number:
+            self._delete(copy)
+        elif copy.offset >= 0:
+            copy.touched = self.now
+            self.eviction.add(copy)
+
+    def _delete(self, copy: Copy) -> None:
+        """Takes a copy out of the index. Its space follows when nothing is using it."""
+        copy.number = 0
+        if self.copies.get(copy.key) is copy:
+            del self.copies[copy.key]
+            self.eviction.discard(copy)
+            self.ledger.heap -= COPY_BOOKKEEPING + len(copy.data or b"")
+            self.losses += copy.key in self.uses
+        if copy.busy is Busy.OFFERED:
+            self._end_offer(copy)
+        elif copy.busy is Busy.LOCATING:
+            self.in_flight -= 1
+            copy.busy = Busy.NO
+        if not copy.pins and not copy.busy:
+            self._release(copy)
+
+    def _release(self, copy: Copy) -> None:
+        if copy.offset >= 0:
+            self.ledger.arena.free(copy.offset, copy.size)
+        if copy.disk >= 0:
+            self.disk.free(copy.disk, copy.size)
+        copy.offset = copy.disk = -1
+        copy.ready = False
+
+    def _queued_input(self, spare: Container[int] | None) -> Copy | None:
+        if spare is None:
+            return None
+        candidates = [
+            copy
+            for key in reversed(self.uses)
+            if key not in spare
+            and (copy := self.copies.get(key)) is not None
+            and copy.offset >= 0
+            and not (copy.pins or copy.busy)
+        ]
+        return min(candidates, key=lambda copy: copy.hot, default=None)
+
+    def _push_out(self, copy: Copy) -> bool:
+        if copy.disk >= 0:
+            self._unload(copy)
+            return True
+        worth_asking = copy.elsewhere and copy.size >= LEAST_OFFERED and self.connected
+        if worth_asking and copy.key not in self.uses:
+            copy.busy = Busy.OFFERED
+            self._offers[copy.key] = copy, self.now + OFFER_SECONDS
+            self._outbox.append(link.Offer(copy.key, copy.number))
+        elif (offset := self.reserve_disk(copy.size)) is not None:
+            copy.busy, copy.disk = Busy.WRITING, offset
+            self._effects.append(Write(copy))
+        else:
+            return False
+        self.leaving += whole_pages(copy.size)
+        return True
+
+    def _end_offer(self, copy: Copy) -> None:
+        del self._offers[copy.key]
+        self.leaving -= whole_pages(copy.size)
+        copy.busy = Busy.NO
+
+    def _unload(self, copy: Copy) -> None:
+        self.ledger.arena.free(copy.offset, copy.size)
+        copy.offset, copy.ready = -1, False
+        self.losses += copy.key in self.uses
+        self._residence.keys.append(copy.key)
+        self._note_exit(copy)
+
+    def _note_exit(self, copy: Copy) -> None:
+        if copy.hot:
+            self._exits[copy.key] = self._exits.pop(copy.key, 0) + 1
+            if len(self._exits) > REMEMBERED_EXITS:
+                del self._exits[next(iter(self._exits))]

@@ -1,0 +1,124 @@
+"""What operators see: the answers to the `status`, `explain` and `report` questions.
+
+Times are seconds since the Unix epoch, and sizes are bytes.
+"""
+
+from __future__ import annotations
+
+from msgspec import Struct
+
+
+class Totals(Struct):
+    """Counters since the scheduler started."""
+
+    tasks_finished: int = 0  # users' tasks, counting each step of a fused chain
+    tasks_recomputed: int = 0
+    bytes_copied: int = 0
+    bytes_refetched: int = 0  # copied to a worker that had dropped the same result
+    bytes_dropped: int = 0
+    bytes_spilled: int = 0
+    bytes_read_back: int = 0
+    paused_seconds: float = 0.0
+    drops_unconfirmed: int = 0  # proposed drops that no other holder vouched for in time
+    workers_lost: int = 0
+    policy_errors: int = 0
+
+
+class WorkerView(Struct):
+    name: str
+    address: str
+    host: str
+    state: str  # "running", "paused" or "retiring"
+    paused: str  # the reason
+    slots: int
+    tasks: int  # sent to it and not finished
+    results: int
+    memory_limit: int
+    overhead: int
+    task_memory: int
+    in_memory: int
+    on_disk: int
+    peak: int  # the most that the node has measured itself holding
+    spilled: int
+    read_back: int
+    paused_seconds: float
+
+
+class JobView(Struct):
+    id: str  # "SESSION-JOB"
+    name: str
+    user: str
+    state: str  # "running", "finished", "failed" or "cancelled"
+    started: float
+    seconds: float
+    tasks: int
+    finished: int
+    held: int  # bytes of its results that exist now, counting every copy
+
+
+class ResultView(Struct):
+    name: str
+    user: str
+    size: int
+    copies: int
+    waiters: int
+
+
+class Decision(Struct):
+    time: float
+    action: str  # "add", "drop", "keep", "spill", "recompute", "pause", "resume", "lost", ...
+    name: str  # of the result; "" if it concerns only a worker
+    worker: str
+    reason: str
+
+
+class Status(Struct):
+    time: float
+    started: float
+    recovering: bool
+    clients: int
+    tasks: int  # known to the scheduler, with a fused chain as one
+    policies: list[str]
+    totals: Totals
+    workers: list[WorkerView]
+    jobs: list[JobView]  # the running ones, then the latest ended
+    largest: list[ResultView]
+    hottest: list[ResultView]
+    decisions: list[Decision]  # the latest, oldest first
+    longest_cycle: float = 0.0  # seconds, of the policy loop
+    longest_stall: float = 0.0  # seconds for which the scheduler did not listen
+
+
+class Holder(Struct):
+    worker: str
+    on_disk: bool
+
+
+class Explanation(Struct):
+    """`explain` answers with a list of these: one for each user's task of that name."""
+
+    name: str
+    user: str
+    job: str
+    state: str  # "released", "waiting", "queued", "running", "finished", "failed" or "forgotten"
+    size: int
+    holders: list[Holder]
+    waiter_count: int
+    waiters: list[str]  # the first few
+    decisions: list[Decision]
+
+
+class GroupReport(Struct):
+    name: str
+    tasks: int = 0
+    seconds: float = 0.0  # in tasks
+    peak_bytes: int = 0  # of its results at once, counting every copy
+    bytes_copied: int = 0
+    bytes_spilled: int = 0
+    recomputed: int = 0
+
+
+class Report(Struct):
+    job: JobView
+    peak_bytes: int
+    groups: list[GroupReport]
