@@ -1,13 +1,34 @@
-"""Every setting, defined once. `slackwater.cli` fills them from flags, environment and TOML."""
+"""Every setting, defined once. `slackwater.deploy.sources` fills them in."""
 
 from __future__ import annotations
 
-from dataclasses import dataclass, field
+import math
+from dataclasses import dataclass, field, fields
 from typing import Any
+
+from slackwater.limits import HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
+
+
+class SettingError(ValueError):
+    """A setting is unknown, or has an impossible value. The message names it."""
 
 
 def _setting(default: Any, meaning: str, *, size: bool = False) -> Any:
     return field(default=default, metadata={"help": meaning, "size": size})
+
+
+def _require(settings: object, name: str, holds: bool, rule: str) -> None:
+    if not holds:
+        raise SettingError(f"{name} must be {rule}, not {getattr(settings, name)!r}")
+
+
+def _check_numbers(settings: SchedulerSettings | WorkerSettings) -> None:
+    for setting in fields(settings):
+        name, value = setting.name, getattr(settings, setting.name)
+        if not isinstance(value, str):
+            _require(settings, name, 0 <= value < math.inf, "a finite number of 0 or more")
+        if name in ("port", "dashboard_port"):
+            _require(settings, name, value <= 65535, "at most 65535")
 
 
 @dataclass(frozen=True)
@@ -25,6 +46,17 @@ class SchedulerSettings:
     recovery_wait: float = _setting(10.0, "most seconds to wait for workers after a restart")
     full_timeout: float = _setting(15.0, "seconds with no room anywhere before a job fails")
 
+    def __post_init__(self) -> None:
+        _check_numbers(self)
+        for name in ("host", "state_dir", "policies"):
+            _require(self, name, bool(getattr(self, name)), "given")
+        for name in ("policy_interval", "full_timeout"):
+            _require(self, name, getattr(self, name) > 0, "above 0")
+        least = 2 * HEARTBEAT_SECONDS
+        _require(self, "worker_timeout", self.worker_timeout >= least, f"at least {least:g} s")
+        distinct = self.dashboard_port != self.port or not self.port
+        _require(self, "dashboard_port", distinct, "different from port")
+
 
 @dataclass(frozen=True)
 class WorkerSettings:
@@ -38,3 +70,14 @@ class WorkerSettings:
     spill_at: float = _setting(0.88, "share of usable memory past which results are spilled")
     pause_at: float = _setting(0.95, "share of usable memory past which a stuck worker pauses")
     drain_timeout: float = _setting(60.0, "most seconds to spend draining after SIGTERM")
+
+    def __post_init__(self) -> None:
+        _check_numbers(self)
+        _require(self, "host", bool(self.host), "given")
+        _require(self, "slots", self.slots >= 1, "at least 1")
+        roomy = self.memory_limit >= MIN_MEMORY_LIMIT or not self.memory_limit
+        _require(self, "memory_limit", roomy, f"at least {MIN_MEMORY_LIMIT // MIB} MiB")
+        for name in ("spill_at", "pause_at"):
+            _require(self, name, 0 < getattr(self, name) <= 1, "a share above 0 and at most 1")
+        ordered = self.spill_at < self.pause_at
+        _require(self, "spill_at", ordered, f"below pause_at ({self.pause_at:g})")

@@ -1,0 +1,5 @@
+import sys
+
+from slackwater.cli import main
+
+sys.exit(main())

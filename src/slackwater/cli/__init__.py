@@ -1,0 +1,59 @@
+"""The `slackwater` command. A subcommand's module is imported only when it runs."""
+
+from __future__ import annotations
+
+import importlib
+import logging
+import os
+import signal
+import sys
+from collections.abc import Sequence
+
+from slackwater.cli.parser import build_parser
+from slackwater.deploy.outcome import Outcome
+from slackwater.runtime import StartError
+from slackwater.settings import SettingError
+
+# Commands that read their own arguments.
+DELEGATED = {"demo": "slackwater.bench.demo", "bench": "slackwater.bench.compare"}
+BAD_SETUP, FAILED, INTERRUPTED = 2, 1, 130
+
+
+class CommandError(Exception):
+    """A command could not do what was asked. The message says why."""
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    arguments = list(sys.argv[1:] if argv is None else argv)
+    # A shell starts background jobs with SIGINT ignored, and we are stopped by it.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    outcome_file = None
+    try:
+        if arguments and arguments[0] in DELEGATED:
+            return int(importlib.import_module(DELEGATED[arguments[0]]).main(arguments[1:]))
+        options = build_parser().parse_args(arguments)
+        outcome_file = options.outcome_file
+        _start_logging(options.log_level or os.environ.get("SLACKWATER_LOG_LEVEL") or "warning")
+        module = importlib.import_module(f"slackwater.cli.{options.module}")
+        getattr(module, options.command)(options)
+        sys.stdout.flush()
+    except KeyboardInterrupt:
+        return INTERRUPTED
+    except BrokenPipeError:  # as in `slackwater status | head`
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+    except (CommandError, SettingError, StartError, OSError) as error:
+        message = " ".join(str(error).splitlines())
+        if outcome_file:
+            Outcome(error=message).write(outcome_file)
+        else:
+            print(f"slackwater: {message}", file=sys.stderr)
+        return BAD_SETUP if isinstance(error, SettingError | StartError) else FAILED
+    return 0
+
+
+def _start_logging(level: str) -> None:
+    name = level.strip().upper()
+    number = int(name) if name.isdecimal() else logging.getLevelNamesMapping().get(name)
+    if number is None:
+        raise SettingError(f"log_level must be debug, info, warning or error, not {level!r}")
+    logging.basicConfig(level=number, format="%(asctime)s %(levelname)s %(name)s: %(message)s")

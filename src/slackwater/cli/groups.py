@@ -1,0 +1,78 @@
+"""`slackwater up` and `slackwater nodes`."""
+
+from __future__ import annotations
+
+import argparse
+import contextlib
+import logging
+import os
+import signal
+import time
+from dataclasses import asdict, replace
+
+from slackwater.cli import CommandError
+from slackwater.cli.locate import scheduler_address, wait_for_token
+from slackwater.deploy import machine
+from slackwater.deploy import nodes as node_group
+from slackwater.deploy.local import LocalCluster
+from slackwater.deploy.sources import load
+from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
+from slackwater.net.tokens import TOKEN_VARIABLE
+from slackwater.observe.text import size_text
+from slackwater.settings import SchedulerSettings, SettingError, WorkerSettings
+
+
+def up(options: argparse.Namespace) -> None:
+    scheduler = load(SchedulerSettings, vars(options), options.config, {"state_dir": os.devnull})
+    worker = load(WorkerSettings, vars(options) | {"port": 0}, options.config)
+    settings = asdict(worker) | asdict(scheduler)
+    del settings["name"], settings["port"]
+    settings["memory_limit"] = worker.memory_limit or "auto"
+    if scheduler.state_dir == os.devnull:
+        del settings["state_dir"]
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with (
+        contextlib.suppress(KeyboardInterrupt),
+        LocalCluster(
+            n_workers=options.nodes,
+            scheduler_port=scheduler.port,
+            silence_logs=logging.root.level,
+            config=options.config,
+            **settings,
+        ) as cluster,
+    ):
+        each = size_text(cluster.worker_settings.memory_limit)
+        print(f"Scheduler at {cluster.scheduler_address}")
+        print(f"Workers: {len(cluster.workers)} of {each}")
+        print("`slackwater status` shows the dashboard's link. Ctrl-C stops all.", flush=True)
+        while cluster.is_serving:
+            time.sleep(POLL_SECONDS)
+
+
+def nodes(options: argparse.Namespace) -> None:
+    settings = load(WorkerSettings, vars(options), options.config)
+    count = node_group.default_count(settings) if options.nodes is None else options.nodes
+    if not count:
+        raise SettingError("nodes must be at least 1")
+    node_group.check_count(count)
+    prefix = settings.name or f"{os.uname().nodename.partition('.')[0]}-{os.getpid()}"
+    settings = replace(node_group.with_memory_share(settings, count), name=prefix)
+    address = scheduler_address(options.address, options.config)
+    machine.raise_file_limit()
+    environment = node_group.child_environment(
+        {TOKEN_VARIABLE: wait_for_token(address), "SLACKWATER_LOG_LEVEL": str(logging.root.level)}
+    )
+    terminated: list[int] = []
+    signal.signal(signal.SIGTERM, lambda number, _: terminated.append(number))
+    with contextlib.closing(Supervisor(settings.spill_dir)) as supervisor:
+        for index in range(count):
+            node_group.start_node(supervisor, address, settings, index, environment)
+        while supervisor.names() and not terminated:
+            time.sleep(POLL_SECONDS)
+            supervisor.check()
+        supervisor.drain(supervisor.names())
+        deadline = time.monotonic() + settings.drain_timeout + node_group.EXIT_SECONDS
+        while supervisor.names():
+            if time.monotonic() > deadline:
+                raise CommandError(f"{len(supervisor.names())} workers did not drain in time")
+            time.sleep(POLL_SECONDS)

@@ -1,0 +1,95 @@
+"""Finds the scheduler's address and the cluster's token."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import os
+import time
+from pathlib import Path
+
+from slackwater.deploy import machine
+from slackwater.deploy.sources import load
+from slackwater.net.links import (
+    Purpose,
+    WrongToken,
+    WrongVersion,
+    connect,
+    format_address,
+    parse_address,
+)
+from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token
+from slackwater.runtime import StartError
+from slackwater.settings import SchedulerSettings, SettingError
+
+log = logging.getLogger(__name__)
+
+PUBLISH_SECONDS = 2.0  # a scheduler listens a moment before it publishes its token
+QUIET_SECONDS = 5.0
+
+
+def scheduler_address(given: str | None, config: str | None = None) -> str:
+    """As "host:port". By default, where a scheduler with this machine's settings listens."""
+    text = given or os.environ.get("SLACKWATER_ADDRESS", "").strip()
+    if not text:
+        settings = load(SchedulerSettings, {}, config)
+        text = format_address(machine.reachable_name(settings.host), settings.port)
+    try:
+        return format_address(*parse_address(text))
+    except ValueError as error:
+        raise SettingError(str(error)) from None
+
+
+def given_token() -> str:
+    return os.environ.get(TOKEN_VARIABLE, "").strip()
+
+
+def kept_token(state_dir: str) -> str:
+    """A token of the scheduler's own making, which stays the same across its restarts."""
+    path = Path(state_dir, "token")
+    try:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+") as file:
+            facts = os.fstat(file.fileno())
+            if facts.st_uid != os.geteuid() or facts.st_mode & 0o077:
+                raise StartError(f"{path} must be readable by this user only; delete it")
+            token = file.read().strip()
+            if not token:
+                token = new_token()
+                print(token, file=file, flush=True)
+                os.fsync(file.fileno())
+    except OSError as error:
+        raise StartError(f"can't use the state folder {state_dir}: {error.strerror}") from None
+    return token
+
+
+def wait_for_token(address: str) -> str:
+    return given_token() or asyncio.run(_published_token(address))
+
+
+async def _published_token(address: str) -> str:
+    """Waits for a token that the scheduler accepts: a killed one leaves its own behind."""
+    _, port = parse_address(address)
+    warn_at, refuse_at = time.monotonic() + QUIET_SECONDS, None
+    while True:
+        token = find_token(port) or new_token()
+        try:
+            (await connect(address, token, Purpose.DATA)).close()
+        except WrongVersion as error:
+            raise StartError(str(error)) from None
+        except WrongToken:
+            if refuse_at:
+                raise StartError(
+                    f"no token for the scheduler at {address}: set {TOKEN_VARIABLE} to the "
+                    "cluster's token, which is in the scheduler's state folder if it made one"
+                ) from None
+            refuse_at = time.monotonic() + PUBLISH_SECONDS
+            while time.monotonic() < refuse_at and find_token(port) in (None, token):
+                await asyncio.sleep(0.05)
+        except OSError as error:
+            if time.monotonic() > warn_at:
+                log.warning("waiting for the scheduler at %s: %s", address, error)
+                warn_at = float("inf")
+            await asyncio.sleep(0.2)
+        else:
+            return token

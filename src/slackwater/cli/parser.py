@@ -1,0 +1,111 @@
+"""The commands and their flags."""
+
+from __future__ import annotations
+
+import argparse
+from collections.abc import Collection
+from dataclasses import fields
+from pathlib import Path
+from typing import Any, NoReturn
+
+from slackwater import __version__
+from slackwater.deploy.sources import ROLES, Settings, flag_of, unknown
+from slackwater.settings import SchedulerSettings, SettingError, WorkerSettings
+
+ADDRESS_HELP = "the scheduler, as tcp://HOST:PORT (default: SLACKWATER_ADDRESS, else this machine)"
+UP_HELP = {"state_dir": "folder where accepted jobs are kept (default: a temporary one)"}
+MANY_HELP = {
+    "name": "start of the workers' names",
+    "memory_limit": "each worker's memory cap (default: a share of the machine)",
+    "spill_dir": "folder on a real disk, under which each worker gets its own",
+}
+
+
+class Parser(argparse.ArgumentParser):
+    """Reports a mistake in one line, and takes no abbreviations."""
+
+    def __init__(self, **options: Any) -> None:
+        super().__init__(allow_abbrev=False, **options)
+
+    def error(self, message: str) -> NoReturn:
+        raise SettingError(f"{message} (see {self.prog} --help)")
+
+    def parse_known_args(self, args: Any = None, namespace: Any = None) -> Any:
+        options, extra = super().parse_known_args(args, namespace)
+        for word in extra:
+            if word.startswith("--"):
+                raise unknown("option", word.partition("=")[0], self._option_string_actions)
+        return options, extra
+
+
+def build_parser() -> Parser:
+    parser = Parser(prog="slackwater", description="A task-graph cluster that holds its memory cap")
+    parser.add_argument("--version", action="version", version=f"slackwater {__version__}")
+    commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
+
+    def command(name: str, module: str, meaning: str) -> Parser:
+        added = commands.add_parser(name, help=meaning, description=meaning)
+        added.set_defaults(module=module, outcome_file=None, log_level=None)
+        return added
+
+    def server(name: str, module: str, meaning: str) -> Parser:
+        added = command(name, module, meaning)
+        added.add_argument("--config", metavar="FILE", help="TOML file of settings")
+        added.add_argument("--log-level", metavar="LEVEL", help="debug, info, warning or error")
+        added.add_argument("--outcome-file", type=Path, help=argparse.SUPPRESS)
+        return added
+
+    def question(name: str, meaning: str) -> Parser:
+        added = command(name, "questions", meaning)
+        added.add_argument("--address", help=ADDRESS_HELP)
+        added.add_argument("--timeout", type=float, default=5, help="seconds to wait to connect")
+        added.add_argument("--json", action="store_true", help="print JSON")
+        return added
+
+    _add_settings(server("scheduler", "servers", "run the scheduler"), SchedulerSettings)
+
+    worker = server("worker", "servers", "run one worker")
+    worker.add_argument("address", nargs="?", help=ADDRESS_HELP)
+    _add_settings(worker, WorkerSettings)
+
+    nodes = server("nodes", "groups", "run many workers here, and restart those that die")
+    nodes.add_argument("address", nargs="?", help=ADDRESS_HELP)
+    _add_settings(nodes, WorkerSettings, MANY_HELP | {"port": "the first worker's port"})
+
+    up = server("up", "groups", "run a whole cluster on this machine")
+    _add_settings(up, SchedulerSettings, UP_HELP)
+    _add_settings(up, WorkerSettings, MANY_HELP, without=("host", "port", "name"))
+
+    for many in (nodes, up):
+        meaning = "how many workers (default: as the cores and memory allow)"
+        many.add_argument("--nodes", type=int, metavar="N", help=meaning)
+
+    status = question("status", "show workers, jobs, and the largest and hottest results")
+    status.add_argument("--all", action="store_true", help="list every worker")
+    explain = question("explain", "show who holds and waits for a result, and what befell it")
+    explain.add_argument("key", metavar="KEY")
+    retire = question("retire", "move workers' results elsewhere, then stop them")
+    retire.add_argument("names", metavar="NAME", nargs="+")
+    question("cancel", "cancel a job").add_argument("job", metavar="JOB")
+    question("report", "show what a job cost, by task group").add_argument("job", metavar="JOB")
+
+    commands.add_parser("demo", help="run a nightly job on a local cluster, and check it")
+    commands.add_parser("bench", help="compare with dask.distributed on this machine")
+    return parser
+
+
+def _add_settings(
+    parser: Parser,
+    kind: type[Settings],
+    meanings: dict[str, str] | None = None,
+    without: Collection[str] = (),
+) -> None:
+    group = parser.add_argument_group(f"{ROLES[kind]} settings")
+    for setting in fields(kind):
+        if setting.name not in without:
+            default = f" (default: {setting.default})" if setting.default else ""
+            group.add_argument(
+                flag_of(setting.name),
+                metavar="SIZE" if setting.metadata["size"] else setting.name.split("_")[-1].upper(),
+                help=(meanings or {}).get(setting.name, setting.metadata["help"] + default),
+            )

@@ -1,0 +1,52 @@
+"""`slackwater scheduler` and `slackwater worker`."""
+
+from __future__ import annotations
+
+import argparse
+import contextlib
+from dataclasses import replace
+
+from slackwater.cli.locate import given_token, kept_token, scheduler_address, wait_for_token
+from slackwater.deploy import machine
+from slackwater.deploy.outcome import Outcome
+from slackwater.deploy.sources import load
+from slackwater.net.links import format_address
+from slackwater.net.tokens import published_token
+from slackwater.settings import SchedulerSettings, WorkerSettings
+
+
+def scheduler(options: argparse.Namespace) -> None:
+    settings = load(SchedulerSettings, vars(options), options.config)
+    from slackwater.runtime.scheduler import run_scheduler
+
+    machine.raise_file_limit()
+    token = given_token() or kept_token(settings.state_dir)
+    with contextlib.ExitStack() as stack:
+
+        def ready(port: int, dashboard_port: int) -> None:
+            if not given_token():
+                stack.enter_context(published_token(port, token))
+            if options.outcome_file:
+                Outcome(port, dashboard_port).write(options.outcome_file)
+            else:
+                address = format_address(machine.reachable_name(settings.host), port)
+                print(f"Scheduler at tcp://{address}", flush=True)
+
+        run_scheduler(settings, token, ready)
+
+
+def worker(options: argparse.Namespace) -> None:
+    settings = load(WorkerSettings, vars(options), options.config)
+    address = scheduler_address(options.address, options.config)
+    from slackwater.runtime.worker import run_worker
+
+    machine.raise_file_limit()
+    if not settings.memory_limit:
+        settings = replace(settings, memory_limit=machine.memory_limit())
+    token = wait_for_token(address)
+    with contextlib.ExitStack() as stack:
+        if not settings.spill_dir:
+            from slackwater.deploy.scratch import scratch_folder
+
+            settings = replace(settings, spill_dir=str(stack.enter_context(scratch_folder())))
+        run_worker(address, settings, token)

@@ -1,0 +1,72 @@
+"""Many workers on one machine, each with its own name, spill folder and share of memory."""
+
+from __future__ import annotations
+
+import os
+import sys
+from collections.abc import Mapping
+from dataclasses import replace
+
+from slackwater.deploy import machine
+from slackwater.deploy.sources import as_flags
+from slackwater.deploy.supervisor import Supervisor
+from slackwater.limits import MIB, MIN_MEMORY_LIMIT
+from slackwater.settings import SettingError, WorkerSettings
+
+WORKERS_SHARE = 0.8  # of the machine; the rest is for the system, a scheduler and clients
+COMFORTABLE_MEMORY = 512 * MIB
+MOST_NODES = 4096
+EXIT_SECONDS = 10.0  # allowed for a worker to exit, after its time to drain
+
+
+def default_count(settings: WorkerSettings) -> int:
+    """As many workers as both the cores and the memory allow."""
+    by_memory = _memory_for_workers() // (settings.memory_limit or COMFORTABLE_MEMORY)
+    return max(1, min(machine.cores() // settings.slots, by_memory))
+
+
+def check_count(count: int) -> None:
+    if not 0 <= count <= MOST_NODES:
+        raise SettingError(f"the number of workers must be from 0 to {MOST_NODES}, not {count}")
+
+
+def with_memory_share(settings: WorkerSettings, count: int) -> WorkerSettings:
+    """Divides the machine among `count` workers, unless their cap is given."""
+    if settings.memory_limit:
+        return settings
+    share = _memory_for_workers() // max(count, 1)
+    if share < MIN_MEMORY_LIMIT:
+        raise SettingError(
+            f"{count} workers would get {share // MIB} MiB each of this machine's memory, and "
+            f"need at least {MIN_MEMORY_LIMIT // MIB} MiB; start fewer, or set memory_limit"
+        )
+    return replace(settings, memory_limit=share)
+
+
+def child_environment(extra: Mapping[str, str]) -> dict[str, str]:
+    """Lets children import whatever this process can."""
+    path = os.pathsep.join(os.path.abspath(entry) for entry in sys.path)
+    return {**os.environ, "PYTHONPATH": path, **extra}
+
+
+def start_node(
+    supervisor: Supervisor,
+    address: str,
+    settings: WorkerSettings,
+    index: int,
+    environment: Mapping[str, str],
+    restart: bool = True,
+) -> str:
+    """Starts worker number `index`, and returns its name."""
+    own = replace(
+        settings,
+        name=f"{settings.name}-{index}" if settings.name else str(index),
+        port=settings.port and settings.port + index,
+        spill_dir=str(supervisor.folder / f"spill-{index}"),
+    )
+    supervisor.start(own.name, ["worker", address, *as_flags(own)], environment, restart)
+    return own.name
+
+
+def _memory_for_workers() -> int:
+    return int(machine.memory_limit() * WORKERS_SHARE)

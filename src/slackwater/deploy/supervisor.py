@@ -1,0 +1,182 @@
+"""Runs `slackwater` commands as child processes, restarts those that die, and cleans up."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import logging
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from slackwater.deploy import janitor
+from slackwater.deploy.outcome import Outcome
+from slackwater.deploy.scratch import scratch_folder
+from slackwater.runtime import StartError
+
+log = logging.getLogger(__name__)
+
+FIRST_BACKOFF_SECONDS = 0.5
+LONGEST_BACKOFF_SECONDS = 30.0
+SETTLED_SECONDS = 30.0  # a process that lived this long had started well
+POLL_SECONDS = 0.1
+
+# The child tells the janitor of itself, so that there is no instant when it is unknown.
+_ANNOUNCE_THEN_RUN = ["/bin/sh", "-c", 'echo "+$$" >&0; exec "$@" </dev/null', "slackwater"]
+
+Process = subprocess.Popen[bytes]
+
+
+@dataclass
+class Child:
+    name: str
+    arguments: list[str]
+    environment: Mapping[str, str]
+    outcome_file: Path
+    restart: bool
+    process: Process | None = None  # None while it waits to be started again
+    started_at: float = 0.0
+    starts: int = 0
+    due_at: float = 0.0
+    backoff: float = FIRST_BACKOFF_SECONDS
+
+
+class Supervisor:
+    """Each child leads its own process group. One that exits with status 0 stays stopped."""
+
+    def __init__(self, parent_folder: str = "") -> None:
+        self._children: dict[str, Child] = {}
+        self._failure = ""
+        self._lock = threading.RLock()
+        self._closed = threading.Event()
+        self._owner = os.getpid()
+        self._added = 0
+        with contextlib.ExitStack() as stack:
+            self._janitor = stack.enter_context(
+                subprocess.Popen(
+                    [sys.executable, "-I", "-S", janitor.__file__, str(self._owner)],
+                    stdin=subprocess.PIPE,
+                    stdout=subprocess.DEVNULL,
+                    bufsize=0,
+                    start_new_session=True,
+                )
+            )
+            stack.callback(self._janitor.kill)
+            self.folder = stack.enter_context(scratch_folder(parent_folder))
+            self._tell_janitor(json.dumps([str(self.folder), None]))
+            self._cleanup = stack.pop_all()
+        threading.Thread(target=self._watch, name="slackwater-supervisor", daemon=True).start()
+
+    def start(
+        self, name: str, arguments: list[str], environment: Mapping[str, str], restart: bool = True
+    ) -> Child:
+        with self._lock:
+            if self._closed.is_set():
+                raise RuntimeError("the cluster is closed")
+            self._added += 1
+            outcome_file = self.folder / f"outcome-{self._added}"
+            child = Child(name, arguments, environment, outcome_file, restart)
+            self._spawn(child)
+            self._children[name] = child
+            return child
+
+    def processes(self) -> dict[str, Process]:
+        with self._lock:
+            return {name: each.process for name, each in self._children.items() if each.process}
+
+    def names(self) -> list[str]:
+        """The children that are running, or will be started again."""
+        with self._lock:
+            return list(self._children)
+
+    def check(self) -> None:
+        """Raises StartError, once, if a child was refused when it first started."""
+        with self._lock:
+            failure, self._failure = self._failure, ""
+        if failure:
+            raise StartError(failure)
+
+    def drain(self, names: list[str]) -> None:
+        """Asks these children to stop in their own time, and for good."""
+        with self._lock:
+            for child in filter(None, map(self._children.get, names)):
+                child.restart = False
+                if child.process:
+                    child.process.terminate()
+                else:
+                    del self._children[child.name]
+
+    def remove_afterwards(self, path: Path, if_holds: str) -> None:
+        self._tell_janitor(json.dumps([str(path), if_holds]))
+        self._cleanup.callback(janitor.remove, str(path), if_holds)
+
+    def close(self) -> None:
+        if os.getpid() != self._owner:  # a fork inherits exit handlers, but not the cluster
+            return
+        with self._lock:
+            self._closed.set()
+            by_pid = {process.pid: process for process in self.processes().values()}
+            janitor.end_groups(by_pid, lambda pid: by_pid[pid].poll() is not None)
+            for process in by_pid.values():
+                process.wait()
+            self._children.clear()
+            self._cleanup.close()
+
+    def _spawn(self, child: Child) -> None:
+        child.outcome_file.unlink(missing_ok=True)
+        command = [sys.executable, "-P", "-m", "slackwater", *child.arguments]
+        child.process = subprocess.Popen(
+            [*_ANNOUNCE_THEN_RUN, *command, f"--outcome-file={child.outcome_file}"],
+            stdin=self._janitor.stdin,
+            env=child.environment,
+            start_new_session=True,
+        )
+        child.started_at = time.monotonic()
+        child.starts += 1
+
+    def _tell_janitor(self, line: str) -> None:
+        assert self._janitor.stdin
+        with contextlib.suppress(BrokenPipeError):
+            self._janitor.stdin.write(f"{line}\n".encode())
+
+    def _watch(self) -> None:
+        while not self._closed.wait(POLL_SECONDS):
+            with self._lock:
+                for child in list(self._children.values()):
+                    if child.process is None and time.monotonic() >= child.due_at:
+                        self._start_again(child)
+                    elif child.process and child.process.poll() is not None:
+                        self._bury(child, child.process)
+
+    def _start_again(self, child: Child) -> None:
+        try:
+            self._spawn(child)
+        except OSError as error:
+            self._back_off(child, f"could not be started ({error})")
+
+    def _bury(self, child: Child, process: Process) -> None:
+        janitor.signal_group(process.pid, signal.SIGKILL)
+        self._tell_janitor(f"-{process.pid}")
+        child.process, status = None, process.returncode
+        refusal = Outcome.read(child.outcome_file).error
+        settled = time.monotonic() - child.started_at >= SETTLED_SECONDS
+        if refusal and child.starts == 1 and not settled:
+            self._failure, child.restart = self._failure or refusal, False
+        if status == 0 or not child.restart:
+            del self._children[child.name]
+            return
+        if settled:
+            child.backoff = FIRST_BACKOFF_SECONDS
+        how = f"was ended by signal {-status}" if status < 0 else f"exited with status {status}"
+        self._back_off(child, f"stopped ({refusal})" if refusal else how)
+
+    def _back_off(self, child: Child, what_happened: str) -> None:
+        log.warning("%r %s; starting it again in %g s", child.name, what_happened, child.backoff)
+        child.due_at = time.monotonic() + child.backoff
+        child.backoff = min(2 * child.backoff, LONGEST_BACKOFF_SECONDS)

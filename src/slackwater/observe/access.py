@@ -1,0 +1,31 @@
+"""Who may see the dashboard. Light enough for any process to import."""
+
+from __future__ import annotations
+
+import hmac
+import ipaddress
+import socket
+
+from slackwater.net.addresses import format_address
+
+
+def dashboard_key(token: str) -> str:
+    """Opens the dashboard and metrics. It can't run code, and does not reveal the token."""
+    return hmac.new(
+        token.encode(errors="surrogateescape"), b"slackwater dashboard key", "sha256"
+    ).hexdigest()[:32]
+
+
+def scheme_for(host: str) -> str:
+    """The protocol for a dashboard reached at `host`: plain HTTP never leaves the machine."""
+    try:
+        found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+    except socket.gaierror:
+        return "https"
+    local = all(ipaddress.ip_address(address[0]).is_loopback for *_, address in found)
+    return "http" if local else "https"
+
+
+def dashboard_link(host: str, port: int, token: str) -> str:
+    # Browsers don't send what follows "#", so the key reaches no log or referrer.
+    return f"{scheme_for(host)}://{format_address(host, port)}/#key={dashboard_key(token)}"

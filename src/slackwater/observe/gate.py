@@ -1,0 +1,78 @@
+"""Accepts the dashboard's connections: HTTP on loopback, HTTPS elsewhere, and never too many.
+
+The dashboard shares the scheduler's process, so strangers must not use up its descriptors.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Callable
+from functools import cached_property
+
+from slackwater.limits import STALL_SECONDS
+from slackwater.net.certificate import make_certificate
+from slackwater.net.tls import Certificate
+from slackwater.observe.access import scheme_for
+
+MOST_CONNECTIONS = 128
+
+
+class Gate:
+    def __init__(self, host: str, port: int, protocol: Callable[[], asyncio.Protocol]) -> None:
+        family, *_, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        self._socket = socket.create_server(address, family=family)
+        self._socket.setblocking(False)
+        self.port: int = self._socket.getsockname()[1]
+        self._protocol = protocol
+        self._connections: list[asyncio.Task[asyncio.Transport | None]] = []
+        self._accepting = asyncio.create_task(self._accept())
+
+    async def close(self) -> None:
+        self._accepting.cancel()
+        for connection in self._connections:
+            _end(connection)
+        await asyncio.gather(self._accepting, *self._connections, return_exceptions=True)
+        self._socket.close()
+
+    @cached_property
+    def _certificate(self) -> Certificate:
+        return Certificate(make_certificate())
+
+    async def _accept(self) -> None:
+        while True:
+            try:
+                peer, _ = await asyncio.get_running_loop().sock_accept(self._socket)
+            except OSError:  # out of descriptors, or the peer has left
+                await asyncio.sleep(0.1)
+                continue
+            self._connections = [each for each in self._connections if _is_open(each)]
+            if len(self._connections) >= MOST_CONNECTIONS:
+                _end(self._connections.pop(0))  # the oldest, so idlers can't shut others out
+            self._connections.append(asyncio.create_task(self._open(peer)))
+            await asyncio.sleep(0)
+
+    async def _open(self, peer: socket.socket) -> asyncio.Transport | None:
+        with contextlib.suppress(OSError):  # such as a browser that distrusts the certificate
+            secure = scheme_for(peer.getsockname()[0]) == "https"
+            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+                self._protocol,
+                peer,
+                ssl=self._certificate.context if secure else None,
+                ssl_handshake_timeout=STALL_SECONDS if secure else None,
+            )
+            return transport
+        return None
+
+
+def _is_open(connection: asyncio.Task[asyncio.Transport | None]) -> bool:
+    if not connection.done():
+        return True
+    transport = connection.result()
+    return transport is not None and not transport.is_closing()
+
+
+def _end(connection: asyncio.Task[asyncio.Transport | None]) -> None:
+    if not connection.cancel() and (transport := connection.result()):
+        transport.abort()

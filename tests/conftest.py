@@ -1,0 +1,24 @@
+import sys
+from pathlib import Path
+
+import pytest
+
+# LocalCluster passes sys.path on, so workers can import what tests define.
+TESTS = Path(__file__).parent
+sys.path[:0] = [str(TESTS), str(TESTS.parent)]
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    from slackwater.deploy import LocalCluster
+
+    with LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="384MiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def client(cluster):
+    from slackwater.client import Client
+
+    with Client(cluster, set_as_default=False) as client:
+        yield client
