@@ -143,6 +143,7 @@ class Channel(asyncio.BufferedProtocol):
         while (message := self._take_frame(decoder, limit)) is _INCOMPLETE:
             self._awaiting_frame_since = self._loop.time()
             await self._wait_for_bytes()
+        self._resume_reading()  # so that a close is noticed while the channel sits in a pool
         return message
 
     async def pump(
@@ -185,6 +186,7 @@ class Channel(asyncio.BufferedProtocol):
                 while self._filled < len(target):
                     self._target = target
                     await self._wait_for_bytes()
+            self._resume_reading()
         except BaseException:
             self._target = None
             self.abort()
@@ -240,12 +242,15 @@ class Channel(asyncio.BufferedProtocol):
         self._reader = self._loop.create_future()
         try:
             self._raise_if_failed()
-            if self._paused:
-                self._paused = False
-                (self._tls or self._transport).resume_reading()
+            self._resume_reading()
             await self._reader
         finally:
             self._reader = self._awaiting_frame_since = None
+
+    def _resume_reading(self) -> None:
+        if self._paused and self._end < len(self._buffer) and not self.closed:
+            self._paused = False
+            (self._tls or self._transport).resume_reading()
 
     async def start_tls(self, session: TlsSession) -> None:
         """Encrypts all that follows. The peer must not have sent its first TLS bytes yet."""

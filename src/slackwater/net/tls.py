@@ -80,10 +80,7 @@ class TlsLayer(asyncio.Protocol):
         self._shaking = True
         self._settled = asyncio.Event()
         self._error: Exception | None = None
-        # uvloop picks its read callback for the protocol's kind when reading starts.
-        transport.pause_reading()
         transport.set_protocol(self)
-        transport.resume_reading()
 
     async def handshake(self) -> None:
         """Returns when the handshake is done or the connection is lost."""
@@ -148,7 +145,7 @@ class TlsLayer(asyncio.Protocol):
             try:
                 with cast(memoryview, self._inner.get_buffer(-1)) as room:
                     size = min(len(room), _RECORD_BYTES)
-                    count = cast(int, self._cipher.read(size, room))  # type: ignore[arg-type]
+                    count = cast(int, self._cipher.read(size, room))
             except ssl.SSLWantReadError:
                 continue
             except ssl.SSLError as error:

@@ -1,0 +1,245 @@
+import asyncio
+import contextlib
+import os
+import random
+import resource
+import socket
+import sqlite3
+import subprocess
+import sys
+
+import pytest
+import uvloop
+import xxhash
+
+from slackwater.limits import MIB
+from slackwater.net.channel import wrap
+from slackwater.protocol.base import KEY_MASK, as_checksum
+from slackwater.runtime import StartError
+from slackwater.runtime import journal as journal_module
+from slackwater.runtime.journal import Journal
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "missing" / "state"
+
+
+@pytest.fixture
+def journal(folder, monkeypatch):
+    monkeypatch.setattr(journal_module, "RETRY_SECONDS", 0.02)
+    with contextlib.closing(Journal(folder)) as journal:
+        yield journal
+
+
+def write(journal, entries):
+    done = asyncio.get_running_loop().create_future()
+    journal.write(entries, lambda: done.set_result(None))
+    return done
+
+
+def write_now(journal, entries):
+    async def main():
+        await write(journal, entries)
+
+    uvloop.run(main())
+
+
+def reload(folder):
+    with contextlib.closing(Journal(folder)) as journal:
+        return list(journal.load())
+
+
+async def upload(journal, key, data, checksum=None):
+    near, far = [await wrap(sock) for sock in socket.socketpair()]
+    checksum = checksum or as_checksum(xxhash.xxh3_64_intdigest(data))
+    sending = asyncio.create_task(near.send_bytes(memoryview(data + b"next")))
+    outcome = await journal.receive_blob(key, len(data), checksum, far)
+    assert await far.receive_exactly(4) == b"next"
+    await sending
+    near.close()
+    far.close()
+    return outcome
+
+
+@contextlib.contextmanager
+def full_disk():
+    before = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (MIB, before[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, before)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rows_match_a_plain_list(journal, folder, seed):
+    rng, expected, finished = random.Random(seed), [], []
+
+    async def main():
+        for call in range(200):
+            entries = []
+            for _ in range(rng.randrange(6)):
+                shelf, name = rng.randrange(3), rng.choice([0, 1, 2, 3, KEY_MASK])
+                blob = None if rng.random() < 0.2 else rng.randbytes(rng.randrange(20))
+                entries.append((shelf, name, blob))
+                if blob is None:
+                    expected[:] = [row for row in expected if row[:2] != (shelf, name)]
+                else:
+                    expected.append((shelf, name, blob))
+            journal.write(entries, lambda call=call: finished.append(call))
+            if rng.random() < 0.1:
+                await write(journal, [])
+                assert list(journal.load()) == expected
+        journal.close()
+        await asyncio.sleep(0.01)
+
+    uvloop.run(main())
+    assert finished == list(range(200))
+    assert reload(folder) == expected
+
+
+def test_a_call_may_hold_more_rows_than_a_statement(journal):
+    rows = [(1, name, b"x") for name in range(40_000)]
+    write_now(journal, rows)
+    assert list(journal.load()) == rows
+    write_now(journal, [(1, name, None) for name in range(39_999)])
+    assert list(journal.load()) == rows[-1:]
+
+
+def test_space_is_given_back(journal, folder):
+    write_now(journal, [(0, name, bytes(MIB)) for name in range(40)])
+    write_now(journal, [(0, name, None) for name in range(40)])
+    for name in range(3):
+        write_now(journal, [(0, name, b"small")])
+    assert sum(path.stat().st_size for path in folder.iterdir()) < 6 * MIB
+
+
+WRITER = """
+import asyncio, itertools, os, sys
+from slackwater.runtime.journal import Journal
+
+async def main():
+    journal = Journal(sys.argv[1])
+    for call in itertools.count():
+        entries = [(0, call, bytes(3000)), (1, 0, None), (1, 0, b"%d" % call)]
+        journal.write(entries, lambda call=call: os.write(1, b"%d\\n" % call))
+        await asyncio.sleep(0.0002)
+
+asyncio.run(main())
+"""
+
+
+def test_a_kill_leaves_a_prefix_with_all_that_was_acknowledged(folder):
+    with subprocess.Popen([sys.executable, "-c", WRITER, folder], stdout=subprocess.PIPE) as child:
+        lines = [child.stdout.readline() for _ in range(200)]
+        child.kill()
+        acknowledged = int([*lines, *child.stdout][-1])
+    *rows, last = reload(folder)
+    assert [name for _, name, _ in rows] == list(range(len(rows)))
+    assert last == (1, 0, b"%d" % (len(rows) - 1))
+    assert len(rows) > acknowledged
+
+
+def test_a_full_disk_delays_writes_and_loses_none(journal):
+    async def main():
+        assert await upload(journal, 5, b"blob") == ""
+        with full_disk():
+            first = write(journal, [(0, 1, bytes(4 * MIB))])
+            journal.delete_blobs([5])
+            second = write(journal, [(0, 2, b"later")])
+            while not journal.error:
+                await asyncio.sleep(0.01)
+            assert not first.done() and not second.done()
+            assert not journal.has_blob(5)
+            assert await upload(journal, 5, b"again") == ""  # before its deletion is carried out
+        await second
+        assert first.done()
+
+    uvloop.run(main())
+    assert journal.error == ""
+    assert list(journal.load()) == [(0, 1, bytes(4 * MIB)), (0, 2, b"later")]
+    with journal.open_blob(5) as file:
+        assert file.read() == b"again"
+
+
+def test_closing_on_a_full_disk_returns_and_acknowledges_nothing(journal, folder):
+    async def main():
+        with full_disk():
+            done = write(journal, [(0, 1, bytes(4 * MIB))])
+            journal.close()
+        await asyncio.sleep(0.01)
+        assert not done.done()
+
+    uvloop.run(main())
+    assert reload(folder) == []
+
+
+def test_the_folder_is_private_and_takes_one_scheduler(journal, folder):
+    assert folder.stat().st_mode & 0o777 == 0o700
+    with pytest.raises(StartError, match="in use by another scheduler"):
+        Journal(folder)
+    journal.close()
+    assert reload(folder) == []
+
+
+def test_a_folder_that_cannot_be_made_is_refused(tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(StartError, match="can't be used"):
+        Journal(tmp_path / "file" / "state")
+
+
+def test_a_later_format_is_refused(journal, folder):
+    journal.close()
+    with contextlib.closing(sqlite3.connect(folder / "journal.sqlite")) as database:
+        database.execute("PRAGMA user_version = 99")
+    with pytest.raises(StartError, match="format 99"):
+        Journal(folder)
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda data: b"not a database" * 100,
+        lambda data: data[: len(data) // 2],
+        lambda data: data.replace(b"row 77 ", b"row 78 ", 1),
+    ],
+    ids=["overwritten", "truncated", "one byte"],
+)
+def test_damage_is_refused(journal, folder, damage):
+    write_now(journal, [(0, name, b"row %d " % name * 50) for name in range(200)])
+    journal.close()
+    path = folder / "journal.sqlite"
+    path.write_bytes(damage(path.read_bytes()))
+    with pytest.raises(StartError, match="damaged"):
+        reload(folder)
+
+
+@pytest.mark.parametrize("size", [0, 10, MIB, 17 * MIB + 3])
+def test_a_blob_survives_a_restart_until_deleted(journal, folder, size):
+    data = random.Random(size).randbytes(size)
+    assert uvloop.run(upload(journal, KEY_MASK, data)) == ""
+    journal.close()
+    (folder / "blobs" / "crashed.part").touch()
+    with contextlib.closing(Journal(folder)) as journal:
+        assert journal.blob_keys() == [KEY_MASK] and journal.has_blob(KEY_MASK)
+        with journal.open_blob(KEY_MASK) as file:
+            assert file.read() == data
+        journal.delete_blobs([KEY_MASK, 404])
+        assert journal.blob_keys() == [] and journal.open_blob(KEY_MASK) is None
+    assert os.listdir(folder / "blobs") == []
+
+
+def test_a_failed_upload_is_read_to_its_end_and_leaves_nothing(journal, folder):
+    async def main():
+        assert "checksum" in await upload(journal, 1, bytes(3 * MIB), checksum=7)
+        with full_disk():
+            assert "can't write" in await upload(journal, 2, bytes(3 * MIB))
+        near, far = [await wrap(sock) for sock in socket.socketpair()]
+        near.write(bytes(2 * MIB))
+        near.close()
+        with pytest.raises(ConnectionError):
+            await journal.receive_blob(3, 3 * MIB, 7, far)
+
+    uvloop.run(main())
+    assert os.listdir(folder / "blobs") == []
