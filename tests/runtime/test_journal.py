@@ -110,8 +110,7 @@ def test_a_call_may_hold_more_rows_than_a_statement(journal):
 def test_space_is_given_back(journal, folder):
     write_now(journal, [(0, name, bytes(MIB)) for name in range(40)])
     write_now(journal, [(0, name, None) for name in range(40)])
-    for name in range(3):
-        write_now(journal, [(0, name, b"small")])
+    write_now(journal, [])
     assert sum(path.stat().st_size for path in folder.iterdir()) < 6 * MIB
 
 

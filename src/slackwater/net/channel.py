@@ -47,6 +47,7 @@ class Channel(asyncio.BufferedProtocol):
         self.peer_host = ""
         self.local_host = ""
         self.reused = False  # taken from a pool, so the peer may be closing it as idle right now
+        self.has_received = False  # whether `receive` has ever returned a frame
         self.last_heard = self._loop.time()
         self._tls: TlsLayer | None = None
         self._failure: OSError | None = None
@@ -143,6 +144,7 @@ class Channel(asyncio.BufferedProtocol):
         while (message := self._take_frame(decoder, limit)) is _INCOMPLETE:
             self._awaiting_frame_since = self._loop.time()
             await self._wait_for_bytes()
+        self.has_received = True
         self._resume_reading()  # so that a close is noticed while the channel sits in a pool
         return message
 

@@ -26,8 +26,8 @@ _TICK_SECONDS = 0.025
 # How long a stranger keeps its seat while others wait for one.
 _SILENT_TICKS = 4
 _PROVING_TICKS = 40
-# How long a data connection must have been idle to lose its place. Its peer was about to use a
-# new one, so that gets longer.
+# How long a data connection must have been idle to lose its place. One that has not been used
+# yet gets longer, since its first request is on the way.
 _IDLE_SECONDS = 0.1
 _UNUSED_SECONDS = 2.0
 
@@ -97,7 +97,7 @@ class Listener:
         self._certificate: Certificate | None = None
         self._strangers = _Lobby(max(MIN_STRANGERS, max_connections))
         self._tls_strangers = _Lobby(max(MIN_TLS_STRANGERS, max_connections // 16))
-        self._admitted: dict[Channel, tuple[Purpose, float]] = {}
+        self._admitted: dict[Channel, Purpose] = {}
         self._admission = asyncio.Lock()
         self._departed = asyncio.Event()
         self._tasks: dict[asyncio.Task[None], Channel] = {}
@@ -156,7 +156,7 @@ class Listener:
             log.exception("failed to serve %s", channel.peer_host)
         finally:
             channel.close()
-            if self._admitted.pop(channel, None):
+            if self._admitted.pop(channel, None) is not None:
                 self._departed.set()
 
     async def _admit(self, seat: _Seat) -> Purpose:
@@ -180,17 +180,17 @@ class Listener:
             if channel.closed:
                 raise ConnectionError("the peer gave up waiting")
             applicant.welcome()
-            self._admitted[channel] = (applicant.purpose, self._loop.time())
+            self._admitted[channel] = applicant.purpose
         return applicant.purpose
 
     def _close_longest_idle(self) -> None:
         now = self._loop.time()
         idle = {
             channel: since
-            for channel, (purpose, admitted) in self._admitted.items()
+            for channel, purpose in self._admitted.items()
             if purpose is Purpose.DATA
             and (since := channel.idle_since) is not None
-            and now - since >= (_IDLE_SECONDS if channel.last_heard > admitted else _UNUSED_SECONDS)
+            and now - since >= (_IDLE_SECONDS if channel.has_received else _UNUSED_SECONDS)
         }
         if idle:
             min(idle, key=idle.__getitem__).close()

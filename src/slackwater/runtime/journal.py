@@ -19,7 +19,7 @@ from typing import BinaryIO
 
 import xxhash
 
-from slackwater.limits import MIB
+from slackwater.limits import MIB, PAGE
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
@@ -115,6 +115,7 @@ class Journal:
         if finding != "ok":
             raise sqlite3.DatabaseError(" ".join(finding.split()))
         self._database.executescript(f"""
+            PRAGMA page_size = {PAGE};
             PRAGMA auto_vacuum = FULL;
             PRAGMA journal_mode = WAL;
             PRAGMA synchronous = FULL;
@@ -154,19 +155,19 @@ class Journal:
     def _write_calls(self) -> None:
         calls: list[_Call] = []
         while True:
-            if not calls:
+            if not calls and not self._closing.is_set():
                 calls.append(self._calls.get())
             last_turn = self._closing.is_set()
             calls.extend(self._calls.get() for _ in range(self._calls.qsize()))
             if self._try_commit(calls):
                 self._finish(calls)
+                if any(blob is None for call in calls for _, _, blob in call.entries):
+                    self._give_space_back()
                 calls.clear()
             else:
                 self._closing.wait(RETRY_SECONDS)
             if last_turn:
                 return
-            if self._closing.is_set():
-                self._calls.put(_Call())  # this turn may have taken the one that `close` sent
 
     def _try_commit(self, calls: list[_Call]) -> bool:
         try:
@@ -205,6 +206,13 @@ class Journal:
                     f"INSERT INTO entries (shelf, name, checksum, blob) VALUES {marks}",
                     [value for row in rows for value in row],
                 )
+
+    def _give_space_back(self) -> None:
+        # The file only shrinks at a checkpoint, which a quiet scheduler would not reach for long.
+        with contextlib.suppress(OSError, sqlite3.Error):
+            (pages,) = self._database.execute("PRAGMA page_count").fetchone()
+            if self._path.stat().st_size > pages * PAGE + _WAL_BYTES:
+                self._database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
     def _finish(self, calls: list[_Call]) -> None:
         for call in calls:
