@@ -1,0 +1,68 @@
+"""Turns `dask.annotate` into task options."""
+
+from __future__ import annotations
+
+from collections.abc import Hashable, Mapping
+from numbers import Real
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from slackwater.graph.batch import GraphError
+from slackwater.graph.edges import Numbers
+from slackwater.graph.topology import Topology
+from slackwater.protocol.clients import Options
+
+SUPPORTED = ("priority", "retries", "workers", "allow_other_workers")
+
+
+def assign_options(
+    topology: Topology,
+    base: Options | None,
+    everywhere: Mapping[str, Any],
+    by_key: Mapping[str, Mapping[Hashable, Any]],
+) -> tuple[list[Options | None], Numbers | None]:
+    """Returns the distinct options and, if there are several, each node's index among them."""
+    for name in (*everywhere, *by_key):
+        if name not in SUPPORTED:
+            raise GraphError(
+                f"the annotation {name!r} is not supported; these are: {', '.join(SUPPORTED)}"
+            )
+    if fixed := {name: _clean(name, v) for name, v in everywhere.items() if not callable(v)}:
+        base = msgspec.structs.replace(base or Options(), **fixed)
+    varying = [
+        (name, {key: value(key) for key in topology.keys})
+        for name, value in everywhere.items()
+        if callable(value)
+    ]
+    changes: dict[int, dict[str, Any]] = {}
+    for name, values in (*varying, *by_key.items()):
+        for key, value in values.items():
+            if (number := topology.index.get(key)) is not None and value is not None:
+                changes.setdefault(int(topology.target[number]), {})[name] = _clean(name, value)
+    if not changes:
+        return [base], None
+    choices, seen = [base], {msgspec.msgpack.encode(base or Options()): 0}
+    kinds = np.zeros(len(topology.keys), dtype=np.int32)
+    for number, change in changes.items():
+        options = msgspec.structs.replace(base or Options(), **change)
+        kinds[number] = kind = seen.setdefault(msgspec.msgpack.encode(options), len(seen))
+        if kind == len(choices):
+            choices.append(options)
+    return choices, kinds
+
+
+def _clean(name: str, value: Any) -> Any:
+    if name == "allow_other_workers":
+        return bool(value)
+    if name == "workers":
+        several = isinstance(value, list | tuple | set | frozenset)
+        return sorted(str(worker).strip() for worker in (value if several else [value]))
+    lowest = 0 if name == "retries" else -(1 << 31)
+    if not isinstance(value, Real) or not lowest <= float(value) < 1 << 31 or value % 1:
+        raise GraphError(
+            f"the annotation {name!r} must be a whole number from {lowest} to {(1 << 31) - 1}, "
+            f"not {value!r}"
+        )
+    return int(float(value))

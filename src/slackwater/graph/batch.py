@@ -1,0 +1,68 @@
+"""What the compiler hands to the client."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any
+
+from dask.task_spec import TaskRef
+
+from slackwater.protocol.clients import TaskSpec
+
+if TYPE_CHECKING:
+    from slackwater.serialization import Serialized
+
+Reserve = Callable[[int], int]  # returns the first of n fresh consecutive cluster keys
+
+
+class GraphError(ValueError):
+    """The work can't be run as given: a cycle, a missing key, or something unsafe here."""
+
+
+class MissingKey(GraphError, KeyError):
+    """Also a KeyError, which is what Dask's own schedulers raise for an absent output."""
+
+    __str__ = GraphError.__str__
+
+
+class BuriedHandle(TypeError):
+    """Raised by pickling a handle, which is how handles deep in an argument are noticed."""
+
+
+class Handle(TaskRef):
+    """A result that the cluster already knows: `key` is the user's name for it, `id` ours."""
+
+    __slots__ = ("id",)
+
+    def __init__(self, key: Any, id: int) -> None:
+        self.key = key
+        self.id = id
+
+    def __hash__(self) -> int:
+        return hash(self.id)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Handle) and other.id == self.id
+
+    def __dask_tokenize__(self) -> tuple[str, int]:
+        return "slackwater", self.id
+
+    def __reduce__(self) -> Any:
+        raise BuriedHandle(
+            f"the future {self.key!r} is inside another object, where it can't be replaced by "
+            "its result; pass it as an argument, or inside lists, tuples, sets or dicts"
+        )
+
+
+@dataclass(slots=True)
+class Batch:
+    """The makings of one Submit. `uploads` must be Put before it is sent."""
+
+    groups: list[str] = field(default_factory=list)
+    tasks: list[TaskSpec] = field(default_factory=list)
+    hold: list[int] = field(default_factory=list)
+    release: list[int] = field(default_factory=list)
+    # Requested keys defined here, for the client to want or hold. Aliases may share a value.
+    outputs: dict[Hashable, int] = field(default_factory=dict)
+    uploads: list[tuple[int, Serialized]] = field(default_factory=list)

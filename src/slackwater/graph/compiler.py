@@ -1,0 +1,208 @@
+"""Compiles a Dask graph: checks, fuses and orders it at once, then encodes it batch by batch."""
+
+from __future__ import annotations
+
+import gc
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from typing import Any
+
+import numpy as np
+from dask.task_spec import DataNode
+
+from slackwater.graph import hazards
+from slackwater.graph.annotations import assign_options
+from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
+from slackwater.graph.edges import Edges, Numbers, compact
+from slackwater.graph.encoding import EncodedStep, Encoder, Scope, unpicklable
+from slackwater.graph.fusion import fuse
+from slackwater.graph.groups import group_of
+from slackwater.graph.nodes import name_of
+from slackwater.graph.ordering import Cycle, order
+from slackwater.graph.topology import Topology
+from slackwater.limits import MAX_SESSION_TASKS
+from slackwater.program import CARRIED, Expression
+from slackwater.protocol.clients import Options
+from slackwater.serialization import serialize
+
+_CARRIED = (CARRIED,)
+_CONSTANT, _INSIDE_CHAIN = -1, -2  # in place of a position in the running order
+SHOWN_CYCLE_KEYS = 10
+
+
+def compile_graph(
+    graph: Any,
+    keys: Sequence[Hashable],
+    reserve: Reserve,
+    options: Options | None = None,
+    annotations: Mapping[str, Any] | None = None,
+    known: Mapping[Hashable, Handle] | None = None,
+) -> Compiled:
+    """Compiles what `keys` need of a mapping, or of the expression that a collection gives.
+
+    `annotations` apply to every task. `known` has the handles for keys that the graph uses but
+    lacks, since Dask often replaces a future by its bare key. Raises GraphError.
+    """
+    with _collector_paused():
+        by_key = {}
+        if not isinstance(graph, Mapping):
+            by_key = graph.__dask_annotations__()
+            graph = graph.__dask_graph__()
+        topology = Topology(graph if type(graph) is dict else dict(graph), keys, known or {})
+        choices, kinds = assign_options(topology, options, annotations or {}, by_key)
+        return Compiled(topology, keys, choices, kinds, reserve)
+
+
+@contextmanager
+def _collector_paused() -> Iterator[None]:
+    """A full collection of a large graph holds the GIL for seconds, and frees nothing."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+class Compiled:
+    """A graph that is known to be sound. A task's cluster key follows its place in the order."""
+
+    def __init__(
+        self,
+        topology: Topology,
+        keys: Sequence[Hashable],
+        choices: list[Options | None],
+        kinds: Numbers | None,
+        reserve: Reserve,
+    ) -> None:
+        self.steps = int(topology.live.sum())
+        self.name = group_of(keys[0]) if keys else "empty"
+        self.existing: dict[Hashable, Handle] = {}
+        if self.steps > MAX_SESSION_TASKS:
+            raise GraphError(
+                f"the graph has {self.steps:,} tasks; the limit is {MAX_SESSION_TASKS:,}"
+            )
+        self._topology, self._reserve = topology, reserve
+        self._choices, self._kinds = choices, None if kinds is None else compact(kinds)
+        claims = hazards.inspect(topology)
+
+        chains = fuse(topology.edges, topology.live, topology.outputs, kinds)
+        computed = topology.outputs[topology.live[topology.outputs]]
+        try:
+            sequence = np.asarray(order(chains.edges, compact(chains.chain[computed])))
+        except Cycle as cycle:
+            raise self._cycle_error(chains.last[cycle.members].tolist(), chains.previous) from None
+        self._last_nodes = compact(chains.last[sequence])
+        self._previous = compact(chains.previous)
+        place = np.where(topology.live, _INSIDE_CHAIN, _CONSTANT).astype(np.int32)
+        place[chains.last[sequence]] = np.arange(len(sequence))
+        self._places = compact(place[topology.target])
+
+        self._outputs: dict[int, list[Hashable]] = {}
+        for key, number in zip(keys, topology.outputs.tolist(), strict=True):
+            if number in topology.constants:
+                self.existing[key] = topology.constants[number]
+            else:
+                self._outputs.setdefault(self._places[number], []).append(key)
+
+        self._after = self._take_turns(claims)
+        of_chain = place[chains.last]
+        turns = np.array([(p, b) for p in self._after for b in self._after[p]], np.int32)
+        owners, needed = turns.reshape(-1, 2).T
+        edges = Edges(
+            len(sequence),
+            np.concatenate([of_chain[chains.edges.owners], owners]),
+            np.concatenate([of_chain[chains.edges.needed], needed]),
+        )
+        self._uses = compact((edges.distinct() if self._after else edges).uses())
+        self._last_user = np.full(edges.size, -1, dtype=np.int32)
+        np.maximum.at(self._last_user, edges.needed, edges.owners)
+        self._last_user[list(self._outputs)] = -1  # the client holds these itself
+        self._first_key = reserve(len(sequence))
+
+    def batches(self) -> Iterator[Batch]:
+        """If a task can't be pickled, this raises, and the caller must release what it holds."""
+        encoder = Encoder(self._reserve, self._topology.reader)
+        total, first = len(self._last_nodes), self._first_key
+        by_last_user = np.argsort(self._last_user, kind="stable")
+        last_users = self._last_user[by_last_user]
+        start = 0
+        while start < total:
+            with _collector_paused():
+                stop = start
+                while stop < total and not encoder.full:
+                    self._encode(stop, encoder)
+                    stop += 1
+                held = np.flatnonzero(self._last_user[start:stop] >= stop)
+                low, high = last_users.searchsorted(np.array([start, stop], dtype=np.int32))
+                ended = by_last_user[low:high]
+                encoder.batch.hold += (held + (first + start)).tolist()
+                encoder.batch.release += (ended[ended < start] + first).tolist()
+                batches = encoder.flush(last=stop == total)
+            yield from batches
+            start = stop
+
+    def _encode(self, place: int, encoder: Encoder) -> None:
+        topology, first, places = self._topology, self._first_key, self._places
+        index, nodes, keys = topology.index, topology.nodes, topology.keys
+
+        def resolve(scope: Scope, key: Hashable) -> Expression:
+            number = index[key]
+            if (other := places[number]) >= 0:
+                return scope.take(first + other)
+            if other == _INSIDE_CHAIN:
+                return _CARRIED
+            number = int(topology.target[number])
+            uses = int(topology.uses[number])
+            return encoder.value(topology.constants[number], scope, name_of(keys[number]), uses)
+
+        members = self._members(self._last_nodes[place], self._previous)
+        group = group_of(*[keys[number] for number in members])
+        if place in self._outputs:
+            encoder.batch.outputs.update(dict.fromkeys(self._outputs[place], first + place))
+        scope = Scope(resolve)
+        steps: list[EncodedStep] = []
+        for number in members:
+            name, node = name_of(keys[number]), nodes[number]
+            try:
+                if type(node) is DataNode:
+                    with suppress(BuriedHandle):
+                        data = serialize(node.value)
+                        encoder.add_literal(first + place, name, group, data, self._uses[place], 1)
+                        return
+                expression = encoder.node(node, scope)
+            except Exception as error:
+                raise unpicklable(name, error) from error
+            steps.append((name, tuple(scope.used), expression))
+            scope.used.clear()
+        for before in self._after.get(place, ()):
+            scope.take(first + before)
+        options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
+        encoder.add_task(first + place, group, steps, scope, self._uses[place], options)
+
+    @staticmethod
+    def _members(number: int, previous: Any) -> list[int]:
+        members = [number]
+        while (number := previous[number]) >= 0:
+            members.append(number)
+        members.reverse()
+        return members
+
+    def _take_turns(self, claims: Mapping[int, set[Hashable]]) -> dict[int, list[int]]:
+        """Stands in for a lock: a task waits for the previous one that claims the same thing."""
+        after: dict[int, list[int]] = {}
+        holders: dict[Hashable, int] = {}
+        for place, last in enumerate(self._last_nodes if claims else ()):
+            members = self._members(last, self._previous)
+            claimed = set().union(*[claims.get(number, ()) for number in members])
+            if earlier := {holders[claim] for claim in claimed if claim in holders}:
+                after[place] = sorted(earlier)
+            holders.update(dict.fromkeys(claimed, place))
+        return after
+
+    def _cycle_error(self, lasts: list[int], previous: Numbers) -> GraphError:
+        numbers = [n for last in lasts for n in reversed(self._members(last, previous))]
+        names = [repr(self._topology.keys[n]) for n in numbers[:SHOWN_CYCLE_KEYS]]
+        names.append(names[0] if len(numbers) <= SHOWN_CYCLE_KEYS else "...")
+        return GraphError(f"the graph has a cycle: {' needs '.join(names)}")

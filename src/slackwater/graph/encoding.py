@@ -1,0 +1,319 @@
+"""Writes payloads in the language of `slackwater.program`, and lifts large values out of them."""
+
+from __future__ import annotations
+
+import pickle
+from collections import OrderedDict
+from collections.abc import Callable, Hashable, Sequence
+from types import BuiltinFunctionType, FunctionType, ModuleType
+from typing import Any
+
+import cloudpickle
+from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
+
+from slackwater.graph import hazards
+from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
+from slackwater.graph.nodes import ATOMS, MEMO_ENTRIES, TRANSPARENT, Layout, Reader, is_fused
+from slackwater.limits import EMBEDDED_LITERAL_BYTES, KIB, MAX_BATCH_TASKS, MAX_PAYLOAD_BYTES, MIB
+from slackwater.program import CACHED, CALL, FRESH, INDIRECT, INPUT, LIST, SUBGRAPH, Expression
+from slackwater.protocol.clients import Literal, Options, TaskSpec
+from slackwater.serialization import Serialized, serialize
+
+EMBEDDED_ARGUMENT_BYTES = 4 * KIB  # a larger argument or function becomes a literal
+SHORT_TEXT = 256
+FIRST_BATCH_TASKS = 128  # batches double from here, so that the cluster starts at once
+BATCH_BYTES = 2 * MIB
+BATCH_UPLOAD_BYTES = 64 * MIB
+KEY_BYTES = 9
+LITERAL_GROUP = "literal"
+
+EncodedStep = tuple[str, Sequence[int], Expression]
+
+
+class _TooLarge(Exception):
+    pass
+
+
+class _Sink(bytearray):
+    """Stops the pickler as soon as it is clear that a value must be a literal."""
+
+    def write(self, data: Any) -> None:
+        if len(self) + memoryview(data).nbytes > EMBEDDED_ARGUMENT_BYTES:
+            raise _TooLarge
+        self.extend(data)
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, Handle):
+            return Handle.__reduce__(value)
+        hazards.check_argument(value)
+        return super().reducer_override(value)
+
+
+def unpicklable(name: str, error: Exception) -> Exception:
+    if isinstance(error, GraphError):
+        return GraphError(f"task {name}: {error}")
+    return pickle.PicklingError(
+        f"task {name} can't be sent to the cluster, because its function or an argument "
+        f"can't be pickled ({type(error).__name__}: {error})"
+    )
+
+
+class Scope:
+    """The inputs of one task or subgraph, numbered in order of first use."""
+
+    __slots__ = ("positions", "resolve", "used")
+
+    def __init__(self, resolve: Callable[[Scope, Hashable], Expression] | None = None) -> None:
+        self.positions: dict[Any, int] = {}
+        self.used: dict[int, None] = {}  # by the current step
+        self.resolve = resolve
+
+    def take(self, source: Any) -> Expression:
+        positions = self.positions
+        position = positions.setdefault(source, len(positions))
+        self.used[position] = None
+        return INPUT, position
+
+
+class Encoder:
+    """Fills the batches of one submission. What its tasks share is pickled only once."""
+
+    def __init__(self, reserve: Reserve, reader: Reader | None = None) -> None:
+        self.batch = Batch()
+        self._reserve = reserve
+        self._reader = reader
+        self._groups: dict[str, int] = {}
+        self._room = FIRST_BATCH_TASKS
+        self._bytes = self._upload_bytes = 0
+        # Entries keep their objects alive, so that an identity is never reused.
+        self._small: dict[int, tuple[Expression, Any]] = {}
+        self._large: dict[int, tuple[int, Any]] = {}
+        self._bodies: dict[int, tuple[Any, list[Any], Layout]] = {}
+        self._new_literals: list[int] = []
+        self._held_literals: list[int] = []
+
+    @property
+    def full(self) -> bool:
+        return (
+            len(self.batch.tasks) >= self._room
+            or self._bytes >= BATCH_BYTES
+            or self._upload_bytes >= BATCH_UPLOAD_BYTES
+        )
+
+    def flush(self, last: bool) -> list[Batch]:
+        """Any later task may share a literal, so literals are held until the last batch."""
+        batch, self.batch = self.batch, Batch()
+        batch.groups = list(self._groups)
+        if last:
+            batch.release += self._held_literals
+        else:
+            batch.hold += self._new_literals
+            self._held_literals += self._new_literals
+        oversized = len(batch.tasks) > MAX_BATCH_TASKS or self._bytes > 2 * BATCH_BYTES
+        self._groups, self._new_literals = {}, []
+        self._room = min(2 * self._room, MAX_BATCH_TASKS)
+        self._bytes = self._upload_bytes = 0
+        return _split(batch) if oversized else [batch]
+
+    def add_task(
+        self,
+        key: int,
+        group: str,
+        steps: list[EncodedStep],
+        scope: Scope,
+        uses: int,
+        options: Options | None,
+    ) -> None:
+        payload = pickle.dumps(steps, 5)
+        if len(payload) > MAX_PAYLOAD_BYTES:
+            lifted = [(INDIRECT, scope.take(self._literal(step[2], "", 1))) for step in steps]
+            inputs = range(len(scope.positions))
+            steps = [(step[0], inputs, code) for step, code in zip(steps, lifted, strict=True)]
+            payload = pickle.dumps(steps, 5)
+        deps = list(scope.positions)
+        groups = self._groups
+        index = groups.setdefault(group, len(groups))
+        self.batch.tasks.append(
+            TaskSpec(key, steps[-1][0], index, deps, payload, uses, len(steps), options)
+        )
+        self._bytes += len(payload) + KEY_BYTES * len(deps)
+
+    def add_literal(
+        self, key: int, name: str, group: str, data: Serialized, uses: int, steps: int
+    ) -> None:
+        payload = b""
+        if data.size <= EMBEDDED_LITERAL_BYTES:
+            payload = data.tobytes()
+            self._bytes += data.size
+        else:
+            self.batch.uploads.append((key, data))
+            self._upload_bytes += data.size
+        index = self._groups.setdefault(group, len(self._groups))
+        literal = Literal(data.size, data.checksum())
+        self.batch.tasks.append(TaskSpec(key, name, index, [], payload, uses, steps, None, literal))
+
+    def node(self, node: Any, scope: Scope) -> Expression:
+        """Encodes a node of a Dask graph, or one of its arguments."""
+        kind = type(node)
+        if kind is Task:
+            if is_fused(node):
+                return self._subgraph(node, scope)
+            resolve, small = scope.resolve, self._small
+            assert resolve
+            parts = [CALL, tuple(node.kwargs) if node.kwargs else 0]
+            parts.append(self.value(node.func, scope))
+            for argument in (*node.args, *node.kwargs.values()) if node.kwargs else node.args:
+                kind = type(argument)
+                if kind is TaskRef:
+                    parts.append(resolve(scope, argument.key))
+                elif kind in ATOMS:
+                    parts.append(argument)
+                elif entry := small.get(id(argument)):
+                    parts.append(entry[0])
+                else:
+                    parts.append(self.node(argument, scope))
+            return tuple(parts)
+        if kind in TRANSPARENT:
+            items = [self.node(argument, scope) for argument in node.args]
+            return self._container(node.klass, items, scope)
+        if kind is DataNode:
+            return self.value(node.value, scope)
+        if not isinstance(node, GraphNode | TaskRef) or isinstance(node, Handle):
+            return self.value(node, scope)
+        assert scope.resolve
+        if isinstance(node, Alias | TaskRef):
+            return scope.resolve(scope, node.target if isinstance(node, Alias) else node.key)
+        inputs: list[Expression] = []  # a class of node that only its own code can run
+        for key in sorted(node.dependencies, key=str):
+            inputs += self.value(key, scope), scope.resolve(scope, key)
+        return CALL, 0, self.value(node, scope), self._container(dict, inputs, scope)
+
+    def value(self, value: Any, scope: Scope, name: str = "", uses: int = 0) -> Expression:
+        """Encodes plain data, in which only handles are replaced."""
+        if entry := self._small.get(id(value)):
+            return entry[0]
+        kind = type(value)
+        if kind in ATOMS or (kind is str and len(value) <= SHORT_TEXT):
+            return value
+        if isinstance(value, Handle):
+            return scope.take(value.id)
+        if entry := self._large.get(id(value)):
+            return scope.take(entry[0])
+        try:
+            return self._pickled(value, scope, name, uses)
+        except BuriedHandle:
+            if isinstance(value, dict):
+                items = [self.value(item, scope) for pair in value.items() for item in pair]
+            elif isinstance(value, list | tuple | set | frozenset):
+                items = [self.value(item, scope) for item in value]
+            else:
+                raise
+            if kind not in _REBUILDABLE and not hasattr(kind, "_make"):
+                raise
+            return self._container(kind, items, scope)
+
+    def _pickled(self, value: Any, scope: Scope, name: str, uses: int) -> Expression:
+        sink = _Sink()
+        try:
+            _Pickler(sink, 5).dump(hazards.guarded(value))
+        except _TooLarge:
+            key = self._literal(value, name, uses)
+            self._large[id(value)] = key, value
+            return scope.take(key)
+        expression = CACHED if _is_function(value) else FRESH, bytes(sink)
+        if len(self._small) >= MEMO_ENTRIES:
+            self._small.clear()
+        self._small[id(value)] = expression, value
+        return expression
+
+    def _literal(self, value: Any, name: str, uses: int) -> int:
+        data = serialize(value)
+        key = self._reserve(1)
+        name = name or f"{type(value).__name__}-{key:x}"
+        self.add_literal(key, name, LITERAL_GROUP, data, uses, steps=0)
+        self._new_literals.append(key)
+        return key
+
+    def _container(self, kind: Any, items: list[Expression], scope: Scope) -> Expression:
+        if issubclass(kind, dict):
+            items = [(LIST, *pair) for pair in zip(items[::2], items[1::2], strict=True)]
+        if kind is list:
+            return LIST, *items
+        if hasattr(kind, "_make"):
+            return CALL, 0, self.value(kind, scope), *items
+        return CALL, 0, self.value(kind, scope), (LIST, *items)
+
+    def _subgraph(self, fused: Task, scope: Scope) -> Expression:
+        assert self._reader
+        layout = self._reader.layout(fused)
+        if not layout.order:
+            return self.node(fused.args[layout.inputs[fused.args[1]]], scope)
+        if entry := self._bodies.get(id(layout)):
+            body, sources, _ = entry
+            if type(body) is list:  # it is shared, so from now on it is worth caching
+                pickled = pickle.dumps(body, 5)
+                small = len(pickled) <= EMBEDDED_ARGUMENT_BYTES
+                body = (CACHED, pickled) if small else self._literal(body, "", 0)
+        else:
+            body, sources = self._body(layout)
+            if len(self._bodies) >= MEMO_ENTRIES:
+                self._bodies.clear()
+        self._bodies[id(layout)] = body, sources, layout
+        arguments = [
+            scope.take(source) if type(source) is int else self.node(fused.args[source[0]], scope)
+            for source in sources
+        ]
+        return SUBGRAPH, scope.take(body) if type(body) is int else body, *arguments
+
+    def _body(self, layout: Layout) -> tuple[list[Any], list[Any]]:
+        """Returns the body, and for each input a cluster key or (the outer argument's place,)."""
+        local = {key: -1 - number for number, key in enumerate(layout.order)}
+
+        def resolve(scope: Scope, key: Hashable) -> Expression:
+            return (INPUT, local[key]) if key in local else scope.take((layout.inputs[key],))
+
+        last_user = {used: key for key, needs in layout.order.items() for used in needs}
+        inner = Scope(resolve)
+        body = []
+        for key, needs in layout.order.items():
+            finished = {local[used] for used in needs if last_user[used] is key and used in local}
+            body.append((local[key], self.node(layout.graph[key], inner), tuple(finished)))
+        return body, list(inner.positions)
+
+
+_REBUILDABLE = frozenset({list, tuple, set, frozenset, dict, OrderedDict})
+
+
+def _is_function(value: Any) -> bool:
+    """Other callables, such as partials and bound methods, carry data that a call may change."""
+    return isinstance(value, FunctionType | type) or (
+        isinstance(value, BuiltinFunctionType) and isinstance(value.__self__, ModuleType)
+    )
+
+
+def _split(batch: Batch) -> list[Batch]:
+    """Cuts up a batch whose last task brought a great many literals with it."""
+    pieces = [Batch(batch.groups)]
+    uploads = dict(batch.uploads)
+    outputs: dict[int, list[Hashable]] = {}
+    for name, key in batch.outputs.items():
+        outputs.setdefault(key, []).append(name)
+    size = 0
+    for task in batch.tasks:
+        if len(pieces[-1].tasks) >= MAX_BATCH_TASKS or size >= BATCH_BYTES:
+            pieces.append(Batch(batch.groups))
+            size = 0
+        size += len(task.payload)
+        pieces[-1].tasks.append(task)
+        pieces[-1].outputs.update(dict.fromkeys(outputs.get(task.key, ()), task.key))
+        if task.key in uploads:
+            pieces[-1].uploads.append((task.key, uploads[task.key]))
+    held, last = set(batch.hold), pieces[-1]
+    for piece in pieces[:-1]:
+        piece.hold = [task.key for task in piece.tasks if task.key not in outputs]
+        last.release += [key for key in piece.hold if key not in held]
+    last.hold = [task.key for task in last.tasks if task.key in held]
+    last.release += batch.release
+    return pieces

@@ -1,0 +1,132 @@
+"""Reads Dask's task classes: legacy tuples, references in argument order, and fused subgraphs."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Container, Hashable
+from dataclasses import dataclass
+from typing import Any
+
+from dask._task_spec import Dict, List, Set, Tuple, _execute_subgraph, convert_legacy_task
+from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
+
+from slackwater.graph.batch import GraphError, Handle
+
+ATOMS = frozenset({int, float, bool, complex, type(None)})
+TRANSPARENT = frozenset({Task, List, Tuple, Set, Dict})  # these only call `func` on `args`
+SUBGRAPH_ARGUMENTS = 3  # a fused task's graph, output key and input keys precede its inputs
+MEMO_ENTRIES = 20_000  # a memo keyed by identity starts afresh at this size
+MAX_NAME_LENGTH = 1_000
+
+
+def name_of(key: Hashable) -> str:
+    name = key if type(key) is str else str(key)
+    if len(name) > MAX_NAME_LENGTH or not name.isascii():
+        return name[:MAX_NAME_LENGTH].encode(errors="backslashreplace").decode()
+    return name
+
+
+def is_fused(task: Task) -> bool:
+    return task.func is _execute_subgraph
+
+
+def modernise(value: Any, keys: Container[Hashable]) -> Any:
+    """Converts a legacy task as Dask does, except that a handle is not reduced to its key."""
+    kind = type(value)
+    if kind is tuple and value and callable(value[0]):
+        arguments = [Dict(a) if type(a) is dict else modernise(a, keys) for a in value[1:]]
+        return Task(None, value[0], *arguments)
+    if isinstance(value, TaskRef):
+        return value
+    if kind is list or (kind is tuple and not _is_key(value, keys)):
+        items = [modernise(item, keys) for item in value]
+        if not any(isinstance(item, GraphNode | TaskRef) for item in items):
+            return value
+        return List(items) if kind is list else Tuple(tuple(items))
+    return convert_legacy_task(None, value, keys)
+
+
+def _is_key(value: tuple[Any, ...], keys: Container[Hashable]) -> bool:
+    try:
+        return value in keys
+    except TypeError:
+        return False
+
+
+@dataclass(slots=True)
+class Layout:
+    """How to run a fused task's inner graph."""
+
+    graph: dict[Hashable, Any]
+    order: dict[Hashable, list[Hashable]]  # each key with those it refers to; the output is last
+    inputs: dict[Hashable, int]  # the outer argument for each outside key, in order of first use
+    notable: bool
+
+
+class Reader:
+    """Finds what nodes refer to, in argument order, never in hash order."""
+
+    def __init__(self, is_notable: Callable[[Any], bool]) -> None:
+        self.handles: dict[Hashable, Handle] = {}
+        self.notable = False  # set on meeting a function or argument that `is_notable`
+        self._is_notable = is_notable
+        self._layouts: dict[tuple[int, Hashable, int], tuple[Layout, Task]] = {}
+
+    def references(self, node: Any, found: list[Hashable]) -> None:
+        kind = type(node)
+        if kind is TaskRef:
+            found.append(node.key)
+        elif kind in TRANSPARENT:
+            if is_fused(node):
+                layout = self.layout(node)
+                self.notable |= layout.notable
+                arguments = [node.args[position] for position in layout.inputs.values()]
+            else:
+                self.notable |= self._is_notable(node.func)
+                arguments = [*node.args, *node.kwargs.values()]
+            for argument in arguments:
+                if type(argument) not in ATOMS:
+                    self.references(argument, found)
+        elif kind is Alias:
+            found.append(node.target)
+        elif kind is DataNode:
+            self.notable |= self._is_notable(node.value)
+        elif isinstance(node, Handle):
+            self.handles[node.key] = node
+        elif isinstance(node, TaskRef):
+            found.append(node.key)
+        else:
+            self.notable |= self._is_notable(node)
+            if isinstance(node, GraphNode):
+                found += sorted(node.dependencies, key=str)
+
+    def layout(self, fused: Task) -> Layout:
+        graph, output, inputs = fused.args[:SUBGRAPH_ARGUMENTS]
+        identity = (id(graph), output, id(inputs))
+        if (entry := self._layouts.get(identity)) is None:
+            if len(self._layouts) >= MEMO_ENTRIES:
+                self._layouts.clear()
+            entry = self._layouts[identity] = (self._lay_out(graph, output, inputs), fused)
+        return entry[0]
+
+    def _lay_out(self, graph: dict[Hashable, Any], output: Hashable, inputs: Any) -> Layout:
+        outside = {key: position for position, key in enumerate(inputs, SUBGRAPH_ARGUMENTS)}
+        layout = Layout(graph, {}, {}, False)
+        was_notable, self.notable = self.notable, False
+        opened: dict[Hashable, list[Hashable]] = {}
+        stack = [(output, False)]
+        while stack:
+            key, finished = stack.pop()
+            if finished:
+                layout.order[key] = opened[key]
+            elif key in outside:
+                layout.inputs.setdefault(key, outside[key])
+            elif key not in opened:
+                if key not in graph:
+                    raise GraphError(f"a fused task needs the key {key!r}, which it does not have")
+                self.references(graph[key], opened.setdefault(key, []))
+                stack.append((key, True))
+                stack += [(needed, False) for needed in reversed(opened[key])]
+            elif key not in layout.order:
+                raise GraphError(f"the graph has a cycle through the fused key {key!r}")
+        layout.notable, self.notable = self.notable, was_notable
+        return layout

@@ -1,0 +1,159 @@
+"""Reduces a Dask graph to numbered nodes and arrays of edges."""
+
+from __future__ import annotations
+
+from array import array
+from collections.abc import Hashable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
+
+from slackwater.graph import hazards
+from slackwater.graph.batch import GraphError, Handle, MissingKey
+from slackwater.graph.edges import Edges, Numbers, follow
+from slackwater.graph.nodes import ATOMS, MEMO_ENTRIES, Reader, modernise
+
+
+class Topology:
+    """The part of a graph that `wanted` needs.
+
+    Aliases are looked through. Handles, and data that was not asked for, are `constants`: they
+    are written into the tasks that use them, and take no part in the edges.
+    """
+
+    def __init__(
+        self,
+        graph: Mapping[Hashable, Any],
+        wanted: Sequence[Hashable],
+        known: Mapping[Hashable, Handle],
+    ) -> None:
+        self.keys = list(graph)
+        self.nodes = list(graph.values())
+        self.index = {key: number for number, key in enumerate(self.keys)}
+        self.reader = Reader(hazards.is_notable)
+        self.constants: dict[int, Any] = {}
+        self.notable: set[int] = set()  # nodes that may hide a hazard
+        self._aliases: dict[int, int] = {}
+        self._absent: list[int] = []
+        counts, needed = self._read(graph)
+        outputs = [self._number(key) for key in wanted]
+        size = len(self.keys)
+
+        self.target = self._look_through_aliases(size)
+        self.outputs: Numbers = self.target[outputs]
+        owners = np.repeat(np.arange(len(counts), dtype=np.int32), counts)
+        edges = Edges(size, owners, self.target[np.asarray(needed)]).distinct()
+        self.live = self._reachable(edges)
+        edges = edges.where(self.live[edges.owners])
+        self.uses = edges.uses()
+        self._find_absent(edges, known)
+        self._note_users_of_notable_data(edges)
+
+        for number in self.outputs.tolist():
+            if not isinstance(self.constants.get(number), Handle):
+                self.constants.pop(number, None)
+        self.live[list(self.constants)] = False
+        self.edges = edges.where(self.live[edges.needed])
+
+    def _read(self, graph: Mapping[Hashable, Any]) -> tuple[array[int], array[int]]:
+        """The loop that every task passes through, with a short cut for plain calls."""
+        index, counts, needed = self.index, array("i"), array("i")
+        harmless: set[int] = set()
+        for number, node in enumerate(self.nodes[:]):
+            start = len(needed)
+            if type(node) is Task and id(node.func) in harmless and not node.kwargs:
+                for argument in node.args:
+                    kind = type(argument)
+                    if kind is TaskRef:
+                        if (other := index.get(argument.key)) is None:
+                            break
+                        needed.append(other)
+                    elif kind not in ATOMS and kind is not str and id(argument) not in harmless:
+                        break
+                else:
+                    counts.append(len(needed) - start)
+                    continue
+                del needed[start:]
+            needed.extend(map(self._number, self._read_node(number, graph)))
+            counts.append(len(needed) - start)
+            node = self.nodes[number]
+            if type(node) is Task and number not in self.notable and not node.has_subgraph():
+                if len(harmless) >= MEMO_ENTRIES:
+                    harmless.clear()
+                harmless.add(id(node.func))
+                harmless.update(
+                    [id(a) for a in node.args if not isinstance(a, GraphNode | TaskRef)]
+                )
+        return counts, needed
+
+    def _read_node(self, number: int, graph: Mapping[Hashable, Any]) -> list[Hashable]:
+        node = self.nodes[number]
+        if not isinstance(node, GraphNode):
+            node = modernise(node, graph)
+            if not isinstance(node, GraphNode | TaskRef) or isinstance(node, Handle):
+                node = DataNode(self.keys[number], node)
+            self.nodes[number] = node
+        found: list[Hashable] = []
+        self.reader.notable = False
+        self.reader.references(node, found)
+        if self.reader.notable:
+            self.notable.add(number)
+        if type(node) is DataNode:
+            self.constants[number] = node.value
+        elif isinstance(node, Alias | TaskRef):
+            if found[0] == self.keys[number]:  # how Dask marks a key that lives elsewhere
+                self._absent.append(number)
+            else:
+                self._aliases[number] = self._number(found[0])
+            return []
+        return found
+
+    def _number(self, key: Hashable) -> int:
+        if (number := self.index.get(key)) is None:
+            number = self.index[key] = len(self.keys)
+            self.keys.append(key)
+            self.nodes.append(None)
+            self._absent.append(number)
+        return number
+
+    def _look_through_aliases(self, size: int) -> Numbers:
+        target = np.arange(size, dtype=np.int32)
+        if self._aliases:
+            target[list(self._aliases)] = list(self._aliases.values())
+            target, _ = follow(target)
+            for number in self._aliases:
+                if (end := int(target[number])) in self._aliases:
+                    raise GraphError(f"the graph has a cycle of aliases at {self.keys[end]!r}")
+        return target
+
+    def _reachable(self, edges: Edges) -> np.typing.NDArray[np.bool_]:
+        live = edges.uses() > 0
+        live[self.outputs] = True
+        unused = ~live
+        unused[[*self._aliases, *self.constants, *self._absent]] = False
+        if not unused.any():  # the usual case: Dask has culled the graph already
+            return live
+        starts, needed = edges.by_owner()
+        stack, seen = self.outputs.tolist(), bytearray(edges.size)
+        while stack:
+            if not seen[number := stack.pop()]:
+                seen[number] = 1
+                stack += needed[starts[number] : starts[number + 1]]
+        return np.frombuffer(seen, dtype=np.bool_)
+
+    def _find_absent(self, edges: Edges, known: Mapping[Hashable, Handle]) -> None:
+        for number in self._absent:
+            if not self.live[number]:
+                continue
+            key = self.keys[number]
+            if (handle := self.reader.handles.get(key) or known.get(key)) is None:
+                users = edges.owners[edges.needed == number]
+                reason = f"{self.keys[users[0]]!r} needs" if len(users) else "was asked for"
+                raise MissingKey(f"the graph has no key {key!r}, which {reason}")
+            self.constants[number] = handle
+
+    def _note_users_of_notable_data(self, edges: Edges) -> None:
+        if data := self.notable & self.constants.keys():
+            self.notable.update(edges.owners[np.isin(edges.needed, list(data))].tolist())
+            self.notable -= data

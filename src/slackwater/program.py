@@ -1,0 +1,99 @@
+"""What a task's payload means, and how a task process runs it. Nothing here imports Dask.
+
+A payload is a pickled list of steps: (name, input positions, expression). An expression is a
+number, string or None, which stands for itself, or a tuple that starts with an operation.
+Expressions are immutable, so running a step again starts from the same arguments.
+"""
+
+from __future__ import annotations
+
+import copy
+import itertools
+import pickle
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
+from types import GeneratorType
+from typing import Any
+
+Expression = Any
+
+INPUT = 0  # position: one of the task's inputs or, in a subgraph, one of its own values
+CARRIED = 1  # the previous step's result
+CACHED = 2  # pickle: a function or subgraph, which is unpickled once a process
+FRESH = 3  # pickle: anything else, unpickled for each use
+CALL = 4  # keyword names, function, positional arguments..., keyword values...
+LIST = 5  # items...
+SUBGRAPH = 6  # body, arguments...; a body is a list of (position, expression, positions to free)
+INDIRECT = 7  # an expression that gives the expression, when that is too large for a payload
+
+CACHED_PICKLES = 256
+
+# These can't be stored, or be read again by a retry, so a step that returns one drains it.
+_LAZY = frozenset(
+    {GeneratorType, map, filter, zip, enumerate, itertools.chain, itertools.islice}
+    | {itertools.starmap, itertools.accumulate, itertools.takewhile, itertools.dropwhile}
+)
+_DRAINED: type = type(iter([]))
+
+_load_cached = lru_cache(maxsize=CACHED_PICKLES)(pickle.loads)
+
+
+class Step:
+    """One of the user's tasks."""
+
+    __slots__ = ("_expression", "inputs", "name")
+
+    def __init__(self, name: str, inputs: Sequence[int], expression: Expression) -> None:
+        self.name = name
+        self.inputs = inputs  # positions in TaskSpec.deps
+        self._expression = expression
+
+    def run(self, carried: Any, values: Mapping[int, Any]) -> Any:
+        """`carried` is the previous step's result, and `values` has those of `inputs`."""
+        if type(carried) is _DRAINED:
+            carried = copy.copy(carried)
+        result = _evaluate(self._expression, carried, values)
+        return iter(list(result)) if type(result) in _LAZY else result
+
+
+def load(payload: bytes) -> list[Step]:
+    """Runs none of the user's code: a missing module is reported by the step that needs it."""
+    return list(itertools.starmap(Step, pickle.loads(payload)))
+
+
+def forget_functions() -> None:
+    """Empties the cache, to free its memory or because a module has been replaced."""
+    _load_cached.cache_clear()
+
+
+def _evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -> Any:
+    if type(expression) is not tuple:
+        return expression
+    operation = expression[0]
+    if operation == INPUT:
+        return values[expression[1]]
+    if operation == CACHED:
+        return _load_cached(expression[1])
+    if operation == CALL:
+        function, *arguments = [_evaluate(part, carried, values) for part in expression[2:]]
+        if names := expression[1]:
+            keywords = dict(zip(names, arguments[-len(names) :], strict=True))
+            return function(*arguments[: -len(names)], **keywords)
+        return function(*arguments)
+    if operation == CARRIED:
+        return carried
+    if operation == FRESH:
+        return pickle.loads(expression[1])
+    parts = [_evaluate(part, carried, values) for part in expression[1:]]
+    if operation == LIST:
+        return parts
+    if operation == INDIRECT:
+        return _evaluate(parts[0], carried, values)
+    body = parts[0]
+    frame = dict(enumerate(parts[1:]))
+    del parts
+    for position, inner, finished in body:
+        frame[position] = _evaluate(inner, None, frame)
+        for unneeded in finished:
+            del frame[unneeded]
+    return frame[position]
