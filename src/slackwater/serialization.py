@@ -58,7 +58,7 @@ class Serialized:
 
 
 def serialize(value: Any) -> Serialized:
-    kind = type(value)
+    kind: Any = type(value)
     if kind in _SCALARS and (kind not in (str, bytes) or len(value) < KIB):
         stream = pickle.dumps(value, 5)
         whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
@@ -77,20 +77,20 @@ def serialize(value: Any) -> Serialized:
     return _assemble(_SORTED_SETS, chunks, _dump(value, chunks.append, chunks.clear, True))
 
 
-def deserialize(view: memoryview) -> Any:
-    """Rebuilds a value whose buffers are views of `view`, writable if it is."""
+def deserialize(view: memoryview, *, copy: bool = False) -> Any:
+    """Rebuilds a value whose buffers are copies, or views of `view` that are writable if it is."""
     version, flags, count, length = _HEADER.unpack_from(view)
     if version != VERSION:
         raise ValueError(f"this result has format {version}, and only {VERSION} can be read")
     start = _HEADER.size + 8 * count
     end = start + length
     stream = view[start:end]
-    buffers = []
+    buffers: list[Any] = []
     if count:
         for size in struct.unpack_from(f"<{count}Q", view, _HEADER.size):
             start = end + -end % ALIGNMENT
             end = start + size
-            buffers.append(view[start:end])
+            buffers.append(bytearray(view[start:end]) if copy else view[start:end])
     if end > len(view):
         raise ValueError(f"this result is cut short: {len(view)} of {end} bytes")
     if flags & _SORTED_SETS:
@@ -390,7 +390,8 @@ def _pack_alone(error: BaseException) -> bytes:
     """The most faithful form that is small and comes back with the same type."""
     kind, message = type(error), _message(error)
     state = {name: value for name, value in vars(error).items() if fingerprint(value) is not None}
-    forms = (error, (kind, error.args, state), (kind, (message,), state), (kind, (message,), {}))
+    forms: list[Any] = [error, (kind, error.args, state)]
+    forms += [(kind, (message,), state), (kind, (message,), {})]
     for exact in (True, False):  # a message may hold an address, or quote its argument
         for form in forms:
             with contextlib.suppress(Exception):

@@ -1,0 +1,1 @@
+"""The process that runs user code for one slot of a worker."""

@@ -1,0 +1,142 @@
+"""Steps in before the things that a memory limit would break, or can't see."""
+
+from __future__ import annotations
+
+import _posixsubprocess
+import ctypes
+import importlib._bootstrap
+import os
+import sys
+import time
+from collections.abc import Callable
+from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
+from typing import Any
+
+from slackwater.limits import MIB
+from slackwater.task import libc
+from slackwater.task.allowance import Allowance
+from slackwater.task.shortage import ShortageWatch
+
+THREAD_STACK_BYTES = 2 * MIB  # charged in full, so that a thread's end frees what it frees
+MODULE_MARGIN = 3 * MIB
+EXTENSION_MARGIN = 8 * MIB  # relocating a large library touches this much at once
+IMPORT_STRIDE = 8 * MIB
+
+_STANDARD_LIBRARY = os.path.dirname(os.__file__)
+_SPAWN_EVENTS = frozenset({"os.fork", "os.forkpty", "os.posix_spawn", "os.system"})
+_THREAD_EVENTS = frozenset({"_thread.start_new_thread", "_thread.start_joinable_thread"})
+_EVENTS = _SPAWN_EVENTS | _THREAD_EVENTS | {"mmap.__new__"}
+
+
+class Hooks:
+    def __init__(self, allowance: Allowance, watch: ShortageWatch) -> None:
+        self.import_seconds = 0.0
+        self.import_failed = False  # for want of memory, so a library may be half set up
+        self.unguarded = False
+        self._allowance = allowance
+        self._watch = watch
+        self._scratch = 0  # the running task's headroom before its first import
+        self._refused = False
+        self._new_extension = False
+        self._blas_libraries: set[str] = set()
+
+    def install(self) -> None:
+        libc.set_thread_stack_size(THREAD_STACK_BYTES)
+        bootstrap: Any = importlib._bootstrap
+        load, fork_exec = bootstrap._load_unlocked, _posixsubprocess.fork_exec
+        bootstrap._load_unlocked = lambda spec: self._import(load, spec)
+
+        def spawn(*args: Any) -> int:  # multiprocessing calls this with no audit event
+            self._announce_unguarded()
+            return fork_exec(*args)
+
+        def audit(event: str, args: tuple[Any, ...]) -> None:
+            if event in _EVENTS:
+                self._on_event(event, args)
+
+        _posixsubprocess.fork_exec = spawn
+        sys.addaudithook(audit)
+
+    def begin_task(self) -> None:
+        self.import_seconds = 0.0
+        self.unguarded = self._refused = False
+        self._scratch = 0
+
+    def _on_event(self, event: str, args: tuple[Any, ...]) -> None:
+        if event in _THREAD_EVENTS:
+            if self._allowance.headroom() < 2 * THREAD_STACK_BYTES:
+                self._allowance.grow(4 * THREAD_STACK_BYTES)
+        elif event in _SPAWN_EVENTS or _is_memory(descriptor=args[0]):
+            self._announce_unguarded()
+
+    def _announce_unguarded(self) -> None:
+        if not self.unguarded:
+            self.unguarded = True
+            self._allowance.grow(0, unguarded=True)
+
+    def _import(self, load: Callable[[ModuleSpec], Any], spec: ModuleSpec) -> Any:
+        allowance = self._allowance
+        is_extension = isinstance(spec.loader, ExtensionFileLoader)
+        outermost, started = not allowance.is_lifted, time.perf_counter()
+        if not self._scratch:
+            self._scratch = max(allowance.headroom(), MODULE_MARGIN)
+        self._keep_margin(EXTENSION_MARGIN if is_extension else MODULE_MARGIN, spec)
+        if outermost and _is_user_code(spec):
+            return load(spec)  # it may load any amount of data, so it stays under the limit
+        self._new_extension |= is_extension
+        with allowance.lifted():
+            try:
+                module = load(spec)
+            finally:
+                if outermost:
+                    self._prepare_libraries()
+                    self.import_seconds += time.perf_counter() - started
+            self._keep_margin(MODULE_MARGIN, spec)
+        if outermost and not self._refused and allowance.headroom() < self._scratch // 2:
+            self._refused = not allowance.grow(self._scratch)
+        return module
+
+    def _keep_margin(self, margin: int, spec: ModuleSpec) -> None:
+        allowance = self._allowance
+        if allowance.headroom() >= (0 if self._refused else margin):
+            return
+        self._refused = not allowance.grow(margin + IMPORT_STRIDE)
+        if allowance.headroom() < 0 and allowance.is_answered:
+            self.import_failed = True
+            self._watch.record(0)
+            raise MemoryError(f"there is no room to import {spec.name}")
+
+    def _prepare_libraries(self) -> None:
+        self._watch.hook_libraries()
+        if not self._new_extension:
+            return
+        self._new_extension = False
+        with open("/proc/self/maps", errors="surrogateescape") as maps:
+            paths = {line[line.index("/") : -1] for line in maps if "openblas" in line}
+        for path in paths - self._blas_libraries:
+            self._blas_libraries.add(path)
+            _reserve_blas_buffer(path)
+
+
+def _reserve_blas_buffer(path: str) -> None:
+    """OpenBLAS maps 32 MiB or more on first use, keeps it, and exits if it is refused."""
+    try:
+        library = ctypes.CDLL(path, os.RTLD_NOLOAD)
+        allocate, free = library.blas_memory_alloc, library.blas_memory_free
+    except (OSError, AttributeError):
+        return  # some other file with that word in its path
+    allocate.restype = ctypes.c_void_p
+    free(ctypes.c_void_p(allocate(0)))
+
+
+def _is_user_code(spec: ModuleSpec) -> bool:
+    origin = spec.origin or ""
+    installed = origin.startswith(_STANDARD_LIBRARY) or "-packages/" in origin
+    return isinstance(spec.loader, SourceFileLoader) and not installed
+
+
+def _is_memory(descriptor: int) -> bool:
+    try:
+        return os.readlink(f"/proc/self/fd/{descriptor}").startswith(("/dev/shm/", "/memfd:"))
+    except OSError:
+        return descriptor == -1

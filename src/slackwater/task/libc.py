@@ -1,0 +1,54 @@
+"""The few C calls that Python has no wrapper for."""
+
+from __future__ import annotations
+
+import ctypes
+import mmap
+import os
+import signal
+
+_PR_SET_PDEATHSIG = 1
+
+
+class _MallocInfo(ctypes.Structure):
+    _fields_ = (("before", ctypes.c_uint * 8), ("free", ctypes.c_uint), ("top", ctypes.c_uint))
+
+
+_libc = ctypes.CDLL(None)
+_libc.mallinfo.restype = _MallocInfo
+_libc.mmap.restype = ctypes.c_ssize_t
+_libc.__errno_location.restype = ctypes.c_void_p
+
+errno = ctypes.c_int.from_address(_libc.__errno_location())  # the main thread's
+
+
+def die_with_parent() -> None:
+    _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+
+
+def free_heap_bytes() -> int:
+    """Walks malloc's free lists, so it takes longer on a fragmented heap."""
+    free: int = _libc.mallinfo().free
+    return free
+
+
+def trim_heap() -> None:
+    _libc.malloc_trim(ctypes.c_size_t(0))
+
+
+def map_read_only(descriptor: int, size: int) -> int:
+    """Returns the address. Python's own read-only maps would yield read-only arrays."""
+    address: int = _libc.mmap(
+        None, ctypes.c_size_t(size), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0)
+    )
+    if address == -1:
+        raise OSError(errno.value, f"can't map the store: {os.strerror(errno.value)}")
+    return address
+
+
+def set_thread_stack_size(size: int) -> None:
+    """For every thread that doesn't choose its own, whether Python or a library starts it."""
+    attributes = ctypes.create_string_buffer(128)
+    _libc.pthread_attr_init(attributes)
+    _libc.pthread_attr_setstacksize(attributes, ctypes.c_size_t(size))
+    _libc.pthread_setattr_default_np(attributes)

@@ -1,0 +1,65 @@
+"""The task process's end of its blocking link to the worker."""
+
+from __future__ import annotations
+
+import os
+import time
+from _thread import RLock
+from collections.abc import Callable
+
+import msgspec
+
+from slackwater.protocol.slots import FromSlot, Granted, ToSlot
+
+
+class Link:
+    """Any thread may use it while it holds `lock`. If the worker goes, the process ends."""
+
+    def __init__(self, descriptor: int) -> None:
+        os.set_blocking(descriptor, True)
+        self.lock = RLock()
+        self.task: int | None = None  # the running task's key; the worker listens only then
+        self.seconds_waited = 0.0
+        self._descriptor = descriptor
+        self._reader = open(descriptor, "rb", closefd=False)  # noqa: SIM115
+        self._encode = msgspec.msgpack.Encoder().encode
+        self._decode: Callable[[bytes], ToSlot] = msgspec.msgpack.Decoder(ToSlot).decode
+        os.register_at_fork(after_in_child=self._disown)
+
+    def send(self, message: FromSlot) -> None:
+        body = self._encode(message)
+        frame = len(body).to_bytes(4, "little") + body
+        with self.lock:
+            try:
+                while frame:
+                    frame = frame[os.write(self._descriptor, frame) :]
+            except ConnectionError:
+                os._exit(0)
+
+    def receive(self, make_room: Callable[[int], None]) -> ToSlot:
+        """Calls `make_room` with the frame's size before reading it."""
+        size = int.from_bytes(self._read(4), "little")
+        make_room(size)
+        return self._decode(self._read(size))
+
+    def ask(self, need: FromSlot, make_room: Callable[[int], None]) -> Granted:
+        started = time.perf_counter()
+        self.send(need)
+        answer = self.receive(make_room)
+        if not isinstance(answer, Granted):
+            raise RuntimeError(f"the worker answered {need} with {type(answer).__name__}")
+        self.seconds_waited += time.perf_counter() - started
+        return answer
+
+    def _read(self, size: int) -> bytes:
+        try:
+            data = self._reader.read(size)
+        except ConnectionError:
+            data = b""
+        if len(data) < size:
+            os._exit(0)
+        return data
+
+    def _disown(self) -> None:
+        self.lock = RLock()
+        self.task = None

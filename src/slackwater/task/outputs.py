@@ -1,0 +1,61 @@
+"""Writes a result where the worker has made room for it."""
+
+from __future__ import annotations
+
+import mmap
+import os
+import sys
+
+from slackwater.limits import MIB, PAGE
+from slackwater.protocol.slots import DISK_FAILED_EXIT
+from slackwater.serialization import Serialized
+
+_MAX_PARTS = 1024  # IOV_MAX
+_BOUNCE_BYTES = MIB
+
+
+def write_to_arena(arena: int, offset: int, result: Serialized) -> None:
+    for start in range(0, len(result.parts), _MAX_PARTS):
+        parts = result.parts[start : start + _MAX_PARTS]
+        written = os.pwritev(arena, parts, offset)
+        for part in parts:  # one call moves at most 2 GiB
+            if written < len(part):
+                _write_all(arena, part[written:], offset + written)
+            written = max(written - len(part), 0)
+            offset += len(part)
+
+
+class SpillFile:
+    """Bypasses the page cache, which needs aligned memory, offsets and lengths."""
+
+    def __init__(self, path: str) -> None:
+        self._path = os.path.abspath(path)  # a task may change directory
+        self._bounce = mmap.mmap(-1, _BOUNCE_BYTES, flags=mmap.MAP_PRIVATE)
+
+    def write(self, offset: int, result: Serialized) -> None:
+        try:
+            descriptor = os.open(self._path, os.O_WRONLY | os.O_DIRECT)
+            self._stream(descriptor, offset, result)
+            os.close(descriptor)
+        except OSError as error:
+            print(f"can't write a result to {self._path}: {error}", file=sys.__stderr__, flush=True)
+            os._exit(DISK_FAILED_EXIT)
+        self._bounce.madvise(mmap.MADV_DONTNEED)
+
+    def _stream(self, descriptor: int, offset: int, result: Serialized) -> None:
+        bounce, filled = memoryview(self._bounce), 0
+        for part in (*result.parts, memoryview(bytes(-result.size % PAGE))):
+            while part:
+                size = min(len(part), len(bounce) - filled)
+                bounce[filled : filled + size], part = part[:size], part[size:]
+                filled += size
+                if filled == len(bounce):
+                    _write_all(descriptor, bounce, offset)
+                    offset, filled = offset + filled, 0
+        _write_all(descriptor, bounce[:filled], offset)
+
+
+def _write_all(descriptor: int, view: memoryview, offset: int) -> None:
+    while view:
+        written = os.pwrite(descriptor, view, offset)
+        view, offset = view[written:], offset + written

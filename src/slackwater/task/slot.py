@@ -1,0 +1,74 @@
+"""Takes the worker's orders, one at a time."""
+
+from __future__ import annotations
+
+import gc
+import time
+from typing import NoReturn
+
+from slackwater.protocol.base import Failure
+from slackwater.protocol.slots import Execute, Idle, Raised, Result, Shrink
+from slackwater.task.allowance import Allowance
+from slackwater.task.console import Console
+from slackwater.task.execution import Equipment, Execution
+from slackwater.task.hooks import Hooks
+from slackwater.task.inputs import Inputs
+from slackwater.task.link import Link
+from slackwater.task.outputs import SpillFile
+from slackwater.task.shortage import ShortageWatch
+
+FREEZE_AFTER_IMPORT_SECONDS = 0.02
+
+
+class Slot:
+    def __init__(self, link: int, arena: int, arena_bytes: int, spill_path: str) -> None:
+        self._link = Link(link)
+        self._console = Console(self._link)
+        inputs, spill_file = Inputs(arena, arena_bytes), SpillFile(spill_path)
+        allowance, watch = Allowance(self._link), ShortageWatch()
+        self._kit = Equipment(allowance, watch, Hooks(allowance, watch), inputs, arena, spill_file)
+
+    def serve(self) -> NoReturn:
+        kit = self._kit
+        kit.hooks.install()
+        self._shrink()
+        while True:
+            order = self._link.receive(kit.allowance.relax)
+            if isinstance(order, Execute):
+                self._execute(order)
+            elif isinstance(order, Shrink):
+                self._shrink()
+            del order
+
+    def _shrink(self) -> None:
+        self._kit.free_memory()
+        gc.freeze()
+        self._link.send(Idle(self._kit.allowance.usage(exact=True)))
+
+    def _execute(self, order: Execute) -> None:
+        kit, link, allowance = self._kit, self._link, self._kit.allowance
+        self._console.begin_task()
+        kit.hooks.begin_task()
+        kit.inputs.may_keep = True
+        link.task, link.seconds_waited, started = order.key, 0.0, time.perf_counter()
+        allowance.bytes = order.allowance
+        allowance.enforce()
+        outcome = Execution(kit, order).run()
+        set_up = max(link.seconds_waited, kit.hooks.import_seconds)  # these overlap
+        seconds = max(time.perf_counter() - started - set_up, 0.0)
+        allowance.relax()
+        tainted = not kit.inputs.let_go() or kit.hooks.import_failed
+        kit.inputs.drop_stale()
+        with link.lock:
+            self._console.end_task()
+            link.task = None
+            usage = allowance.usage()
+            if isinstance(outcome, Failure):
+                link.send(Raised(usage, outcome, tainted))
+            else:
+                link.send(
+                    Result(usage, outcome.size, outcome.checksum, seconds, outcome.data, tainted)
+                )
+        if kit.hooks.import_seconds > FREEZE_AFTER_IMPORT_SECONDS and not kit.inputs.has_kept:
+            gc.collect()
+            gc.freeze()  # so that later collections don't walk the libraries again

@@ -1,0 +1,142 @@
+import collections
+import signal
+import sys
+
+import numpy as np
+import pytest
+from task.fake_worker import CARRIED, Died, step
+
+from slackwater.limits import MIB
+from slackwater.protocol.slots import NeedInputs
+from slackwater.task.snapshot import Snapshot
+
+
+def increment(array):
+    array += 1
+    return array.sum()
+
+
+def test_a_copied_input_may_be_written_to(worker):
+    inputs = [worker.place(np.zeros(10_000))]
+    steps = step(increment, 0), step(lambda total, x: total + increment(x), CARRIED, 0)
+    assert worker.run(*steps, inputs=inputs) == 20_000
+    assert not worker.stored(inputs[0]).any()
+
+
+def test_a_shared_input_costs_no_allowance_and_looks_writable(worker):
+    worker.run(lambda: np.zeros(1))
+    inputs = [worker.place(np.ones(4 * MIB), shared=True, hot=True)]
+    assert worker.run(lambda x: (x.sum(), x.flags.writeable), inputs=inputs) == (4 * MIB, True)
+    assert not worker.needs()
+    assert not worker.end.tainted
+
+
+def read_into(array):
+    with open("/dev/zero", "rb", buffering=0) as file:
+        file.readinto(array)
+
+
+def read_into_quietly(array):
+    try:
+        read_into(array)
+    except OSError:
+        return "fallback"
+
+
+@pytest.mark.parametrize("write", [increment, read_into, read_into_quietly])
+def test_writing_to_a_shared_input_ends_the_process(worker, write):
+    inputs = [worker.place(np.ones(10_000), shared=True)]
+    with pytest.raises(Died, match=str(-signal.SIGSEGV)):
+        worker.run(write, inputs=inputs)
+    assert worker.stored(inputs[0]).all()
+
+
+def test_a_result_may_be_a_view_of_an_input(worker):
+    inputs = [worker.place(np.arange(10_000), shared=True)]
+    assert np.array_equal(worker.run(lambda x: x[5:], inputs=inputs), np.arange(5, 10_000))
+    assert not worker.end.tainted
+    shared = worker.end.checksum
+    worker.run(lambda x: x[5:], inputs=[worker.place(np.arange(10_000))])
+    assert worker.end.checksum == shared
+
+
+def test_only_a_lasting_reference_taints_the_process(worker):
+    def cycle(array):
+        loop = [array]
+        loop.append(loop)
+
+    def fail(array):
+        raise ValueError(array)
+
+    inputs = [worker.place(np.arange(10_000), shared=True)]
+    for harmless in (cycle, fail):
+        worker.run(harmless, inputs=inputs)
+        assert not worker.end.tainted
+    worker.run(lambda x: setattr(sys, "kept", x[3:].reshape(-1, 1)), inputs=inputs)
+    assert worker.end.tainted
+
+
+def test_a_carried_view_survives_the_next_steps_inputs(worker):
+    inputs = [worker.place(np.full(10_000, n), shared=True) for n in (1, 20)]
+    steps = step(lambda x: x[:], 0), step(lambda x, y: (x + y).max(), CARRIED, 1)
+    assert worker.run(*steps, inputs=inputs, staged=True) == 21
+    assert [need.positions for need in worker.needs(NeedInputs)] == [[0], [1]]
+
+
+def test_a_costly_hot_input_is_unpickled_once_and_stays_pristine(worker):
+    def is_same(table):
+        same, sys.last = getattr(sys, "last", None) is table, table
+        return same, table[5]
+
+    inputs = [worker.place({i: [str(i)] for i in range(20_000)}, shared=True, hot=True)]
+    assert [worker.run(is_same, inputs=inputs, grant=32 * MIB)[0] for _ in range(2)] == [0, 1]
+    assert not worker.end.tainted
+    for _ in range(2):
+        worker.run(lambda table: table[5].append("!"), inputs=inputs)
+        assert worker.run(is_same, inputs=inputs) == (False, ["5"])
+
+
+def test_shrinking_drops_kept_inputs(worker):
+    inputs = [worker.place(bytes(20 * MIB), hot=True)]
+    assert worker.run(len, inputs=inputs) == 20 * MIB
+    before = worker.usage.resident
+    worker.shrink()
+    assert worker.usage.resident < before - 19 * MIB
+
+
+class Model:
+    def __init__(self):
+        self.weights = np.zeros(100)
+        self.vocabulary = {str(i): i for i in range(100)}
+        self.small = {"a": 1}
+        self.nested = ([1], [2], {3})
+        self.counts = collections.defaultdict(int)
+        self.ordered = collections.OrderedDict(a=1, b=2)
+        self.itself = self
+
+
+CHANGES = [
+    "model.weights[3] = 1",
+    "model.weights.shape = (10, 10)",
+    "model.vocabulary['3'] = 3.0",
+    "del model.vocabulary['3']",
+    "model.small['b'] = model.small.pop('a')",
+    "model.small['a'] = True",
+    "model.nested[0].append(model.nested[1].pop())",
+    "model.nested[2].add(4)",
+    "model.counts['missing']",
+    "model.counts.default_factory = list",
+    "model.ordered.move_to_end('a')",
+    "model.extra = None",
+    "model.__dict__ = {}",
+]
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_snapshot_sees_every_change(change):
+    model = Model()
+    snapshot = Snapshot(model)
+    assert model.vocabulary["3"] + model.weights.sum() == 3
+    assert snapshot.is_intact()
+    exec(change)
+    assert not snapshot.is_intact()
