@@ -1,0 +1,43 @@
+"""The user's side of a cluster, with dask.distributed's names.
+
+`client` and `operations` are the public methods, and `work` turns them into jobs. Below them,
+`session` orders what is said to the scheduler, and `link` carries it on a background thread.
+"""
+
+from concurrent.futures import CancelledError
+
+from slackwater.client.client import Client, default_client, get_client
+from slackwater.client.errors import (
+    ClusterError,
+    ClusterFull,
+    DataLost,
+    KilledWorker,
+    LimitExceeded,
+    ResultDiverged,
+    SessionLost,
+    TaskMemoryError,
+)
+from slackwater.client.futures import Future, futures_of
+from slackwater.client.progress_bar import progress
+from slackwater.client.waiting import as_completed, fire_and_forget, wait
+
+__all__ = [
+    "CancelledError",
+    "Client",
+    "ClusterError",
+    "ClusterFull",
+    "DataLost",
+    "Future",
+    "KilledWorker",
+    "LimitExceeded",
+    "ResultDiverged",
+    "SessionLost",
+    "TaskMemoryError",
+    "as_completed",
+    "default_client",
+    "fire_and_forget",
+    "futures_of",
+    "get_client",
+    "progress",
+    "wait",
+]

@@ -1,0 +1,84 @@
+"""Checks the arguments that dask.distributed's methods share."""
+
+from __future__ import annotations
+
+import operator
+from collections.abc import Collection, Iterable, Mapping
+from datetime import timedelta
+from typing import Any
+
+from dask.utils import parse_timedelta
+
+from slackwater.protocol.clients import Options
+
+Timeout = float | str | timedelta | None
+Workers = str | int | Iterable[str | int] | None
+
+# Arguments of dask.distributed that we lack, with the values that ask for nothing of them.
+_HARMLESS: dict[str, tuple[object, ...]] = {
+    "actor": (False,),
+    "actors": (False,),
+    "asynchronous": (False,),
+    "direct": (True,),
+    "direct_to_workers": (True,),
+    "nanny": (False,),
+    "resources": ({},),
+}
+CALL_ARGUMENTS = ("actor", "actors", "fifo_timeout", "resources")
+MAX_PRIORITY = (1 << 31) - 1
+
+
+def refuse(method: str, arguments: dict[str, Any], only: Collection[str] | None = None) -> None:
+    """Takes out each of `arguments` (or `only` those), and raises if it asks for anything."""
+    for name in [name for name in arguments if only is None or name in only]:
+        value = arguments.pop(name)
+        if value is not None and value not in _HARMLESS.get(name, ()):
+            raise TypeError(f"Slackwater's {method} does not support the argument {name!r}")
+
+
+def seconds(timeout: Timeout) -> float | None:
+    if timeout is None:
+        return None
+    try:
+        value = float(parse_timedelta(timeout))
+    except (KeyError, IndexError, TypeError, ValueError):
+        raise ValueError(f"timeout must be seconds or text like '30s', not {timeout!r}") from None
+    return None if value == float("inf") else value
+
+
+def worker_names(workers: Workers) -> list[str]:
+    if workers is None:
+        return []
+    many = [workers] if isinstance(workers, str | int) else workers
+    return [str(worker).strip().removeprefix("tcp://") for worker in many]
+
+
+def whole_number(name: str, value: Any, least: int, most: int = MAX_PRIORITY) -> int:
+    if isinstance(value, Mapping):
+        raise TypeError(f"{name} must be one number; use dask.annotate to vary it by task")
+    try:
+        number = operator.index(
+            int(value) if isinstance(value, float) and value % 1 == 0 else value
+        )
+    except TypeError:
+        raise TypeError(f"{name} must be a whole number, not {value!r}") from None
+    if not least <= number <= most:
+        raise ValueError(f"{name} must be from {least} to {most}, not {number}")
+    return number
+
+
+def task_options(
+    workers: Workers, allow_other_workers: bool | None, retries: int | None, priority: int | None
+) -> Options | None:
+    if workers is None and not (allow_other_workers or retries or priority):
+        return None
+    if isinstance(workers, Mapping):
+        raise TypeError("workers must be names or addresses; use dask.annotate to vary it by task")
+    if allow_other_workers and workers is None:
+        raise ValueError("allow_other_workers only means something together with workers")
+    return Options(
+        priority=whole_number("priority", priority or 0, -MAX_PRIORITY),
+        retries=whole_number("retries", retries or 0, 0),
+        workers=worker_names(workers),
+        allow_other_workers=bool(allow_other_workers),
+    )

@@ -1,0 +1,342 @@
+"""The client's methods for running work."""
+
+from __future__ import annotations
+
+import copy
+import itertools
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, ValuesView
+from contextlib import contextmanager
+from typing import TYPE_CHECKING, Any, ClassVar, TypeVar
+
+from dask.base import is_dask_collection
+from dask.core import flatten
+from dask.delayed import delayed
+from dask.utils import funcname, is_namedtuple_instance
+
+from slackwater.client import defaults, expressions, work
+from slackwater.client.arguments import (
+    CALL_ARGUMENTS,
+    Timeout,
+    Workers,
+    refuse,
+    task_options,
+    whole_number,
+)
+from slackwater.client.connection import CONNECT_SECONDS
+from slackwater.client.datasets import Sharing
+from slackwater.client.errors import as_exception
+from slackwater.client.executor import ClientExecutor
+from slackwater.client.futures import Future, usable
+from slackwater.client.holds import Lease
+from slackwater.client.naming import call_token, token_of, unique_token
+from slackwater.client.operations import Operations
+from slackwater.client.results import collect
+from slackwater.client.waiting import await_ends
+from slackwater.net.links import format_address, parse_address
+
+T = TypeVar("T")
+
+DURABLE_COPIES = 2
+# Dask hands every scheduler these too, though they are meant for its optimisers and local
+# pools, or left over from xarray's writers. They can't change a result.
+_NOT_FOR_US = frozenset({"chunksize", "flush", "fuse", "num_workers", "optimize_graph", "traverse"})
+
+
+class Client(Operations, Sharing):
+    """A connection to a cluster, with dask.distributed's methods. Threads may share it."""
+
+    _UNSUPPORTED: ClassVar[set[str]] = {
+        *("amm", "benchmark_hardware", "call_stack", "dump_cluster_state", "forward_logging"),
+        *("get_events", "get_metadata", "get_scheduler_logs", "get_task_stream", "log_event"),
+        *("get_worker_logs", "loop", "nbytes", "normalize_collection", "processing", "profile"),
+        *("register_plugin", "register_worker_callbacks", "register_worker_plugin", "restart"),
+        *("restart_workers", "retry", "run_on_scheduler", "scheduler", "set_metadata", "start"),
+        *("story", "subscribe_topic", "sync", "unforward_logging", "unregister_worker_plugin"),
+        *("unregister_scheduler_plugin", "unsubscribe_topic", "write_scheduler_file"),
+    }
+
+    def submit(
+        self,
+        func: Callable[..., T],
+        /,
+        *args: Any,
+        key: Hashable = None,
+        workers: Workers = None,
+        retries: int | None = None,
+        priority: int = 0,
+        allow_other_workers: bool = False,
+        pure: bool = True,
+        **kwargs: Any,
+    ) -> Future[T]:
+        """Runs `func(*args, **kwargs)`, with each future among the arguments as its result.
+
+        Equal pure calls, and calls with equal keys, share a result while a future refers to it.
+        """
+        _check_call("submit", func, kwargs)
+        options = task_options(workers, allow_other_workers, retries, priority)
+        if key is None:
+            key = next(_call_keys(funcname(func), func, [args], kwargs, pure))
+        return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
+
+    def map(
+        self,
+        func: Callable[..., T],
+        /,
+        *iterables: Iterable[Any],
+        key: str | Iterable[Hashable] | None = None,
+        workers: Workers = None,
+        retries: int | None = None,
+        priority: int = 0,
+        allow_other_workers: bool = False,
+        pure: bool = True,
+        batch_size: int | None = None,
+        **kwargs: Any,
+    ) -> list[Future[T]]:
+        """Submits `func` for each item. `key` is a prefix, or one key for each call."""
+        _check_call("map", func, kwargs)
+        if not iterables:
+            raise TypeError("map needs at least one iterable")
+        options = task_options(workers, allow_other_workers, retries, priority)
+        rows = list(zip(*iterables, strict=False))
+        if key is None or isinstance(key, str):
+            keys = list(_call_keys(key or funcname(func), func, rows, kwargs, pure))
+        elif len(keys := list(key)) != len(rows):
+            raise ValueError(f"map was given {len(keys)} keys for {len(rows)} calls")
+        calls = list(zip(keys, rows, itertools.repeat(kwargs)))
+        step = whole_number("batch_size", batch_size or len(calls) or 1, 1)
+        futures = []
+        for start in range(0, len(calls), step):
+            futures += work.submit_calls(self, func, calls[start : start + step], options)
+        return futures
+
+    def gather(self, futures: Any, errors: str = "raise", **unsupported: Any) -> Any:
+        """Replaces the futures in nested lists, tuples, sets and dicts by their results.
+
+        With errors="skip", failed ones are left out of an outer list, and are None elsewhere.
+        """
+        refuse("gather", unsupported)
+        if errors not in ("raise", "skip"):
+            raise ValueError(f"errors must be 'raise' or 'skip', not {errors!r}")
+        session = self.session
+        found: list[Future[Any]] = []
+
+        def note(future: Future[Any]) -> Future[Any]:
+            found.append(future)
+            return future
+
+        futures = _replace(futures, note)  # which also turns iterators into lists
+        if errors == "skip":
+            await_ends(found)
+            found = [future for future in found if future.status == "finished"]
+        leases: dict[int, Lease] = {future.id: usable(future, session) for future in found}
+        for lease in leases.values():
+            if lease.hold.failure is not None:
+                raise as_exception(lease.hold.failure)
+        values = collect(self.link, session, list(leases))
+        if errors == "skip" and isinstance(futures, list):
+            futures = [f for f in futures if not isinstance(f, Future) or f.id in values]
+        return _replace(futures, lambda future: values.get(future.id))
+
+    def get(
+        self,
+        dsk: Any,
+        keys: Any,
+        workers: Workers = None,
+        allow_other_workers: bool | None = None,
+        *,
+        sync: bool = True,
+        retries: int | None = None,
+        priority: int = 0,
+        **unsupported: Any,
+    ) -> Any:
+        """Computes a key, or nested lists of keys, of a Dask graph. Without `sync`, as futures."""
+        refuse("get", {k: v for k, v in unsupported.items() if k not in _NOT_FOR_US})
+        options = task_options(workers, allow_other_workers, retries, priority)
+        flat = list(dict.fromkeys(flatten([keys])))
+        results = (work.run_graph if sync else work.submit_graph)(self, dsk, flat, options)
+        return _nest(keys, results)
+
+    def compute(
+        self,
+        collections: Any,
+        sync: bool = False,
+        optimize_graph: bool = True,
+        workers: Workers = None,
+        allow_other_workers: bool = False,
+        *,
+        retries: int | None = 0,
+        priority: int = 0,
+        traverse: bool = True,
+        **unsupported: Any,
+    ) -> Any:
+        """Gives a future for a collection, or a list of them for several. With `sync`, results."""
+        refuse("compute", unsupported)
+        options = task_options(workers, allow_other_workers, retries, priority)
+        many = isinstance(collections, list | tuple | set | frozenset)
+        items = list(collections) if many else [collections]
+        if traverse:
+            items = [delayed(item) if _is_container(item) else item for item in items]
+        futures = self._start(items, optimize_graph, options, persist=False)
+        results = self.gather(futures) if sync else futures
+        return results if many else results[0]
+
+    def persist(
+        self,
+        collections: Any,
+        optimize_graph: bool = True,
+        workers: Workers = None,
+        allow_other_workers: bool | None = None,
+        *,
+        retries: int | None = None,
+        priority: int = 0,
+        **unsupported: Any,
+    ) -> Any:
+        """Starts computing collections, and returns equal ones whose parts stay on the cluster."""
+        refuse("persist", {k: v for k, v in unsupported.items() if k not in _NOT_FOR_US})
+        options = task_options(workers, allow_other_workers, retries, priority)
+        many = isinstance(collections, list | tuple | set | frozenset)
+        items = list(collections) if many else [collections]
+        for item in items:
+            if not is_dask_collection(item):
+                raise TypeError(f"persist takes Dask collections, not {type(item).__name__}")
+        results = self._start(items, optimize_graph, options, persist=True)
+        return results if many else results[0]
+
+    def scatter(
+        self,
+        data: Any,
+        workers: Workers = None,
+        broadcast: bool = False,
+        *,
+        hash: bool = True,
+        timeout: Timeout = None,
+        **unsupported: Any,
+    ) -> Any:
+        """Sends a value, or each item of a list, tuple, set or dict, and gives futures for them.
+
+        Returns once the scheduler has them on disk and two workers (or all there are) hold them.
+        """
+        refuse("scatter", unsupported)
+        self.wait_for_workers(1, self.timeout if timeout is None else timeout)
+        if isinstance(data, range | Iterator):
+            data = list(data)
+        many = type(data) in (list, tuple, set, frozenset)
+        if isinstance(data, dict):
+            futures = work.submit_literals(self, data.items(), reuse=False)
+        else:
+            named = (
+                (f"{type(item).__name__}-{token_of(item) if hash else unique_token()}", item)
+                for item in (data if many else [data])
+            )
+            futures = work.submit_literals(self, named, reuse=True)
+        self.replicate(futures, None if broadcast else DURABLE_COPIES, workers)
+        if isinstance(data, dict):
+            return dict(zip(data, futures, strict=True))
+        return type(data)(futures) if many else futures[0]
+
+    def get_executor(
+        self,
+        *,
+        pure: bool = True,
+        workers: Workers = None,
+        allow_other_workers: bool = False,
+        retries: int | None = None,
+        **unsupported: Any,
+    ) -> ClientExecutor:
+        """A concurrent.futures.Executor that runs calls on this cluster."""
+        refuse("get_executor", unsupported)
+        options = task_options(workers, allow_other_workers, retries, 0)
+
+        def submit(func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Future[Any]:
+            key = next(_call_keys(funcname(func), func, [args], kwargs, pure))
+            return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
+
+        return ClientExecutor(submit)
+
+    @classmethod
+    def current(cls) -> Client:
+        return default_client()
+
+    @contextmanager
+    def as_current(self) -> Iterator[None]:
+        """Makes this the default client, for all threads, within the block."""
+        with defaults.using(self):
+            yield
+
+    def _start(self, items: list[Any], optimize: bool, options: Any, persist: bool) -> list[Any]:
+        places = [index for index, item in enumerate(items) if is_dask_collection(item)]
+        if places:
+            with defaults.using(self):
+                plan = expressions.plan([items[index] for index in places], optimize, persist)
+                futures = work.submit_graph(self, plan.graph, plan.keys, options)
+            for index, build in zip(places, plan.builders, strict=True):
+                items[index] = build(futures)
+        return items
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> Any:
+            if name in self._UNSUPPORTED:
+                raise AttributeError(
+                    f"Slackwater does not support dask.distributed's Client.{name}"
+                )
+            return object.__getattribute__(self, name)
+
+
+def default_client() -> Client:
+    client: Client | None = defaults.current()
+    if client is None:
+        raise ValueError("there is no default client: make one with Client(), outside any task")
+    return client
+
+
+def get_client(address: str | None = None, timeout: Timeout = CONNECT_SECONDS) -> Client:
+    """The default client or, if that is not connected to `address`, a new one."""
+    if address is None:
+        return default_client()
+    client: Client | None = defaults.current()
+    if client is not None and client.link.address == format_address(*parse_address(address)):
+        return client
+    return Client(address, timeout=timeout)
+
+
+def _check_call(method: str, func: object, kwargs: dict[str, Any]) -> None:
+    if not callable(func):
+        raise TypeError(f"{method} takes a function first, not {type(func).__name__}")
+    if kwargs:
+        refuse(method, kwargs, CALL_ARGUMENTS)
+
+
+def _call_keys(
+    prefix: str, func: object, rows: list[tuple[Any, ...]], kwargs: dict[str, Any], pure: bool
+) -> Iterator[Hashable]:
+    if not pure:
+        token = unique_token()
+        return (f"{prefix}-{token}-{index}" for index in range(len(rows)))
+    shared = token_of((func, sorted(kwargs.items()))).encode()
+    return (f"{prefix}-{call_token(shared, args)}" for args in rows)
+
+
+def _is_container(item: object) -> bool:
+    return isinstance(item, list | tuple | set | dict | Iterator)
+
+
+def _nest(keys: Any, results: Mapping[Hashable, Any]) -> Any:
+    return [_nest(key, results) for key in keys] if isinstance(keys, list) else results[keys]
+
+
+def _replace(value: Any, replacement: Callable[[Future[Any]], Any]) -> Any:
+    if isinstance(value, Future):
+        return replacement(value)
+    if isinstance(value, dict):
+        replaced = copy.copy(value)
+        for key, item in value.items():
+            replaced[key] = _replace(item, replacement)
+        return replaced
+    if is_namedtuple_instance(value):
+        return value._make(_replace(item, replacement) for item in value)
+    if type(value) in (list, tuple, set, frozenset):
+        return type(value)([_replace(item, replacement) for item in value])
+    if isinstance(value, Iterator | ValuesView):
+        return [_replace(item, replacement) for item in value]
+    return value

@@ -1,0 +1,188 @@
+"""A client's life, from connecting to closing."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import pwd
+import warnings
+import weakref
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Self
+
+from slackwater.client import defaults
+from slackwater.client.arguments import Timeout, refuse, seconds
+from slackwater.client.futures import futures_of, usable
+from slackwater.client.link import Link
+from slackwater.client.ordering import keep_collections_in_order
+from slackwater.client.session import UNNUMBERED, Session, pieces
+from slackwater.net.links import parse_address
+from slackwater.observe.access import dashboard_link
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.clients import Cancel
+from slackwater.versions import versions
+
+CONNECT_SECONDS = 30.0
+_CLIENT_ARGUMENTS = (
+    *("asynchronous", "connection_limit", "deserializers", "direct_to_workers", "extensions"),
+    *("heartbeat_interval", "loop", "scheduler_file", "security", "serializers"),
+)
+
+
+class VersionMismatchWarning(UserWarning):
+    """Python or a library differs between this client and the cluster."""
+
+
+class Connection:
+    asynchronous = False
+
+    def __init__(
+        self,
+        address: Any = None,
+        *,
+        timeout: Timeout = CONNECT_SECONDS,
+        set_as_default: bool = True,
+        name: str | None = None,
+        token: str | None = None,
+        **kwargs: Any,
+    ) -> None:
+        """Connects to an address or a cluster, waiting up to `timeout` for its scheduler.
+
+        With neither, it uses SLACKWATER_ADDRESS, or else starts a LocalCluster with `kwargs`.
+        Slots and memory are shared out by `name`, which is the login name by default.
+        """
+        refuse("Client", kwargs, _CLIENT_ARGUMENTS)
+        limit = seconds(timeout)
+        self.timeout = float("inf") if limit is None else limit
+        if address is None:
+            address = os.environ.get("SLACKWATER_ADDRESS", "").strip() or None
+        if address is not None and kwargs:
+            raise TypeError(
+                f"Client does not support the argument {next(iter(kwargs))!r} "
+                f"when it connects to an existing cluster ({address})"
+            )
+        self.name = _login_name() if name is None else str(name)
+        self._callbacks = ThreadPoolExecutor(1, "slackwater-callbacks")
+        with contextlib.ExitStack() as cleanup:
+            if address is None:
+                from slackwater.deploy import LocalCluster
+
+                address = cleanup.enter_context(LocalCluster(**kwargs))
+            self.cluster = None if isinstance(address, str) else address
+            if self.cluster is not None:
+                if not hasattr(self.cluster, "scheduler_address"):
+                    raise TypeError(f"Client takes 'tcp://HOST:PORT' or a cluster, not {address!r}")
+                address = self.cluster.scheduler_address
+                token = token or getattr(self.cluster, "token", None)
+            cleanup.callback(self._callbacks.shutdown, wait=False)
+            self.link = Link(address, token and token.strip(), self.name, self.timeout)
+            cleanup.callback(self.link.close)
+            if differences := version_differences(self.link.welcome.versions):
+                warnings.warn(differences, VersionMismatchWarning, stacklevel=2)
+            self._close = weakref.finalize(self, _close_in, os.getpid(), cleanup.pop_all())
+        keep_collections_in_order()
+        if set_as_default:
+            defaults.add(self)
+
+    @property
+    def session(self) -> Session:
+        """Take it once for each operation: it is replaced if the scheduler loses its state."""
+        if os.getpid() != self.link.pid:
+            raise RuntimeError("a client can't be used after a fork; make a new one in the child")
+        session = self.link.session
+        session.check()
+        return session
+
+    @property
+    def status(self) -> str:
+        if self.link.session.error is not None:
+            return "closed"
+        return "running" if self.link.connected else "connecting"
+
+    @property
+    def address(self) -> str:
+        return f"tcp://{self.link.address}"
+
+    @property
+    def dashboard_link(self) -> str:
+        host, _ = parse_address(self.link.address)
+        return dashboard_link(host, self.link.welcome.dashboard_port, self.link.token)
+
+    def ask(self, verb: str, /, **arguments: Any) -> Any:
+        """Puts a question or an operator's order to the scheduler, after all earlier work."""
+        return self.session.ask(verb, arguments)
+
+    def cancel(
+        self, futures: Any, *, reason: str | None = None, msg: str | None = None, **unsupported: Any
+    ) -> None:
+        """Stops these futures' tasks, even while they run, and the tasks that wait for them."""
+        unsupported.pop("force", None)  # Dask's way to ask for what a cancel always does here
+        refuse("cancel", unsupported)
+        session = self.session
+        leases = [usable(f, session) for f in futures_of(futures) if not f.cancelled()]
+        text = ": ".join(filter(None, ["the task was cancelled", reason, msg]))
+        for piece in pieces([lease.hold.id for lease in leases]):
+            session.holds.end(piece, Failure(Cause.CANCELLED, text))
+            session.commit(Cancel(UNNUMBERED, piece))
+
+    def call_back(self, function: Callable[..., object], *args: Any) -> None:
+        """Runs users' callbacks in order, where they can wait without stalling the link."""
+        try:
+            self._callbacks.submit(function, *args)
+        except RuntimeError:  # the client or the interpreter has shut down
+            if self.link.session.error is not None:
+                function(*args)
+
+    def close(self, timeout: Timeout = None) -> None:
+        """Releases this client's work and stops a cluster that it started, within seconds."""
+        defaults.remove(self)
+        self._close()
+
+    def shutdown(self) -> None:
+        """Closes this client and the cluster object that it was given or made."""
+        if self.cluster is None:
+            raise NotImplementedError(
+                "Slackwater's shutdown does not stop a cluster that is known only by its "
+                "address, as others may be using it; use close, or retire_workers"
+            )
+        self.close()
+        self.cluster.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<Client: {self.address!r} {self.status}>"
+
+    def __reduce__(self) -> Any:
+        raise TypeError("a Client can't be pickled or sent to a task")
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> Self:
+        return self  # Dask's settings, which refer to the default client, are often copied
+
+
+def version_differences(cluster: list[dict[str, str]]) -> str:
+    """`cluster` has the scheduler's versions, then workers'. Describes mismatches, if any."""
+    lines: dict[str, None] = {}
+    for package, ours in versions().items():
+        for index, found in enumerate(cluster):
+            if (theirs := found.get(package, ours)) != ours:
+                place = "workers" if index else "the scheduler"
+                lines[f"{package} is {ours} here and {theirs} on {place}"] = None
+    return f"versions differ, which can break pickling: {'; '.join(lines)}" if lines else ""
+
+
+def _login_name() -> str:
+    try:
+        return pwd.getpwuid(os.getuid()).pw_name
+    except KeyError:  # containers often run under an id that has no name
+        return str(os.getuid())
+
+
+def _close_in(pid: int, cleanup: contextlib.ExitStack) -> None:
+    if os.getpid() == pid:  # a forked child's exit must not end its parent's session
+        cleanup.close()

@@ -1,0 +1,128 @@
+"""Results that are published by name, so that all users share the same copies."""
+
+from __future__ import annotations
+
+import io
+import pickle
+from collections.abc import Iterator, MutableMapping
+from typing import Any
+
+import cloudpickle
+
+from slackwater.client.arguments import refuse
+from slackwater.client.connection import Connection
+from slackwater.client.futures import Future, usable
+from slackwater.client.session import UNNUMBERED
+from slackwater.protocol.clients import Publish, Unpublish
+
+_NO_DEFAULT: Any = object()
+
+
+class Sharing(Connection):
+    def publish_dataset(
+        self, *args: Any, name: str | None = None, override: bool = False, **kwargs: Any
+    ) -> None:
+        """Keeps futures or persisted collections under a name, beyond this client's life."""
+        if name is not None:
+            if not args:
+                raise ValueError(f"there is nothing to publish as {name!r}")
+            kwargs[name] = args[0] if len(args) == 1 else args
+        elif len(args) == 1 and isinstance(args[0], dict):
+            kwargs |= args[0]
+        elif args:
+            raise ValueError("give a name, as in publish_dataset(table, name='table')")
+        session = self.session
+        taken = () if override else self.list_datasets()
+        for label in kwargs:
+            if not isinstance(label, str):
+                raise TypeError(f"a dataset's name must be a string, not {label!r}")
+            if label in taken:
+                raise KeyError(f"the dataset {label!r} already exists; pass override=True")
+        for label, value in kwargs.items():
+            pickler = _Pickler()
+            description = pickler.describe(value)
+            leases = {future.id: usable(future, session) for future in pickler.futures}
+            session.commit(Publish(UNNUMBERED, label, list(leases), description))
+
+    def get_dataset(self, name: str, default: Any = _NO_DEFAULT, **unsupported: Any) -> Any:
+        refuse("get_dataset", unsupported)
+        if name not in self.list_datasets():
+            if default is _NO_DEFAULT:
+                raise KeyError(f"there is no dataset called {name!r}")
+            return default
+        session = self.session
+        _, description = session.ask("dataset", {"name": name})
+        file = io.BytesIO(description)
+        outputs = pickle.load(file)
+        futures: list[Future[Any]] = [
+            Future(key, lease, session, self)
+            for (key, _), lease in zip(outputs, session.want(outputs), strict=True)
+        ]
+
+        return _Unpickler(file, futures).load()
+
+    def list_datasets(self) -> list[str]:
+        return list(self.ask("datasets"))
+
+    def unpublish_dataset(self, name: str | list[str], **unsupported: Any) -> None:
+        """Removes names. Clients that have already got the data keep it."""
+        refuse("unpublish_dataset", unsupported)
+        for label in name if isinstance(name, list) else [name]:
+            self.session.commit(Unpublish(UNNUMBERED, str(label)))
+
+    @property
+    def datasets(self) -> Datasets:
+        return Datasets(self)
+
+
+class Datasets(MutableMapping[str, Any]):
+    def __init__(self, client: Sharing) -> None:
+        self._client = client
+
+    def __getitem__(self, name: str) -> Any:
+        return self._client.get_dataset(name)
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        self._client.publish_dataset(value, name=name)
+
+    def __delitem__(self, name: str) -> None:
+        if name not in self:
+            raise KeyError(name)
+        self._client.unpublish_dataset(name)
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._client.list_datasets()
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._client.list_datasets())
+
+    def __len__(self) -> int:
+        return len(self._client.list_datasets())
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """A description is two pickles: the futures' keys and ids, then the value that has them."""
+
+    def __init__(self) -> None:
+        self._file = io.BytesIO()
+        self.futures: list[Future[Any]] = []
+        super().__init__(self._file)
+
+    def describe(self, value: Any) -> bytes:
+        self.dump(value)
+        return pickle.dumps([(f.key, f.id) for f in self.futures]) + self._file.getvalue()
+
+    def persistent_id(self, value: Any) -> int | None:
+        if not isinstance(value, Future):
+            return None
+        self.futures.append(value)
+        return len(self.futures) - 1
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, file: io.BytesIO, futures: list[Future[Any]]) -> None:
+        super().__init__(file)
+        self._futures = futures
+
+    def persistent_load(self, index: int) -> Future[Any]:
+        return self._futures[index]

@@ -1,0 +1,57 @@
+"""Makes the newest open default client Dask's scheduler."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import dask
+
+from slackwater.graph import DASK_CONFIG
+
+_lock = threading.RLock()
+_clients: list[Any] = []
+_first_change: list[dask.config.set] = []  # undoing it undoes the later ones too
+
+
+def current() -> Any:
+    with _lock:
+        return _clients[-1] if _clients else None
+
+
+def add(client: Any) -> None:
+    with _lock:
+        _clients.append(client)
+        _apply()
+
+
+def remove(client: Any) -> None:
+    """Clients may be closed in any order. After the last, Dask's settings are as they were."""
+    with _lock:
+        if client in _clients:
+            del _clients[-1 - _clients[::-1].index(client)]
+            _apply()
+
+
+@contextmanager
+def using(client: Any) -> Iterator[None]:
+    """For optimising, which picks shuffle methods and may itself compute."""
+    if current() is client:
+        yield
+        return
+    add(client)
+    try:
+        yield
+    finally:
+        remove(client)
+
+
+def _apply() -> None:
+    if _clients:
+        change = dask.config.set({**DASK_CONFIG, "scheduler": _clients[-1].get})
+        if not _first_change:
+            _first_change.append(change)
+    else:
+        _first_change.pop().__exit__(None, None, None)

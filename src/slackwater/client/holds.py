@@ -1,0 +1,143 @@
+"""The keys that a client holds through futures, and what is known of each."""
+
+from __future__ import annotations
+
+import threading
+import weakref
+from collections.abc import Callable, Hashable, Iterable
+from concurrent.futures import CancelledError
+
+from slackwater.protocol.base import Cause, Failure
+
+Watcher = Callable[[], object]
+
+
+class Lease:
+    """Shared by all the futures of one key. The key is released when this is collected."""
+
+    __slots__ = ("__weakref__", "hold")
+    hold: Hold
+
+
+class Hold(weakref.ref[Lease]):
+    """Outlives its lease, and a weak reference is dead before its callback runs, so no thread
+    can pick up a key that is on its way to being released."""
+
+    __slots__ = ("failure", "id", "keys", "status", "watchers")
+    id: int
+    keys: tuple[Hashable, ...]  # more than one where a graph has aliases
+    status: str
+    failure: Failure | Exception | None
+    watchers: list[Watcher] | None
+
+
+def _status_of(failure: Failure | Exception | None) -> str:
+    if failure is None:
+        return "finished"
+    if isinstance(failure, Failure):
+        return "cancelled" if failure.cause is Cause.CANCELLED else "error"
+    return "cancelled" if isinstance(failure, CancelledError) else "error"
+
+
+class Holds:
+    """Safe to use from any thread. `dropped` is called by the collector, so it may not lock."""
+
+    def __init__(self, dropped: Callable[[Hold], None]) -> None:
+        self._dropped = dropped
+        self._lock = threading.RLock()
+        self._by_id: dict[int, Hold] = {}
+        self._by_key: dict[Hashable, list[Hold]] = {}  # each computation of a key, oldest first
+
+    def lease(self, outputs: Iterable[tuple[Hashable, int]]) -> list[Lease]:
+        leases = []
+        by_id, by_key, dropped = self._by_id, self._by_key, self._dropped
+        with self._lock:
+            for key, id in outputs:
+                hold = by_id.get(id)
+                lease = None if hold is None else hold()
+                if lease is None:
+                    lease = Lease()
+                    lease.hold = hold = Hold(lease, dropped)
+                    hold.id, hold.keys, hold.status = id, (), "pending"
+                    hold.failure = hold.watchers = None
+                    by_id[id] = hold
+                hold = lease.hold
+                if key not in hold.keys:
+                    hold.keys += (key,)
+                    by_key.setdefault(key, []).append(hold)
+                leases.append(lease)
+        return leases
+
+    def with_id(self, id: int) -> Lease | None:
+        hold = self._by_id.get(id)
+        return None if hold is None else hold()
+
+    def with_key(self, key: Hashable) -> Lease | None:
+        """The newest live computation of a user's key, unless it was cancelled."""
+        if key in self._by_key:
+            with self._lock:
+                for hold in reversed(self._by_key.get(key, ())):
+                    if hold.status != "cancelled" and (lease := hold()) is not None:
+                        return lease
+        return None
+
+    def keys(self) -> list[Hashable]:
+        with self._lock:
+            return list(self._by_key)
+
+    def __len__(self) -> int:
+        return len(self._by_key)
+
+    def live(self) -> list[Lease]:
+        with self._lock:
+            return [lease for hold in self._by_id.values() if (lease := hold()) is not None]
+
+    def forget(self, holds: Iterable[Hold]) -> list[int]:
+        """Returns the ids to release: those that have not been leased again since."""
+        ids = []
+        with self._lock:
+            for hold in holds:
+                for key in hold.keys:
+                    if len(self._by_key[key]) == 1:
+                        del self._by_key[key]
+                    else:
+                        self._by_key[key] = [h for h in self._by_key[key] if h is not hold]
+                if self._by_id.get(hold.id) is hold:
+                    del self._by_id[hold.id]
+                    ids.append(hold.id)
+        return ids
+
+    def end(self, ids: Iterable[int], failure: Failure | Exception | None = None) -> None:
+        """A finished key can still fail, as when it is cancelled. A failure is final."""
+        status = _status_of(failure)
+        watchers = []
+        with self._lock:
+            for id in ids:
+                hold = self._by_id.get(id)
+                if hold is not None and hold.failure is None:
+                    hold.failure, hold.status = failure, status
+                    if hold.watchers:
+                        watchers += hold.watchers
+                        hold.watchers = None
+        for watcher in watchers:
+            watcher()
+
+    def end_all(self, failure: Exception) -> None:
+        with self._lock:
+            ids = list(self._by_id)
+        self.end(ids, failure)
+
+    def watch(self, hold: Hold, watcher: Watcher) -> None:
+        """Calls `watcher` once, when the key has ended. It must be quick, and must not raise."""
+        with self._lock:
+            if hold.status == "pending":
+                if hold.watchers is None:
+                    hold.watchers = []
+                hold.watchers.append(watcher)
+                return
+        watcher()
+
+    def unwatch(self, hold: Hold, watcher: Watcher) -> None:
+        with self._lock:
+            if hold.watchers and watcher in hold.watchers:
+                hold.watchers.remove(watcher)

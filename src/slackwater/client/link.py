@@ -1,0 +1,254 @@
+"""The thread that keeps a client connected to its scheduler."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import threading
+from collections.abc import Coroutine
+from concurrent.futures import CancelledError
+from concurrent.futures import Future as Reply
+from typing import Any, TypeVar
+
+import msgspec
+import uvloop
+
+from slackwater.client.errors import SessionLost
+from slackwater.client.output import Printer
+from slackwater.client.session import Outgoing, Session
+from slackwater.client.transfers import Transfers
+from slackwater.limits import STALL_SECONDS
+from slackwater.net.channel import Channel
+from slackwater.net.links import (
+    Purpose,
+    WrongToken,
+    WrongVersion,
+    connect,
+    format_address,
+    parse_address,
+)
+from slackwater.net.tokens import find_token
+from slackwater.protocol.base import Output, Ping, Rejected
+from slackwater.protocol.clients import ClientHello, ClientWelcome, Goodbye, ToClient
+
+TICK_SECONDS = 1.0
+SILENT_TICKS = 10  # ticks, not seconds, so that this process's own stalls don't count
+RECONNECT_SECONDS = 600.0
+LONGEST_RETRY_SECONDS = 0.5
+TOKEN_FILE_SECONDS = 2.0  # a scheduler may listen a moment before it writes its token file
+
+T = TypeVar("T")
+_FRAMES = msgspec.msgpack.Decoder(list[ToClient])
+
+
+class Link:
+    welcome: ClientWelcome
+    transfers: Transfers
+    token: str
+
+    def __init__(self, address: str, token: str | None, user: str, timeout: float) -> None:
+        """Returns once connected."""
+        host, self._port = parse_address(address)
+        self.address = format_address(host, self._port)
+        self.patience = max(timeout, RECONNECT_SECONDS)
+        self.printer = Printer()
+        self.session = Session(self._wake)
+        self.pid = os.getpid()
+        self._token, self._user, self._timeout = token, user, timeout
+        self._superseded: list[int] = []
+        self._channel: Channel | None = None
+        self._uploading: asyncio.Task[None] | None = None
+        self._woken = self._spoke = False
+        self._connected: Reply[None] = Reply()
+        self._loop = uvloop.new_event_loop()
+        self._main = self._loop.create_task(self._stay_connected())
+        self._thread = threading.Thread(target=self._run, name="slackwater-link", daemon=True)
+        self._thread.start()
+        try:
+            self._connected.result()
+        except BaseException:
+            self.close()
+            raise
+
+    @property
+    def connected(self) -> bool:
+        return self._channel is not None
+
+    def run(self, work: Coroutine[Any, Any, T], timeout: float | None) -> T:
+        """Runs a coroutine on the link's thread, for a user's thread."""
+        reply = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            return reply.result(timeout)
+        finally:
+            reply.cancel()
+
+    def close(self) -> None:
+        with contextlib.suppress(RuntimeError):  # the loop has already closed
+            self._loop.call_soon_threadsafe(self._main.cancel)
+        if threading.current_thread() is not self._thread:
+            self._thread.join(STALL_SECONDS)
+            self.printer.close()
+
+    def _run(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(asyncio.wait([self._main]))
+
+    def _wake(self) -> None:
+        if not self._woken:
+            self._woken = True
+            with contextlib.suppress(RuntimeError):  # the loop has closed
+                self._loop.call_soon_threadsafe(self._flush)
+
+    async def _stay_connected(self) -> None:
+        self.transfers = Transfers(self.address)
+        error: Exception = CancelledError("the client is closed")
+        try:
+            while True:
+                await self._converse(*await self._connect())
+        except Exception as failure:
+            error = failure
+        finally:
+            self.session.end(error)
+            self.transfers.close()
+            if not self._connected.done():
+                self._connected.set_exception(error)
+
+    async def _connect(self) -> tuple[Channel, list[ToClient]]:
+        first = not self._connected.done()
+        seconds = self._timeout if first else self.patience
+        deadline = self._loop.time() + seconds
+        token_deadline = None
+        pause = 0.01
+        while True:
+            token = self._token or find_token(self._port)
+            try:
+                async with asyncio.timeout_at(max(deadline, self._loop.time() + TICK_SECONDS)):
+                    return await self._greet(token or "no token")
+            except WrongToken:
+                token_deadline = token_deadline or self._loop.time() + TOKEN_FILE_SECONDS
+                if self._token or self._loop.time() >= min(deadline, token_deadline):
+                    raise WrongToken(
+                        f"the scheduler at {self.address} "
+                        + ("has a different token" if token else "needs a token")
+                        + ": set SLACKWATER_TOKEN or pass token= to Client"
+                    ) from None
+            except WrongVersion:
+                raise
+            except OSError as error:
+                token_deadline = None
+                if self._loop.time() >= deadline:
+                    raise (TimeoutError if first else SessionLost)(
+                        f"no scheduler answered at {self.address} for {seconds:g} s "
+                        f"({error or 'timed out'})"
+                    ) from None
+            await asyncio.sleep(pause)
+            pause = min(2 * pause, LONGEST_RETRY_SECONDS)
+
+    async def _greet(self, token: str) -> tuple[Channel, list[ToClient]]:
+        channel = await connect(self.address, token, Purpose.CONTROL)
+        try:
+            channel.send([ClientHello(self.session.number, self._user, self._superseded)])
+            async with asyncio.timeout(SILENT_TICKS * TICK_SECONDS):
+                frame: list[ToClient] = []
+                while not frame:
+                    frame = [m for m in await channel.receive(_FRAMES) if not isinstance(m, Ping)]
+            if not isinstance(frame[0], ClientWelcome):
+                reason = frame[0].reason if isinstance(frame[0], Rejected) else "it sent no welcome"
+                raise ConnectionRefusedError(f"it turned this client away: {reason}")
+        except BaseException:
+            channel.abort()
+            raise
+        self.token = token
+        self.transfers.use_token(token)
+        return channel, frame
+
+    async def _converse(self, channel: Channel, frame: list[ToClient]) -> None:
+        welcome = frame[0]
+        assert isinstance(welcome, ClientWelcome)
+        if self._connected.done() and self.welcome.instance != welcome.instance:
+            self._superseded.append(self.welcome.instance)
+        self.welcome = welcome
+        if not self.session.resume(welcome.seq):
+            self._start_over(channel)
+            return
+        self._channel = channel
+        if not self._connected.done():
+            self._connected.set_result(None)
+        watching = self._loop.create_task(self._watch(channel))
+        try:
+            self._handle(frame[1:])
+            self._flush()
+            await channel.pump(_FRAMES, self._handle)
+        except OSError:
+            pass
+        except asyncio.CancelledError:
+            self._flush()
+            channel.send([Goodbye()])
+            with contextlib.suppress(OSError):
+                await asyncio.wait_for(channel.drain(), TICK_SECONDS)
+            channel.close()
+            raise
+        finally:
+            self._channel = None
+            watching.cancel()
+            if self._uploading is not None:
+                self._uploading.cancel()
+                self._uploading = None
+        channel.abort()
+
+    def _start_over(self, channel: Channel) -> None:
+        if self._connected.done():  # otherwise the number is another client's
+            channel.send([Goodbye()])
+        channel.close()
+        lost, self.session = self.session, Session(self._wake)
+        lost.end(
+            SessionLost(
+                f"the scheduler at {self.address} no longer has this client's work: it restarted "
+                "from an old or empty state folder, or the client was away for longer than the "
+                "grace period. The client is connected again, so submit the work anew"
+            )
+        )
+
+    async def _watch(self, channel: Channel) -> None:
+        silent, heard = 0, channel.last_heard
+        while silent < SILENT_TICKS:
+            self._spoke = False
+            await asyncio.sleep(TICK_SECONDS)
+            self._flush()  # in case Ctrl-C cut a wake-up short
+            if not self._spoke:
+                channel.send([Ping()])
+            silent = silent + 1 if channel.last_heard == heard else 0
+            heard = channel.last_heard
+        channel.abort()
+
+    def _handle(self, frame: list[ToClient]) -> None:
+        for message in frame:
+            if isinstance(message, Output):
+                self.printer.show(message)
+            elif isinstance(message, Rejected):
+                raise SessionLost(f"the scheduler dropped this client: {message.reason}")
+            else:
+                self.session.handle(message)
+
+    def _flush(self) -> None:
+        self._woken = False
+        if self._channel is None:
+            return
+        while frame := self.session.next_frame():
+            self._channel.send(frame)
+            self._spoke = True
+        if self._uploading is None and (item := self.session.next_upload()):
+            self._uploading = self._loop.create_task(self._upload(item))
+
+    async def _upload(self, item: Outgoing) -> None:
+        """Retries for as long as the control link lasts. A new one starts the upload again."""
+        while not item.uploaded:
+            try:
+                if refusal := await self.transfers.put(item.uploads):
+                    self.session.refuse(item, refusal)
+                item.uploaded = True
+            except OSError:
+                await asyncio.sleep(LONGEST_RETRY_SECONDS)
+        self._uploading = None
+        self._flush()

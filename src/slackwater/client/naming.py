@@ -1,0 +1,58 @@
+"""Names calls and values by their content, so that equal ones can share a future.
+
+A token is a hash of pickled bytes. Equal pickles are the same work. Equal values that happen
+to pickle differently only cost a second computation.
+"""
+
+from __future__ import annotations
+
+import pickle
+import secrets
+from typing import Any
+
+import cloudpickle
+import xxhash
+
+from slackwater.graph import Handle
+
+_PLAIN = frozenset({int, float, str, bool, type(None)})
+
+
+class _Digest:
+    def __init__(self) -> None:
+        self.hash = xxhash.xxh3_128()
+
+    def write(self, data: Any) -> None:
+        self.hash.update(data)
+
+    def add_buffer(self, buffer: pickle.PickleBuffer) -> None:
+        with buffer.raw() as view:
+            self.hash.update(view.nbytes.to_bytes(8))
+            self.hash.update(view)
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, Handle):
+            return Handle, (None, value.id)
+        return super().reducer_override(value)
+
+
+def unique_token() -> str:
+    return secrets.token_hex(16)
+
+
+def token_of(value: Any) -> str:
+    digest = _Digest()
+    try:
+        _Pickler(digest, protocol=5, buffer_callback=digest.add_buffer).dump(value)
+    except Exception:
+        return unique_token()  # the compiler will explain what can't be pickled
+    return digest.hash.hexdigest()
+
+
+def call_token(shared: bytes, args: tuple[Any, ...]) -> str:
+    """`shared` stands for what the calls of one `map` have in common."""
+    plain = _PLAIN.issuperset(map(type, args))
+    own = pickle.dumps(args) if plain else token_of(args).encode()
+    return xxhash.xxh3_128_hexdigest(shared + own)

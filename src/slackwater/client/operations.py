@@ -1,0 +1,244 @@
+"""The client's methods for looking at the cluster, and at where data is kept."""
+
+from __future__ import annotations
+
+import inspect
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from dask.utils import funcname
+
+from slackwater.client import work
+from slackwater.client.arguments import (
+    Timeout,
+    Workers,
+    refuse,
+    seconds,
+    whole_number,
+    worker_names,
+)
+from slackwater.client.connection import Connection, version_differences
+from slackwater.client.errors import ClusterError, LimitExceeded
+from slackwater.client.futures import Future, futures_of, usable
+from slackwater.client.holds import Lease
+from slackwater.client.naming import unique_token
+from slackwater.client.results import Deadline
+from slackwater.client.session import UNNUMBERED, pieces
+from slackwater.client.waiting import await_ends, fire_and_forget
+from slackwater.limits import MAX_FILE_BYTES
+from slackwater.protocol.clients import Options, UploadFile
+from slackwater.versions import versions
+
+LONGEST_POLL_SECONDS = 0.5
+ROLL_CALL_SECONDS = 2.0  # how often `run` checks that the workers it waits for are still there
+ON_ERROR = ("raise", "return", "ignore")
+
+
+def _url(address: str) -> str:
+    return f"tcp://{address.removeprefix('tcp://')}"
+
+
+class Operations(Connection):
+    def wait_for_workers(self, n_workers: int, timeout: Timeout = None) -> None:
+        wanted = whole_number("n_workers", n_workers, 0)
+        deadline = Deadline(seconds(timeout))
+        pause = 0.01
+        while (count := len(self.session.ask("workers", {}, _at_least_1(deadline)))) < wanted:
+            if deadline.left() == 0:
+                raise TimeoutError(f"only {count} of {wanted} workers came in {deadline.seconds} s")
+            time.sleep(pause)
+            pause = min(1.5 * pause, LONGEST_POLL_SECONDS)
+
+    def scheduler_info(self, n_workers: int = -1, **unsupported: Any) -> dict[str, Any]:
+        """Describes the cluster, and its first `n_workers` workers (all by default)."""
+        refuse("scheduler_info", unsupported)
+        workers = {
+            url: worker | {"type": "Worker", "id": worker["name"], "nthreads": worker["slots"]}
+            for url, worker in self._workers().items()
+        }
+        return {
+            "type": "Scheduler",
+            "id": f"Scheduler-{self.link.welcome.instance}",
+            "address": self.address,
+            "services": {"dashboard": self.link.welcome.dashboard_port},
+            "n_workers": len(workers),
+            "total_threads": sum(worker["slots"] for worker in workers.values()),
+            "total_memory": sum(worker["memory_limit"] for worker in workers.values()),
+            "workers": workers if n_workers < 0 else dict(list(workers.items())[:n_workers]),
+        }
+
+    def nthreads(self, workers: Workers = None) -> dict[str, int]:
+        """Each worker's slots."""
+        return {url: worker["slots"] for url, worker in self._workers(workers).items()}
+
+    ncores = nthreads
+
+    def get_versions(self, check: bool = False, **unsupported: Any) -> dict[str, Any]:
+        """With `check`, raises ValueError if the client and the cluster differ."""
+        refuse("get_versions", unsupported)
+        scheduler = self.link.welcome.versions[0]
+        workers = {url: worker["versions"] for url, worker in self._workers().items()}
+        if check and (differences := version_differences([scheduler, *workers.values()])):
+            raise ValueError(differences)
+        return {
+            "scheduler": {"packages": scheduler},
+            "workers": {url: {"packages": found} for url, found in workers.items()},
+            "client": {"packages": versions()},
+        }
+
+    def report(self) -> Any:
+        """Time, memory, copies and spills by task group, for this client's latest graph."""
+        session = self.session
+        return session.ask("report", {"job": f"{session.number}-{session.latest_job}"})
+
+    def who_has(self, futures: Any = None) -> dict[Any, list[str]]:
+        """The workers that hold each future's result; by default, for all of this client's."""
+        session = self.session
+        if futures is None:
+            keys = {lease.hold.id: lease.hold.keys[0] for lease in session.holds.live()}
+        else:
+            keys = {future.id: future.key for future in futures_of(futures)}
+        return {
+            keys[id]: list(map(_url, holders))
+            for piece in pieces(list(keys))
+            for id, holders in zip(piece, session.ask("who_has", {"keys": piece}), strict=True)
+        }
+
+    def has_what(self, workers: Workers = None) -> dict[str, list[Any]]:
+        """The keys that each worker holds. Those that this client has no future for are text."""
+        own = {lease.hold.id: lease.hold.keys[0] for lease in self.session.holds.live()}
+        held = {_url(address): keys for address, keys in self.ask("has_what").items()}
+        return {
+            url: [own.get(id, name) for id, name in held.get(url, ())]
+            for url in self._workers(workers)
+        }
+
+    def replicate(
+        self, futures: Any, n: int | None = None, workers: Workers = None, **unsupported: Any
+    ) -> None:
+        """Returns once `n` workers (by default, all) hold each result. The copies are kept."""
+        refuse("replicate", unsupported)
+        count = None if n is None else whole_number("n", n, 1)
+        among = {} if workers is None else {"workers": self._addresses(workers)}
+        leases = self._finished(futures)
+        for piece in pieces(list(leases)):
+            self.ask("replicate", keys=piece, n=count, **among)
+
+    def rebalance(self, futures: Any = None, workers: Workers = None, **unsupported: Any) -> None:
+        """Evens out the workers' memory by moving these results, or any."""
+        refuse("rebalance", unsupported)
+        leases = None if futures is None else self._finished(futures)
+        self.ask(
+            "rebalance",
+            keys=None if leases is None else list(leases),
+            workers=None if workers is None else self._addresses(workers),
+        )
+
+    def retire_workers(
+        self, workers: Workers = None, close_workers: bool = True, **unsupported: Any
+    ) -> dict[str, Any]:
+        """Moves these workers' results to others, then stops them."""
+        refuse("retire_workers", unsupported | {"close_workers": None if close_workers else False})
+        if workers is None:
+            raise TypeError("Slackwater's retire_workers needs the argument 'workers'")
+        addresses = [worker["address"] for worker in self._workers(workers).values()]
+        retired = self.ask("retire", workers=addresses) if addresses else []
+        return {_url(worker["address"]): worker for worker in retired}
+
+    def run(
+        self,
+        function: Callable[..., Any],
+        /,
+        *args: Any,
+        workers: Workers = None,
+        wait: bool = True,
+        on_error: str = "raise",
+        **kwargs: Any,
+    ) -> dict[str, Any]:
+        """Calls a function once on each worker, in the next slot to come free there."""
+        refuse("run", kwargs, ["nanny"])
+        if on_error not in ON_ERROR:
+            raise ValueError(f"on_error must be one of {ON_ERROR}, not {on_error!r}")
+        if inspect.isfunction(function) and (
+            "dask_worker" in inspect.signature(function).parameters and "dask_worker" not in kwargs
+        ):
+            raise TypeError("Slackwater's run does not support the parameter 'dask_worker'")
+        name = f"{funcname(function)}-{unique_token()}"
+        futures: dict[str, Future[Any]] = {}
+        for index, address in enumerate(self._addresses(workers)):
+            options = Options(workers=[address], urgent=True)
+            call = (f"{name}-{index}", args, kwargs)
+            (futures[_url(address)],) = work.submit_calls(self, function, [call], options)
+        if not wait:
+            fire_and_forget(futures)
+            return dict.fromkeys(futures)
+        self._await_present(futures)
+        results = {}
+        for url, future in futures.items():
+            try:
+                if not future.done():
+                    raise ClusterError(f"the worker {url} left before it ran {funcname(function)}")
+                results[url] = future.result()
+            except Exception as error:
+                if on_error == "raise":
+                    raise
+                if on_error == "return":
+                    results[url] = error
+        return results
+
+    def upload_file(self, filename: str | os.PathLike[str], load: bool = True) -> None:
+        """Puts a .py, .zip or .egg file on the import path of all workers, present and future.
+
+        Modules are imported when a task first needs them, whatever `load` is.
+        """
+        path = Path(filename)
+        if (size := path.stat().st_size) > MAX_FILE_BYTES:
+            raise LimitExceeded(
+                f"{path} has {size:,} bytes, and upload_file takes {MAX_FILE_BYTES:,} at most"
+            )
+        self.session.commit(UploadFile(UNNUMBERED, path.name, path.read_bytes()))
+
+    def _workers(self, chosen: Workers = None) -> dict[str, dict[str, Any]]:
+        """The workers, by URL, that have any of the chosen names, addresses or hosts."""
+        names = set(worker_names(chosen))
+        return {
+            _url(worker["address"]): worker
+            for worker in self.ask("workers")
+            if chosen is None or names & _names_of(worker)
+        }
+
+    def _addresses(self, chosen: Workers) -> list[str]:
+        names = worker_names(chosen)
+        workers = self._workers(None if chosen is None else names).values()
+        if unknown := set(names).difference(*map(_names_of, workers)):
+            raise ValueError(f"there is no worker called {min(unknown)!r}")
+        return [worker["address"] for worker in workers]
+
+    def _finished(self, futures: Any) -> dict[int, Lease]:
+        session, found = self.session, futures_of(futures)
+        await_ends(found)
+        for future in found:
+            if (error := future.exception()) is not None:
+                raise error
+        return {future.id: usable(future, session) for future in found}
+
+    def _await_present(self, futures: dict[str, Future[Any]]) -> None:
+        while futures:
+            try:
+                return await_ends(list(futures.values()), ROLL_CALL_SECONDS)
+            except TimeoutError:
+                present = self._workers()
+                futures = {url: future for url, future in futures.items() if url in present}
+
+
+def _names_of(worker: dict[str, Any]) -> set[str]:
+    return {worker["name"], worker["address"], worker["host"]}
+
+
+def _at_least_1(deadline: Deadline) -> float | None:
+    """Time for an answer: even with none left, the workers may all be there already."""
+    left = deadline.left()
+    return None if left is None else max(left, 1.0)

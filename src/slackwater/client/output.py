@@ -1,0 +1,69 @@
+"""Shows the user what their tasks printed and warned of."""
+
+from __future__ import annotations
+
+import builtins
+import contextlib
+import queue
+import sys
+import threading
+import traceback
+import warnings
+from typing import Any
+
+from slackwater.protocol.base import Output
+
+BACKLOG = 10_000  # messages; past this, output that nobody is reading is dropped
+SETTLE_SECONDS = 1.0
+
+
+class Printer:
+    """Writes on a thread of its own, so that a blocked terminal or pipe can't stall the link."""
+
+    def __init__(self) -> None:
+        self._queue: queue.Queue[Output | None] = queue.Queue()
+        self._thread = threading.Thread(target=self._run, name="slackwater-output", daemon=True)
+        self._warned: dict[Any, Any] = {}
+
+    def show(self, output: Output) -> None:
+        if self._thread.ident is None:
+            self._thread.start()
+        if self._queue.qsize() < BACKLOG:
+            self._queue.put(output)
+
+    def settle(self) -> None:
+        """Lets what a task printed appear before its result does."""
+        if self._queue.unfinished_tasks:
+            with self._queue.all_tasks_done:
+                self._queue.all_tasks_done.wait_for(
+                    lambda: not self._queue.unfinished_tasks, SETTLE_SECONDS
+                )
+
+    def close(self) -> None:
+        if self._thread.is_alive():
+            self._queue.put(None)
+            self.settle()
+
+    def _run(self) -> None:
+        while (output := self._queue.get()) is not None:
+            with contextlib.suppress(OSError, ValueError):  # the stream is closed
+                self._write(output)
+            self._queue.task_done()
+        self._queue.task_done()
+
+    def _write(self, output: Output) -> None:
+        if output.stream == "warning":
+            self._warn(output.text)
+        elif stream := sys.stdout if output.stream == "stdout" else sys.stderr:
+            stream.write(output.text)
+            stream.flush()
+
+    def _warn(self, text: str) -> None:
+        name, _, message = text.partition(": ")
+        category = getattr(builtins, name, None)
+        if not (isinstance(category, type) and issubclass(category, Warning)):
+            category, message = UserWarning, text
+        try:
+            warnings.warn_explicit(message, category, "<task>", 0, registry=self._warned)
+        except Warning as warning:  # the user's filters make it an error, with no caller to get it
+            traceback.print_exception(warning, limit=0)

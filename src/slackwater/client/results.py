@@ -1,0 +1,97 @@
+"""Brings results back to the user's thread."""
+
+from __future__ import annotations
+
+import concurrent.futures
+import time
+from concurrent.futures import Future as Reply
+from typing import Any
+
+from slackwater.client.errors import ClusterError, as_exception
+from slackwater.client.link import Link
+from slackwater.client.session import Session
+from slackwater.client.transfers import Fetched
+from slackwater.protocol.base import Failure
+from slackwater.protocol.clients import Value
+from slackwater.serialization import deserialize
+
+FIRST_RETRY_SECONDS = 0.05
+LONGEST_RETRY_SECONDS = 1.0
+
+
+class Deadline:
+    def __init__(self, seconds: float | None) -> None:
+        self.seconds = seconds
+        self._start = time.monotonic()
+
+    def left(self) -> float | None:
+        if self.seconds is None:
+            return None
+        return max(0.0, self._start + self.seconds - time.monotonic())
+
+
+def collect(
+    link: Link,
+    session: Session,
+    ids: list[int],
+    timeout: float | None = None,
+    job_failed: Reply[Failure] | None = None,
+) -> dict[int, Any]:
+    """Waits for distinct held keys and returns their values, or raises the first failure.
+
+    The values all belong to one answer from the scheduler, so a result is never returned
+    beside one that came from another generation of it.
+    """
+    if not ids:
+        return {}
+    deadline = Deadline(timeout)
+    fetched: Fetched = {}
+    pause, stuck_seconds = FIRST_RETRY_SECONDS, 0.0
+    while True:
+        values = _locate(session, ids, deadline, job_failed)
+        link.printer.settle()
+        if isinstance(values, Failure):
+            if len(ids) == 1:
+                session.holds.end(ids, values)
+            raise as_exception(values)
+        session.holds.end(ids)
+        if missing := _missing(values, fetched):
+            started = time.monotonic()
+            link.run(link.transfers.fetch(missing, fetched), deadline.left())
+            if missing := _missing(missing, fetched):
+                stuck_seconds += pause + time.monotonic() - started
+                if stuck_seconds > link.patience:
+                    raise ClusterError(f"a result can't be fetched from {missing[0].source}")
+                time.sleep(pause)
+                pause = min(2 * pause, LONGEST_RETRY_SECONDS)
+                continue
+        return {
+            value.key: deserialize(
+                fetched.pop((value.key, value.checksum))
+                if value.data is None
+                else memoryview(bytearray(value.data))
+            )
+            for value in values
+        }
+
+
+def _missing(values: list[Value], fetched: Fetched) -> list[Value]:
+    return [v for v in values if v.data is None and (v.key, v.checksum) not in fetched]
+
+
+def _locate(
+    session: Session, ids: list[int], deadline: Deadline, job_failed: Reply[Failure] | None
+) -> list[Value] | Failure:
+    request, reply = session.collect(ids)
+    try:
+        if job_failed is not None:
+            either: list[Reply[Any]] = [reply, job_failed]
+            concurrent.futures.wait(either, deadline.left(), concurrent.futures.FIRST_COMPLETED)
+            if job_failed.done() and not reply.done():
+                return job_failed.result()
+        return reply.result(deadline.left())
+    except TimeoutError:
+        raise TimeoutError(f"the result was not ready after {deadline.seconds} s") from None
+    finally:
+        if not reply.done():
+            session.abandon(request)

@@ -1,0 +1,310 @@
+"""Everything that a client has said under one session number, until it is answered.
+
+Users' threads post to one queue, and the link's thread numbers and sends what it finds there.
+Dropped futures go through the same queue, so a release never overtakes a task that needs the
+key. The session does no I/O, and lasts across connections.
+"""
+
+from __future__ import annotations
+
+import itertools
+import secrets
+import threading
+import weakref
+from collections import deque
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from concurrent.futures import CancelledError
+from concurrent.futures import Future as Reply
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import Any, ClassVar
+
+import msgspec
+
+from slackwater.client.errors import ClusterError, LimitExceeded, as_exception
+from slackwater.client.holds import Hold, Holds, Lease
+from slackwater.limits import MAX_FRAME_BYTES, MIB
+from slackwater.protocol.base import COUNTER_BITS, SESSION_BITS, Failure, Message
+from slackwater.protocol.clients import (
+    Ack,
+    Answer,
+    Ask,
+    Change,
+    Collect,
+    Collected,
+    Failed,
+    Finished,
+    JobFailed,
+    Release,
+    Value,
+    Want,
+)
+from slackwater.serialization import Serialized
+
+WINDOW_BYTES = 32 * MIB  # a thread that would leave more than this unacknowledged waits
+FRAME_BYTES = 4 * MIB  # a frame takes no further message past this
+MAX_MESSAGE_BYTES = MAX_FRAME_BYTES - 2 * FRAME_BYTES
+KEYS_PER_MESSAGE = 100_000
+KEY_BYTES = 9
+UNNUMBERED = 0
+
+Uploads = Sequence[tuple[int, Serialized]]
+
+
+@dataclass(slots=True)
+class Outgoing:
+    message: Change | Collect | Ask
+    size: int
+    reply: Reply[Any] | None = None
+    uploads: Uploads = ()
+    uploaded: bool = False  # on the present connection
+    values: list[Value] = field(default_factory=list)
+
+
+def pieces(keys: list[int]) -> Iterator[list[int]]:
+    return (keys[at : at + KEYS_PER_MESSAGE] for at in range(0, len(keys), KEYS_PER_MESSAGE))
+
+
+def _size_of(message: Message) -> int:
+    """Encoding here also raises any encoding error in the thread that caused it."""
+    size = len(msgspec.msgpack.encode(message))
+    if size > MAX_MESSAGE_BYTES:
+        raise LimitExceeded(
+            f"this {type(message).__name__} message takes {size:,} bytes, "
+            f"and the limit is {MAX_MESSAGE_BYTES:,}"
+        )
+    return size
+
+
+class Session:
+    _all: ClassVar[list[weakref.ref[Session]]] = []
+
+    def __init__(self, wake: Callable[[], None]) -> None:
+        self._all.append(weakref.ref(self, self._all.remove))
+        self.number = 1 + secrets.randbelow((1 << SESSION_BITS) - 1)
+        self.holds = Holds(self._post_dropped)
+        self.error: Exception | None = None  # why it ended
+        self.latest_job = 0
+        self.next_id = self.number << COUNTER_BITS
+        self.last_id = self.next_id + (1 << COUNTER_BITS) - 1
+        self._wake = wake
+        self._posted: deque[Outgoing | Hold] = deque()
+        self._numbering = threading.Lock()
+        self._room = threading.Condition()
+        self._unacknowledged_bytes = 0
+        self._numbers = itertools.count(1)
+        self._job_numbers = itertools.count(1)
+        self._jobs: dict[int, Reply[Failure]] = {}
+        # Only the link's thread touches the rest.
+        self._seq = 0
+        self._acknowledged = 0
+        self._unacknowledged: deque[Outgoing] = deque()
+        self._requests: dict[int, Outgoing] = {}
+        self._unsent: deque[Outgoing] = deque()
+
+    # For any thread.
+
+    def check(self) -> None:
+        if self.error is not None:
+            raise as_exception(self.error)
+
+    def reserve(self, count: int) -> int:
+        with self._numbering:
+            first = self.next_id
+            if first + count > self.last_id:
+                raise LimitExceeded(f"one client can number {1 << COUNTER_BITS:,} tasks in all")
+            self.next_id += count
+        return first
+
+    @contextmanager
+    def job(self) -> Iterator[tuple[int, Reply[Failure]]]:
+        """Gives a new job's number, and a reply that is set if any of its tasks fails."""
+        number = next(self._job_numbers)
+        self._jobs[number] = Reply()
+        try:
+            yield number, self._jobs[number]
+        finally:
+            del self._jobs[number]
+
+    def send(self, change: Change, uploads: Uploads = (), reply: Reply[None] | None = None) -> None:
+        """Queues an UNNUMBERED change. `reply` is set once the scheduler has it on disk."""
+        size = _size_of(change)
+        with self._room:
+            while self._unacknowledged_bytes > WINDOW_BYTES and self.error is None:
+                self._room.wait()
+            self._unacknowledged_bytes += size
+        self._post(Outgoing(change, size, reply, uploads))
+
+    def commit(self, change: Change, uploads: Uploads = ()) -> None:
+        reply: Reply[None] = Reply()
+        self.send(change, uploads, reply)
+        reply.result()
+
+    def want(self, outputs: Sequence[tuple[Hashable, int]]) -> list[Lease]:
+        """Holds keys that something else is keeping alive."""
+        leases = self.holds.lease(outputs)
+        for piece in pieces([lease.hold.id for lease in leases]):
+            self.commit(Want(UNNUMBERED, piece))
+        return leases
+
+    def borrow(self, id: int) -> Lease:
+        """Holds a key that this or any other client in this process has a future for."""
+        if (lease := self.holds.with_id(id)) is not None:
+            return lease
+        for reference in list(self._all):
+            if (other := reference()) and (lease := other.holds.with_id(id)) is not None:
+                other.commit(Release(UNNUMBERED, []))  # so that its Submit has arrived
+                return self.want([(lease.hold.keys[0], id)])[0]
+        raise CancelledError("a future among the inputs has been released")
+
+    def release(self, ids: list[int]) -> None:
+        """Never waits or raises, so that it can clean up after any error."""
+        for piece in pieces(ids):
+            self._posted.append(Outgoing(Release(UNNUMBERED, piece), 0))
+        self._wake()
+
+    def ask(self, verb: str, arguments: dict[str, Any], timeout: float | None = None) -> Any:
+        question = Ask(next(self._numbers), verb, arguments)
+        reply: Reply[Any] = Reply()
+        self._post(Outgoing(question, _size_of(question), reply))
+        try:
+            return reply.result(timeout)
+        except TimeoutError:
+            raise TimeoutError(f"the scheduler did not answer {verb!r} in {timeout} s") from None
+
+    def collect(self, ids: list[int]) -> tuple[int, Reply[list[Value] | Failure]]:
+        request = Collect(next(self._numbers), ids)
+        reply: Reply[list[Value] | Failure] = Reply()
+        self._post(Outgoing(request, _size_of(request), reply))
+        return request.request, reply
+
+    def abandon(self, request: int) -> None:
+        self._posted.append(Outgoing(Collect(request, []), 0))
+        self._wake()
+
+    def _post(self, item: Outgoing) -> None:
+        self._posted.append(item)
+        self.check()  # after the append: either `end` finds the item, or this finds the error
+        self._wake()
+
+    def _post_dropped(self, hold: Hold) -> None:
+        self._posted.append(hold)
+        self._wake()
+
+    # For the link's thread.
+
+    def resume(self, seq: int) -> bool:
+        """Starts on a new connection. False if the scheduler's record is not this session's."""
+        if not self._acknowledged <= seq <= self._seq:
+            return False
+        self._acknowledge(seq)
+        self._unsent = deque([*self._unacknowledged, *self._requests.values()])
+        for item in self._unsent:
+            item.uploaded = False
+            item.values = []
+        return True
+
+    def next_frame(self) -> list[Message]:
+        """The next messages to send, stopping short of one whose uploads are still to be Put."""
+        self._admit()
+        frame: list[Message] = []
+        size = 0
+        while self._unsent and size < FRAME_BYTES and self.next_upload() is None:
+            item = self._unsent.popleft()
+            frame.append(item.message)
+            size += item.size or KEY_BYTES * len(getattr(item.message, "keys", ()))
+        return frame
+
+    def next_upload(self) -> Outgoing | None:
+        if self._unsent and self._unsent[0].uploads and not self._unsent[0].uploaded:
+            return self._unsent[0]
+        return None
+
+    def refuse(self, item: Outgoing, reason: str) -> None:
+        """Gives up on a change whose upload was turned down. Its number goes to an empty one."""
+        assert isinstance(item.message, Change)
+        item.message, item.uploads = Release(item.message.seq, []), ()
+        if item.reply is not None:
+            item.reply.set_exception(ClusterError(f"the scheduler refused the data: {reason}"))
+            item.reply = None
+
+    def handle(self, message: Message) -> None:
+        if isinstance(message, Ack):
+            self._acknowledge(message.seq)
+        elif isinstance(message, Finished):
+            self.holds.end(message.keys)
+        elif isinstance(message, Collected):
+            self._on_collected(message)
+        elif isinstance(message, Failed):
+            self.holds.end(message.keys, message.failure)
+        elif isinstance(message, JobFailed):
+            if (failed := self._jobs.get(message.job)) and not failed.done():
+                failed.set_result(message.failure)
+        elif isinstance(message, Answer) and (item := self._requests.pop(message.request, None)):
+            assert item.reply is not None
+            if message.error:
+                item.reply.set_exception(ClusterError(message.error))
+            else:
+                item.reply.set_result(message.value)
+
+    def end(self, error: Exception) -> None:
+        """Fails every future, and everything that is waiting or will be posted."""
+        with self._room:
+            self.error = error
+            self._room.notify_all()
+        self._admit()
+        for item in [*self._unacknowledged, *self._requests.values()]:
+            if item.reply is not None:
+                item.reply.set_exception(as_exception(error))
+        for queue in (self._unacknowledged, self._requests, self._unsent):
+            queue.clear()
+        self.holds.end_all(error)
+
+    def _admit(self) -> None:
+        dropped: list[Hold] = []
+        for _ in range(len(self._posted)):
+            item = self._posted.popleft()
+            if isinstance(item, Hold):
+                dropped.append(item)
+            else:
+                self._admit_dropped(dropped)
+                self._enqueue(item)
+        self._admit_dropped(dropped)
+
+    def _admit_dropped(self, dropped: list[Hold]) -> None:
+        if dropped:
+            for piece in pieces(self.holds.forget(dropped)):
+                self._enqueue(Outgoing(Release(UNNUMBERED, piece), 0))
+            dropped.clear()
+
+    def _enqueue(self, item: Outgoing) -> None:
+        if isinstance(item.message, Change):
+            item.message.seq = self._seq = self._seq + 1
+            self._unacknowledged.append(item)
+        elif item.reply is None:
+            self._requests.pop(item.message.request, None)
+        else:
+            self._requests[item.message.request] = item
+        self._unsent.append(item)
+
+    def _acknowledge(self, seq: int) -> None:
+        size = 0
+        while self._acknowledged < seq:
+            item = self._unacknowledged.popleft()
+            self._acknowledged += 1
+            size += item.size
+            if item.reply is not None:
+                item.reply.set_result(None)
+        with self._room:
+            self._unacknowledged_bytes -= size
+            self._room.notify_all()
+
+    def _on_collected(self, message: Collected) -> None:
+        item = self._requests.get(message.request)
+        if item is None:
+            return
+        item.values += message.values
+        if message.failure is not None or not message.more:
+            del self._requests[message.request]
+            assert item.reply is not None
+            item.reply.set_result(message.failure or item.values)

@@ -1,0 +1,91 @@
+"""Moves large values between a client and the cluster, on the link's thread."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict
+
+import msgspec
+import numpy as np
+import xxhash
+
+from slackwater.client.session import Uploads
+from slackwater.net.links import Pool
+from slackwater.protocol.base import as_checksum
+from slackwater.protocol.clients import Value
+from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone
+
+PEERS_AT_ONCE = 8
+VALUES_PER_GET = 256
+AVOID_SECONDS = 10.0  # a worker that could not be reached is relayed to for this long
+
+Fetched = dict[tuple[int, int], memoryview]  # by key and checksum
+
+_BLOB = msgspec.msgpack.Decoder(Blob)
+_PUT_DONE = msgspec.msgpack.Decoder(PutDone)
+
+
+class Transfers:
+    def __init__(self, scheduler: str) -> None:
+        self._scheduler = scheduler
+        self._token = ""
+        self._pool = Pool(self._token, PEERS_AT_ONCE)
+        self._avoid_until: dict[str, float] = {}
+
+    def use_token(self, token: str) -> None:
+        if token != self._token:
+            self._pool.close()
+            self._token, self._pool = token, Pool(token, PEERS_AT_ONCE)
+
+    def close(self) -> None:
+        self._pool.close()
+
+    async def put(self, uploads: Uploads) -> str:
+        """Returns the scheduler's reason if it refuses one."""
+        async with self._pool.channel(self._scheduler) as channel:
+            for key, value in uploads:
+                channel.send(Put(key, value.size, value.checksum()))
+                for part in value.parts:
+                    await channel.send_bytes(part)
+                if error := (await channel.receive(_PUT_DONE)).error:
+                    channel.close()
+                    return error
+        return ""
+
+    async def fetch(self, values: list[Value], fetched: Fetched) -> None:
+        """Adds to `fetched` each value that can be had now and passes its checksum."""
+        by_source = defaultdict(list)
+        for value in values:
+            by_source[value.source].append(value)
+        turns = asyncio.Semaphore(PEERS_AT_ONCE)
+
+        async def from_source(source: str) -> None:
+            async with turns:
+                if source and self._avoid_until.get(source, 0) < time.monotonic():
+                    try:
+                        await self._get(source, by_source[source], fetched)
+                    except OSError:
+                        self._avoid_until[source] = time.monotonic() + AVOID_SECONDS
+                with contextlib.suppress(OSError):
+                    await self._get(self._scheduler, by_source[source], fetched)
+
+        await asyncio.gather(*map(from_source, by_source))
+
+    async def _get(self, address: str, values: list[Value], fetched: Fetched) -> None:
+        values = [value for value in values if (value.key, value.checksum) not in fetched]
+        for start in range(0, len(values), VALUES_PER_GET):
+            wanted = values[start : start + VALUES_PER_GET]
+            async with self._pool.channel(address) as channel:
+                channel.send(Get([(value.key, value.checksum) for value in wanted]))
+                for value in wanted:
+                    size = (await channel.receive(_BLOB)).size
+                    if size == ABSENT:
+                        continue
+                    if size != value.size:
+                        raise ConnectionError(f"{address} sent {size} bytes, not {value.size}")
+                    view = np.empty(size, np.uint8).data  # unlike a bytearray, it isn't zeroed
+                    await channel.receive_into(view)
+                    if as_checksum(xxhash.xxh3_64_intdigest(view)) == value.checksum:
+                        fetched[value.key, value.checksum] = view

@@ -1,0 +1,171 @@
+"""Waiting on many futures."""
+
+from __future__ import annotations
+
+import queue
+import threading
+from collections import deque
+from collections.abc import Iterable, Iterator
+from concurrent.futures import CancelledError
+from functools import partial
+from typing import Any, NamedTuple, Self
+
+from slackwater.client.arguments import Timeout, refuse, seconds
+from slackwater.client.futures import Future, futures_of
+from slackwater.client.results import Deadline
+from slackwater.client.session import UNNUMBERED, Session, pieces
+from slackwater.protocol.clients import Detach
+
+RETURN_WHEN = ("ALL_COMPLETED", "FIRST_COMPLETED", "FIRST_EXCEPTION")
+
+
+class DoneAndNotDoneFutures(NamedTuple):
+    done: set[Future[Any]]
+    not_done: set[Future[Any]]
+
+
+def wait(
+    fs: Any, timeout: Timeout = None, return_when: str = "ALL_COMPLETED"
+) -> DoneAndNotDoneFutures:
+    """Waits for futures or persisted collections. Raises if one was cancelled, or on timeout."""
+    if return_when not in RETURN_WHEN:
+        raise ValueError(f"return_when must be one of {RETURN_WHEN}, not {return_when!r}")
+    futures = futures_of(list(fs) if isinstance(fs, Iterator) else fs)
+    await_ends(futures, seconds(timeout), return_when)
+    done = {future for future in futures if future.done()}
+    if cancelled := [future.key for future in done if future.cancelled()]:
+        raise CancelledError(cancelled)
+    return DoneAndNotDoneFutures(done, set(futures) - done)
+
+
+def await_ends(
+    futures: list[Future[Any]], timeout: float | None = None, until: str = "ALL_COMPLETED"
+) -> None:
+    deadline = Deadline(timeout)
+    ended: queue.SimpleQueue[Future[Any]] = queue.SimpleQueue()
+    watchers = [(future, partial(ended.put, future)) for future in futures]
+    try:
+        for future, watcher in watchers:
+            future.watch(watcher)
+        for _ in futures:
+            status = ended.get(timeout=deadline.left()).status
+            if until == "FIRST_COMPLETED" or (until == "FIRST_EXCEPTION" and status != "finished"):
+                return
+    except queue.Empty:
+        raise TimeoutError(f"the futures were not done after {timeout} s") from None
+    finally:
+        for future, watcher in watchers:
+            future.unwatch(watcher)
+
+
+def fire_and_forget(obj: Any) -> None:
+    """Runs these futures' tasks to their end, even if they are dropped or the client exits."""
+    by_session: dict[Session, list[int]] = {}
+    futures = futures_of(obj)
+    for future in futures:
+        by_session.setdefault(future.session, []).append(future.lease.hold.id)
+    for session, ids in by_session.items():
+        for piece in pieces(ids):
+            session.commit(Detach(UNNUMBERED, piece))
+
+
+class as_completed:
+    """Yields futures, or (future, result) pairs, as they end. More can be added meanwhile."""
+
+    def __init__(
+        self,
+        futures: Iterable[Future[Any]] | None = None,
+        loop: None = None,
+        with_results: bool = False,
+        raise_errors: bool = True,
+        *,
+        timeout: Timeout = None,
+    ) -> None:
+        refuse("as_completed", {"loop": loop})
+        self.with_results = with_results
+        self.raise_errors = raise_errors
+        self._deadline = Deadline(seconds(timeout))
+        self._changed = threading.Condition()
+        self._ready: deque[Future[Any]] = deque()
+        self._pending = 0
+        self.update(() if futures is None else futures)
+
+    def add(self, future: Future[Any]) -> None:
+        self.update([future])
+
+    def update(self, futures: Iterable[Future[Any]]) -> None:
+        for future in futures:
+            if not isinstance(future, Future):
+                raise TypeError(f"as_completed takes futures, not {future!r}")
+            with self._changed:
+                self._pending += 1
+                ready = self._ready
+            future.watch(partial(self._ended, ready, future))
+
+    def is_empty(self) -> bool:
+        return not self.count()
+
+    def has_ready(self) -> bool:
+        return bool(self._ready)
+
+    def count(self) -> int:
+        """How many futures are still to be yielded."""
+        with self._changed:
+            return self._pending + len(self._ready)
+
+    def clear(self) -> None:
+        with self._changed:
+            self._ready, self._pending = deque(), 0
+            self._changed.notify_all()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Any:
+        if futures := self._take(block=True, most=1):
+            return self._present(futures[0])
+        raise StopIteration
+
+    next = __next__
+
+    def next_batch(self, block: bool = True) -> list[Any]:
+        """All that are ready. With `block`, waits for one, and raises StopIteration at the end."""
+        futures = self._take(block)
+        if block and not futures:
+            raise StopIteration
+        return [self._present(future) for future in futures]
+
+    def batches(self) -> Iterator[list[Any]]:
+        while futures := self._take(block=True):
+            yield [self._present(future) for future in futures]
+
+    def __repr__(self) -> str:
+        return f"<as_completed: waiting={self._pending} done={len(self._ready)}>"
+
+    def _ended(self, ready: deque[Future[Any]], future: Future[Any]) -> None:
+        with self._changed:
+            if ready is self._ready:  # or else it has been cleared since
+                ready.append(future)
+                self._pending -= 1
+                self._changed.notify_all()
+
+    def _take(self, block: bool, most: int | None = None) -> list[Future[Any]]:
+        with self._changed:
+            if block and not self._changed.wait_for(
+                lambda: self._ready or not self._pending, self._deadline.left()
+            ):
+                raise TimeoutError(f"the futures were not done after {self._deadline.seconds} s")
+            count = len(self._ready) if most is None else min(most, len(self._ready))
+            return [self._ready.popleft() for _ in range(count)]
+
+    def _present(self, future: Future[Any]) -> Any:
+        if not self.with_results:
+            return future
+        try:
+            return future, future.result()
+        except Exception as error:
+            if self.raise_errors:
+                raise
+            if future.cancelled():
+                return future, error
+            return future, (type(error), error, error.__traceback__)

@@ -1,0 +1,177 @@
+"""Streams compiled work to the scheduler."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future as Reply
+from contextlib import contextmanager
+from typing import Any, Self
+
+from dask.base import get_annotations
+
+from slackwater.client.connection import Connection
+from slackwater.client.errors import as_exception
+from slackwater.client.futures import Future
+from slackwater.client.holds import Lease
+from slackwater.client.results import collect
+from slackwater.client.session import UNNUMBERED, Session
+from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, compile_literal
+from slackwater.protocol.base import Failure
+from slackwater.protocol.clients import Options, Submit
+
+Call = tuple[Hashable, tuple[Any, ...], dict[str, Any]]  # key, args, kwargs
+CALLS_JOB = 0
+
+
+class Job:
+    """Sends a job's batches. On leaving, releases all that it held, except through futures."""
+
+    def __init__(self, session: Session, number: int = CALLS_JOB) -> None:
+        self.session = session
+        self.name, self.steps = "futures", 0
+        self._number = number
+        self._first_id = session.next_id
+        self._held: set[int] = set()
+        self._borrowed: list[Lease] = []
+
+    def want(self, batches: Iterable[Batch], client: Connection) -> dict[Hashable, Future[Any]]:
+        futures: dict[Hashable, Future[Any]] = {}
+        session = self.session
+        for batch in batches:
+            leases = session.holds.lease(batch.outputs.items())
+            for key, lease in zip(batch.outputs, leases, strict=True):
+                futures[key] = Future(key, lease, session, client)
+            self._send(batch, list(dict.fromkeys(batch.outputs.values())), batch.hold)
+        return futures
+
+    def hold(self, batches: Iterable[Batch], failed: Reply[Failure]) -> dict[Hashable, int]:
+        outputs: dict[Hashable, int] = {}
+        for batch in batches:
+            if failed.done():
+                raise as_exception(failed.result())
+            outputs |= batch.outputs
+            self._send(batch, [], list(dict.fromkeys([*batch.hold, *batch.outputs.values()])))
+        return outputs
+
+    def _send(self, batch: Batch, want: list[int], hold: list[int]) -> None:
+        session, first, last = self.session, self._first_id, self.session.last_id
+        older = {id for task in batch.tasks for id in task.deps if not first <= id <= last}
+        self._borrowed += map(session.borrow, older)
+        self._held.update(hold)
+        submit = Submit(
+            UNNUMBERED,
+            self._number,
+            self.name,
+            self.steps,
+            batch.groups,
+            batch.tasks,
+            want,
+            hold,
+            batch.release,
+        )
+        if batch.uploads:  # they are views of the user's objects, which may change once we return
+            session.commit(submit, batch.uploads)
+        else:
+            session.send(submit)
+        self._held.difference_update(batch.release)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._held:
+            self.session.release(list(self._held))
+        self._borrowed.clear()
+
+
+class KnownKeys(Mapping[Hashable, Future[Any]]):
+    """A client's live futures by their keys."""
+
+    def __init__(self, client: Connection, session: Session) -> None:
+        self._client, self._session = client, session
+
+    def __getitem__(self, key: Hashable) -> Future[Any]:
+        if (lease := self._session.holds.with_key(key)) is None:
+            raise KeyError(key)
+        return Future(key, lease, self._session, self._client)
+
+    def __contains__(self, key: object) -> bool:
+        return self._session.holds.with_key(key) is not None
+
+    def __iter__(self) -> Iterator[Hashable]:
+        return (key for key in self._session.holds.keys() if key in self)  # noqa: SIM118
+
+    def __len__(self) -> int:
+        return len(self._session.holds)
+
+
+def submit_calls(
+    client: Connection, function: Callable[..., Any], calls: Sequence[Call], options: Options | None
+) -> list[Future[Any]]:
+    """Calls with equal keys, here or among the client's live futures, are run once."""
+    session = client.session
+    with_key = session.holds.with_key
+    leases = [with_key(call[0]) for call in calls]
+    new = {call[0]: call for call, lease in zip(calls, leases, strict=True) if lease is None}
+    with Job(session) as job:
+        batches = compile_calls(function, [*new.values()], session.reserve, options) if new else ()
+        made = job.want(batches, client)
+    if len(made) == len(calls):
+        return [made[call[0]] for call in calls]
+    return [
+        Future(key, made[key].lease if lease is None else lease, session, client)
+        for (key, _, _), lease in zip(calls, leases, strict=True)
+    ]
+
+
+def submit_literals(
+    client: Connection, values: Iterable[tuple[Hashable, Any]], reuse: bool
+) -> list[Future[Any]]:
+    session = client.session
+    futures: list[Future[Any]] = []
+    with Job(session) as job:
+        for key, value in values:
+            if reuse and (lease := session.holds.with_key(key)) and lease.hold.failure is None:
+                futures.append(Future(key, lease, session, client))
+            else:
+                futures += job.want([compile_literal(key, value, session.reserve)], client).values()
+    return futures
+
+
+def submit_graph(
+    client: Connection, graph: Any, keys: list[Hashable], options: Options | None
+) -> dict[Hashable, Future[Any]]:
+    with _graph_job(client, graph, keys, options) as (job, compiled, _):
+        futures = job.want(compiled.batches(), client)
+        for key, lease in _existing(compiled, job.session).items():
+            futures[key] = Future(key, lease, job.session, client)
+    return futures
+
+
+def run_graph(
+    client: Connection, graph: Any, keys: list[Hashable], options: Options | None
+) -> dict[Hashable, Any]:
+    with _graph_job(client, graph, keys, options) as (job, compiled, failed):
+        ids = job.hold(compiled.batches(), failed)
+        existing = _existing(compiled, job.session)
+        ids |= {key: lease.hold.id for key, lease in existing.items()}
+        values = collect(client.link, job.session, [*dict.fromkeys(ids.values())], None, failed)
+    return {key: values[id] for key, id in ids.items()}
+
+
+@contextmanager
+def _graph_job(
+    client: Connection, graph: Any, keys: list[Hashable], options: Options | None
+) -> Iterator[tuple[Job, Compiled, Reply[Failure]]]:
+    session = client.session
+    with session.job() as (number, failed), Job(session, number) as job:
+        known = KnownKeys(client, session)
+        annotations = get_annotations()
+        compiled = compile_graph(graph, keys, session.reserve, options, annotations, known)
+        session.latest_job = number
+        job.name, job.steps = compiled.name, compiled.steps
+        yield job, compiled, failed
+
+
+def _existing(compiled: Compiled, session: Session) -> dict[Hashable, Lease]:
+    return {key: session.borrow(handle.id) for key, handle in compiled.existing.items()}
