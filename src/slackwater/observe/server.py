@@ -2,18 +2,28 @@
 
 from __future__ import annotations
 
+import asyncio
 import hmac
+import logging
 import time
 from collections.abc import Callable
 from functools import cached_property
+from importlib.resources import files
 from typing import Any
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
+from slackwater.observe import metrics
 from slackwater.observe.access import dashboard_key
+from slackwater.observe.findings import findings
 from slackwater.observe.gate import Gate
+from slackwater.observe.history import COARSE_SECONDS, History
+from slackwater.protocol.views import Status
+
+log = logging.getLogger(__name__)
 
 Ask = Callable[[str, dict[str, Any]], Any]
 
@@ -21,6 +31,12 @@ SNAPSHOT_SECONDS = 1.0
 # These hold nothing about the cluster. The page asks for that with the key from its link.
 ASSETS = {
     "/": ("index.html", "text/html"),
+    "/style.css": ("style.css", "text/css"),
+    "/icon.svg": ("icon.svg", "image/svg+xml"),
+    **{
+        f"/{name}.js": (f"{name}.js", "text/javascript")
+        for name in ("page", "charts", "map", "text")
+    },
 }
 HEADERS = {
     "Cache-Control": "no-store",
@@ -33,7 +49,7 @@ HEADERS = {
 class Snapshot:
     """One answer to `status`, encoded at most once however many ask for it."""
 
-    def __init__(self, status: dict[str, Any]) -> None:
+    def __init__(self, status: Status) -> None:
         self.status = status
         self.taken_at = time.monotonic()
 
@@ -41,18 +57,40 @@ class Snapshot:
     def json(self) -> bytes:
         return msgspec.json.encode(self.status)
 
+    @cached_property
+    def findings(self) -> list[str]:
+        return findings(self.status)
+
+    @cached_property
+    def metrics(self) -> bytes:
+        return metrics.render(self.status)
+
 
 class Pages:
     def __init__(self, token: str, ask: Ask) -> None:
         self._authorization = f"Bearer {dashboard_key(token)}".encode()
         self._ask = ask
         self._snapshot: Snapshot | None = None
+        self._history = History()
 
     def application(self) -> web.Application:
         application = web.Application(middlewares=[self._guard], client_max_size=1024)
         application.router.add_get("/health", self._health)
         application.router.add_get("/api/status", self._status)
+        application.router.add_get("/api/overview", self._overview)
+        application.router.add_get("/metrics", self._metrics)
+        for path in ASSETS:
+            application.router.add_get(path, self._asset)
         return application
+
+    async def keep_history(self) -> None:
+        """Samples even with no dashboard open, for whoever opens one after the trouble began."""
+        while True:
+            await asyncio.sleep(COARSE_SECONDS)
+            try:
+                self._current()
+            except Exception:
+                log.exception("could not sample the cluster's status")
 
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -69,7 +107,8 @@ class Pages:
 
     def _current(self) -> Snapshot:
         if not self._snapshot or time.monotonic() - self._snapshot.taken_at >= SNAPSHOT_SECONDS:
-            self._snapshot = Snapshot(self._ask("status", {}))
+            self._snapshot = Snapshot(msgspec.convert(self._ask("status", {}), Status))
+            self._history.record(self._snapshot.status)
         return self._snapshot
 
     async def _health(self, request: web.Request) -> web.Response:
@@ -78,21 +117,55 @@ class Pages:
     async def _status(self, request: web.Request) -> web.Response:
         return web.Response(body=self._current().json, content_type="application/json")
 
+    async def _overview(self, request: web.Request) -> web.Response:
+        try:
+            since = float(request.query.get("since", 0))
+        except ValueError:
+            raise web.HTTPBadRequest(text="since must be a Unix time.\n") from None
+        snapshot = self._current()
+        overview = {
+            "status": msgspec.Raw(snapshot.json),
+            "findings": snapshot.findings,
+            "history": self._history.since(since),
+        }
+        return web.Response(body=msgspec.json.encode(overview), content_type="application/json")
+
+    async def _metrics(self, request: web.Request) -> web.Response:
+        headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
+        return web.Response(body=self._current().metrics, headers=headers)
+
+    async def _asset(self, request: web.Request) -> web.Response:
+        name, kind = ASSETS[request.path]
+        content = (files("slackwater.observe") / "static" / name).read_bytes()
+        return web.Response(body=content, content_type=kind, charset="utf-8")
+
 
 class Dashboard:
-    def __init__(self, gate: Gate, runner: web.AppRunner) -> None:
+    def __init__(self, gate: Gate, runner: web.AppRunner, pages: Pages) -> None:
         self.port = gate.port
         self._gate = gate
         self._runner = runner
+        self._sampling = asyncio.create_task(pages.keep_history())
 
     async def close(self) -> None:
+        self._sampling.cancel()
         await self._gate.close()
         await self._runner.cleanup()
 
 
 async def serve_dashboard(host: str, port: int, token: str, ask: Ask) -> Dashboard:
     """Raises OSError if the port can't be had. `ask` answers a verb at once."""
-    runner = web.AppRunner(Pages(token, ask).application(), access_log=None, shutdown_timeout=0.1)
+    pages = Pages(token, ask)
+    http_log = log.getChild("http")
+    http_log.addFilter(_is_our_fault)
+    runner = web.AppRunner(
+        pages.application(), access_log=None, logger=http_log, shutdown_timeout=0.1
+    )
     await runner.setup()
     assert runner.server
-    return Dashboard(Gate(host, port, runner.server), runner)
+    return Dashboard(Gate(host, port, runner.server), runner, pages)
+
+
+def _is_our_fault(record: logging.LogRecord) -> bool:
+    # aiohttp logs a malformed request with a traceback, quoting headers that may hold the key.
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))

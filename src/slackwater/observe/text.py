@@ -20,3 +20,7 @@ def seconds_text(seconds: float) -> str:
 def printable(text: str) -> str:
     """Shows control characters as escapes, so that a name can't drive the terminal."""
     return "".join(each if each.isprintable() else ascii(each)[1:-1] for each in text)
+
+
+def count_text(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"

@@ -1,0 +1,53 @@
+# Prometheus alerts for the three failures that the memory manager exists to prevent.
+groups:
+  - name: slackwater
+    rules:
+      - alert: SlackwaterStaleHolders
+        expr: increase(slackwater_drops_unconfirmed_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Recorded holders are not answering, so copies are spilled instead of dropped.
+          action: Look for frozen, overloaded or cut-off workers in `slackwater status`.
+
+      - alert: SlackwaterResultsLost
+        expr: >
+          increase(slackwater_tasks_recomputed_total[15m]) > 100
+          and increase(slackwater_tasks_recomputed_total[15m])
+            > 0.05 * increase(slackwater_tasks_finished_total[15m])
+        labels: { severity: warning }
+        annotations:
+          summary: Over 5% of the work is recomputation of lost results.
+          action: Find out why workers are dying. `slackwater explain KEY` shows a result's fate.
+
+      - alert: SlackwaterReplicaThrash
+        expr: >
+          rate(slackwater_refetched_bytes_total[10m]) > 1e6
+          and rate(slackwater_refetched_bytes_total[10m])
+            > 0.2 * rate(slackwater_copied_bytes_total[10m])
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Over 20% of copying brings back results that were dropped.
+          action: The hottest results don't fit together. Raise the cap, or run their jobs apart.
+
+      - alert: SlackwaterSpillStorm
+        expr: >
+          rate(slackwater_paused_seconds_total[5m])
+            > 0.1 * sum without (state) (slackwater_workers)
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Workers are paused for over 10% of the time.
+          action: "`slackwater status` gives the reasons, and the job that holds the most."
+
+      - alert: SlackwaterSpillChurn
+        expr: >
+          rate(slackwater_read_back_bytes_total[30m]) > 1e7
+          and increase(slackwater_read_back_bytes_total[30m])
+            > 3 * max_over_time(slackwater_disk_bytes[30m])
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The same spilled results are being read back again and again.
+          action: The working set is larger than memory. Add workers, or raise their cap.

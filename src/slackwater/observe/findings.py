@@ -1,0 +1,60 @@
+"""Says in a few sentences what is slowing a cluster down."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+
+from slackwater.observe.text import count_text, size_text
+from slackwater.protocol.views import Status, WorkerView
+
+MOST_REASONS = 3
+NOTABLE_REFETCH_SHARE = 0.1
+
+
+def used_share(worker: WorkerView) -> float:
+    return (worker.overhead + worker.task_memory + worker.in_memory) / max(worker.memory_limit, 1)
+
+
+def findings(status: Status) -> list[str]:
+    """The most pressing first. Empty when all is well."""
+    totals, found = status.totals, []
+    if status.recovering:
+        found.append("The scheduler has restarted, and is waiting for its workers to return.")
+    elif not status.workers:
+        found.append("No worker is connected.")
+    found += _pauses(status.workers)
+    if spilling := [worker for worker in status.workers if worker.on_disk]:
+        on_disk = size_text(sum(worker.on_disk for worker in spilling))
+        found.append(f"{on_disk} is on the disks of {count_text(len(spilling), 'worker')}.")
+        if status.jobs and (job := max(status.jobs, key=lambda job: job.held)).held:
+            found[-1] += f" Job {job.id} of {job.user} holds the most: {size_text(job.held)}."
+    if totals.bytes_refetched > NOTABLE_REFETCH_SHARE * totals.bytes_copied:
+        found.append(
+            f"{size_text(totals.bytes_refetched)} of the {size_text(totals.bytes_copied)} copied "
+            "so far went to workers that had dropped it: hot results may not fit together."
+        )
+    if totals.workers_lost or totals.tasks_recomputed:
+        found.append(
+            f"So far {count_text(totals.workers_lost, 'worker')} lost, "
+            f"and {count_text(totals.tasks_recomputed, 'task')} recomputed."
+        )
+    if totals.policy_errors:
+        failures = count_text(totals.policy_errors, "time")
+        found.append(f"Policies have failed {failures}; see the scheduler's log.")
+    return found
+
+
+def _pauses(workers: list[WorkerView]) -> list[str]:
+    by_reason = defaultdict(list)
+    for worker in workers:
+        if worker.paused:
+            by_reason[worker.paused].append(worker.name)
+    commonest = sorted(by_reason.items(), key=lambda item: -len(item[1]))
+    lines = [
+        f"{count_text(len(names), 'worker')} paused "
+        f"({', '.join(names[:3])}{', ...' if names[3:] else ''}): {reason}"
+        for reason, names in commonest[:MOST_REASONS]
+    ]
+    if others := sum(len(names) for _, names in commonest[MOST_REASONS:]):
+        lines.append(f"{count_text(others, 'more worker')} paused for other reasons.")
+    return lines

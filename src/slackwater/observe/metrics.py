@@ -1,0 +1,100 @@
+"""A status as Prometheus metrics.
+
+Memory is summed over workers, so that a scrape stays small and quick at 2,000 of them.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+from prometheus_client import CollectorRegistry, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from slackwater.observe.findings import used_share
+from slackwater.protocol.views import Status
+
+LONGEST_LABEL = 200
+COUNTERS = {  # field of Totals: (metric, meaning)
+    "tasks_finished": ("tasks_finished", "Users' tasks that finished"),
+    "tasks_recomputed": ("tasks_recomputed", "Finished tasks that had to run again"),
+    "bytes_copied": ("copied_bytes", "Bytes copied to workers"),
+    "bytes_refetched": ("refetched_bytes", "Bytes copied to a worker that had dropped them"),
+    "bytes_dropped": ("dropped_bytes", "Bytes of replicas dropped"),
+    "bytes_spilled": ("spilled_bytes", "Bytes written to workers' disks"),
+    "bytes_read_back": ("read_back_bytes", "Bytes read back from workers' disks"),
+    "paused_seconds": ("paused_seconds", "Time paused, summed over workers"),
+    "drops_unconfirmed": ("drops_unconfirmed", "Drops refused because no other holder answered"),
+    "workers_lost": ("workers_lost", "Workers that fell silent or disconnected"),
+    "policy_errors": ("policy_errors", "Times that a policy failed"),
+}
+
+
+def render(status: Status) -> bytes:
+    registry = CollectorRegistry()
+    registry.register(_StatusCollector(status))
+    return generate_latest(registry)
+
+
+class _StatusCollector(Collector):
+    def __init__(self, status: Status) -> None:
+        self._status = status
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._status
+        for field, (name, meaning) in COUNTERS.items():
+            yield CounterMetricFamily(f"slackwater_{name}", meaning, getattr(status.totals, field))
+        for name, meaning, value in _plain_gauges(status):
+            yield GaugeMetricFamily(f"slackwater_{name}", meaning, value)
+        yield from _labelled_gauges(status)
+
+
+def _plain_gauges(status: Status) -> list[tuple[str, str, float]]:
+    workers = status.workers
+    return [
+        ("start_time_seconds", "When the scheduler started", status.started),
+        ("recovering", "1 while a restarted scheduler waits for workers", int(status.recovering)),
+        ("clients", "Connected clients", status.clients),
+        ("tasks", "Tasks known to the scheduler", status.tasks),
+        ("slots", "Slots of all workers", sum(worker.slots for worker in workers)),
+        ("memory_limit_bytes", "All workers' caps", sum(each.memory_limit for each in workers)),
+        ("disk_bytes", "Results on workers' disks", sum(each.on_disk for each in workers)),
+        (
+            "fullest_worker_ratio",
+            "Share of its cap that the fullest worker uses",
+            max(map(used_share, workers), default=0),
+        ),
+        ("longest_policy_cycle_seconds", "The longest policy cycle", status.longest_cycle),
+        ("longest_stall_seconds", "The scheduler's longest stall", status.longest_stall),
+    ]
+
+
+def _labelled_gauges(status: Status) -> Iterator[Metric]:
+    workers = status.workers
+    states = Counter({"running": 0, "paused": 0, "retiring": 0})
+    states.update(worker.state for worker in workers)
+    yield _gauge("workers", "Connected workers", "state", states)
+    memory = {
+        "overhead": sum(worker.overhead for worker in workers),
+        "tasks": sum(worker.task_memory for worker in workers),
+        "results": sum(worker.in_memory for worker in workers),
+    }
+    yield _gauge("memory_bytes", "Memory in use on all workers", "kind", memory)
+    paused = {worker.name: 1 for worker in workers if worker.paused}
+    yield _gauge("worker_paused", "1 for each paused worker", "worker", paused)
+    held: Counter[str] = Counter()
+    for job in status.jobs:
+        held[job.user] += job.held
+    yield _gauge("held_bytes", "Results of each user's jobs, counting every copy", "user", held)
+    running = Counter(job.user for job in status.jobs if job.state == "running")
+    yield _gauge("running_jobs", "Each user's running jobs", "user", running)
+    copies = {result.name: result.copies for result in reversed(status.hottest)}
+    yield _gauge("hot_result_copies", "Copies of the hottest results", "key", copies)
+
+
+def _gauge(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
+    family = GaugeMetricFamily(f"slackwater_{name}", meaning, labels=[label])
+    for text, value in {text[:LONGEST_LABEL]: value for text, value in values.items()}.items():
+        family.add_metric([text], value)
+    return family

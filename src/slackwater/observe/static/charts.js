@@ -1,0 +1,96 @@
+// Rates over time, from samples of the scheduler's counters.
+
+import { clock, count, element, palette, pen, size } from "./text.js";
+
+const MOST_POINTS = 150;
+const SHORTEST_SPAN = 30;
+const perSecond = (bytes) => `${size(bytes)}/s`;
+
+// Each series is [field of a sample, label, colour]. The axis reaches at least `least`.
+const CHARTS = [
+  { title: "Finishing", format: count, least: 1, series: [["finished", "tasks/s", "tasks"]] },
+  {
+    title: "Copying", format: perSecond, least: 2 ** 20,
+    series: [["copied", "all", "results"], ["refetched", "after a drop", "paused"]],
+  },
+  {
+    title: "Spilling", format: perSecond, least: 2 ** 20,
+    series: [["spilled", "written", "disk"], ["read_back", "read", "retiring"]],
+  },
+  { title: "Pausing", format: count, least: 1, series: [["paused_seconds", "workers", "paused"]] },
+];
+
+export class Charts {
+  constructor(container) {
+    this.panels = CHARTS.map((chart) => {
+      const canvas = element("canvas", { role: "img", ariaLabel: `${chart.title} over time` });
+      const legend = element("ul", { className: "legend" });
+      container.append(element("figure", {}, element("figcaption", {}, chart.title), legend, canvas));
+      return { ...chart, canvas, legend };
+    });
+  }
+
+  draw(history, longest) {
+    const end = history.at(-1)?.time ?? 0;
+    const span = Math.max(SHORTEST_SPAN, Math.min(longest, end - (history[0]?.time ?? 0)));
+    const samples = thinned(history, end - span, span / MOST_POINTS);
+    for (const panel of this.panels) drawPanel(panel, samples, end, span);
+  }
+}
+
+// The counters are cumulative, so skipping samples averages them and loses nothing.
+function thinned(history, start, gap) {
+  const kept = [];
+  for (const sample of [...history].reverse()) {
+    if (!kept.length || kept.at(-1).time - sample.time >= gap) kept.push(sample);
+    if (sample.time <= start) break;
+  }
+  return kept.reverse();
+}
+
+function rates(samples, field) {
+  return samples.slice(1).map((sample, index) => {
+    const before = samples[index];
+    const rate = Math.max(0, sample[field] - before[field]) / (sample.time - before.time);
+    return { from: before.time, to: sample.time, rate };
+  });
+}
+
+function drawPanel({ canvas, legend, series, format, least }, samples, end, span) {
+  const lines = series.map(([field, label, colour]) => ({ label, colour, steps: rates(samples, field) }));
+  legend.replaceChildren(
+    ...lines.map(({ label, colour, steps }) =>
+      element("li", { className: colour }, `${label}: ${format(steps.at(-1)?.rate ?? 0)}`),
+    ),
+  );
+  const context = pen(canvas);
+  const colours = palette();
+  const [width, top, bottom] = [canvas.clientWidth, 18, canvas.clientHeight - 16];
+  const highest = Math.max(least, ...lines.flatMap(({ steps }) => steps.map(({ rate }) => rate)));
+  const x = (time) => width * (1 - (end - time) / span);
+  const y = (rate) => bottom - ((bottom - top) * rate) / highest;
+
+  context.fillStyle = colours.line;
+  for (const level of [0, highest / 2, highest]) context.fillRect(0, y(level), width, 1);
+  context.fillStyle = colours.faint;
+  context.fillText(format(highest), 0, top - 4);
+  context.fillText(clock(end - span), 0, bottom + 13);
+  context.textAlign = "right";
+  context.fillText(clock(end), width, bottom + 13);
+
+  for (const { colour, steps } of lines.filter(({ steps }) => steps.length).reverse()) {
+    context.beginPath();
+    for (const { from, to, rate } of steps) {
+      context.lineTo(x(from), y(rate));
+      context.lineTo(x(to), y(rate));
+    }
+    context.strokeStyle = context.fillStyle = colours[colour];
+    context.lineWidth = 1.5;
+    context.stroke();
+    context.lineTo(width, bottom);
+    context.lineTo(x(steps[0].from), bottom);
+    context.globalAlpha = 0.15;
+    context.fill();
+    context.globalAlpha = 1;
+  }
+}

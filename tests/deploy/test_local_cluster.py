@@ -1,0 +1,109 @@
+import os
+import signal
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from slackwater import Client, LocalCluster
+from slackwater.deploy import machine
+from slackwater.net.links import parse_address
+from slackwater.net.tokens import token_path
+from slackwater.runtime import StartError
+from tests.deploy.processes import descendants, eventually, free_port, is_running
+
+OWNER = """
+import os, sys, time
+from slackwater import LocalCluster
+cluster = LocalCluster(n_workers=2, memory_limit="256MiB", local_directory=sys.argv[1])
+client = cluster.get_client()
+future = client.submit(time.sleep, 600)
+client.submit(abs, 1).result()
+fork = os.fork()  # as multiprocessing does; it inherits the owner's pipes
+if not fork:
+    time.sleep(600)
+print(cluster.scheduler_address, fork, flush=True)
+time.sleep(600)
+"""
+
+
+def names(client):
+    return sorted(worker["name"] for worker in client.ask("workers"))
+
+
+def test_a_cluster_scales_heals_and_leaves_nothing(tmp_path, capfd):
+    with LocalCluster(n_workers=1, memory_limit="256 MiB", local_directory=tmp_path) as cluster:
+        port = parse_address(cluster.scheduler_address)[1]
+        with Client(cluster.scheduler_address, set_as_default=False) as client:
+            assert client.submit(free_port).result() > 0  # importable only through our sys.path
+            cluster.scale(2)
+            assert names(client) == sorted(cluster.workers) == ["0", "1"]
+            kept = client.submit(bytes, 1 << 20, workers=["1"], allow_other_workers=True)
+            kept.result()
+            cluster.scale(1)
+            assert names(client) == ["0"]
+            assert kept.result() == bytes(1 << 20)
+            assert capfd.readouterr() == ("", "")
+
+            for victim in (cluster.workers["0"], cluster.scheduler_process):
+                victim.kill()
+                victim.wait()
+                assert client.submit(abs, -victim.pid).result() == victim.pid
+        started = [cluster.scheduler_process.pid, cluster.workers["0"].pid]
+        started += descendants(started[1])
+        os.killpg(started[1], signal.SIGSTOP)
+    eventually(lambda: not any(map(is_running, started)))
+    assert not list(tmp_path.iterdir())
+    assert not token_path(port).exists()
+    cluster.close()
+
+
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGINT], ids=["kill", "ctrl-c"])
+def test_nothing_outlives_the_owner(tmp_path, ending):
+    script = f"import signal; signal.signal(2, signal.default_int_handler){OWNER}"
+    command = [sys.executable, "-W", "ignore", "-c", script, str(tmp_path)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as owner:
+        try:
+            address, fork = owner.stdout.readline().split()
+            started = set(descendants(owner.pid)) - {int(fork)}
+        finally:
+            owner.send_signal(ending)
+    try:
+        assert len(started) >= 4
+        eventually(lambda: not any(map(is_running, started)))
+    finally:
+        os.kill(int(fork), signal.SIGKILL)
+    assert not list(tmp_path.iterdir())
+    assert not token_path(parse_address(address)[1]).exists()
+
+
+def test_a_failed_start_says_why_and_leaves_nothing(tmp_path):
+    before = set(descendants(os.getpid()))
+    with socket.create_server(("127.0.0.1", 0)) as taken, pytest.raises(StartError, match="in use"):
+        LocalCluster(n_workers=1, scheduler_port=taken.getsockname()[1], local_directory=tmp_path)
+    assert not list(tmp_path.iterdir())
+    assert set(descendants(os.getpid())) <= before
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"processes": False},
+        {"asynchronous": True},
+        {"security": True},
+        {"n_wokers": 2},
+        {"memory_limit": "a lot"},
+        {"dashboard_address": "elsewhere:8787"},
+    ],
+    ids=str,
+)
+def test_unsupported_arguments_are_refused_by_name(arguments):
+    with pytest.raises((TypeError, ValueError), match=next(iter(arguments))):
+        LocalCluster(**arguments)
+
+
+def test_more_workers_than_memory_allows_are_refused(monkeypatch):
+    monkeypatch.setattr(machine, "memory_limit", lambda: 1 << 30)
+    with pytest.raises(ValueError, match="64 workers would get 12 MiB each"):
+        LocalCluster(n_workers=64)
