@@ -1,0 +1,1 @@
+"""Workloads with known answers, an outside audit, and the `demo` and `bench` commands."""

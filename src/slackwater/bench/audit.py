@@ -1,0 +1,173 @@
+"""Measures nodes through /proc, from a process of its own, trusting nothing that they report.
+
+A node is a process and its descendants. Its memory is their anonymous memory plus their
+shared-memory files. Memory is sampled, so a spike shorter than the interval can be missed.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import select
+import subprocess
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from slackwater.limits import KIB
+
+INTERVAL_SECONDS = 0.05
+_IO_FIELDS = {"write_bytes": "disk_written", "read_bytes": "disk_read", "rchar": "read_by_calls"}
+_SHARED_MEMORY_PREFIXES = ("/memfd:", "/dev/shm/")
+
+
+class Usage(msgspec.Struct):
+    """Bytes, since the audit began. Nodes are named by their first process's id."""
+
+    at_start: dict[int, int] = {}  # each node's memory when first seen
+    peaks: dict[int, int] = {}
+    disk_written: int = 0  # to files, whether or not it has reached the device
+    disk_read: int = 0  # from the device, so not what the page cache served
+    read_by_calls: int = 0  # from anywhere, by read(2) and its kin but not recv(2)
+    loopback: int = 0  # sent by anything in this network namespace
+
+    @property
+    def peak(self) -> int:
+        return max(self.peaks.values(), default=0)
+
+    def nodes_over(self, cap: int) -> int:
+        return sum(peak > cap for peak in self.peaks.values())
+
+
+class Audit:
+    """Watches the nodes that start at `pids` until it is closed.
+
+    With `count_roots=False` those processes are supervisors, and their own memory is left out.
+    """
+
+    def __init__(self, pids: Iterable[int], *, count_roots: bool = True) -> None:
+        self._sampler = subprocess.Popen(
+            [sys.executable, "-m", __name__, str(int(count_roots))],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            start_new_session=True,  # out of Ctrl-C's way: it ends when its input does
+        )
+        self.watch(pids)
+
+    def watch(self, pids: Iterable[int]) -> Usage:
+        """Adds nodes, such as restarted ones, and returns once they have been sampled."""
+        assert self._sampler.stdin and self._sampler.stdout
+        self._sampler.stdin.write(msgspec.json.encode(list(pids)) + b"\n")
+        self._sampler.stdin.flush()
+        return msgspec.json.decode(self._sampler.stdout.readline(), type=Usage)
+
+    def usage(self) -> Usage:
+        return self.watch([])
+
+    def close(self) -> None:
+        if self._sampler.returncode is None:
+            self._sampler.communicate()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def process_tree(root: int) -> list[int]:
+    """A process and its descendants, parents first."""
+    tree = [root]
+    for pid in tree:
+        with contextlib.suppress(OSError):
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                tree += map(int, _read(f"/proc/{pid}/task/{thread}/children").split())
+    return tree
+
+
+def memory_of(pids: Iterable[int]) -> int:
+    """What these processes hold that the kernel can't reclaim. A shared file counts once."""
+    anonymous = most_mapped = 0
+    files: dict[tuple[int, int], int] = {}
+    for pid in pids:
+        status = read_counters(f"/proc/{pid}/status", "RssAnon", "RssShmem")
+        anonymous += status["RssAnon"] * KIB
+        most_mapped = max(most_mapped, status["RssShmem"] * KIB)
+        files |= _open_shared_files(pid)
+    # Shared memory can also be mapped with no open file.
+    return anonymous + max(most_mapped, sum(files.values()))
+
+
+def loopback_bytes() -> int:
+    counters = _read("/proc/net/dev").partition(" lo:")[2].split()
+    return int(counters[0])
+
+
+def _read(path: str) -> str:
+    """Empty if the process has gone."""
+    try:
+        return Path(path).read_text(errors="replace")
+    except OSError:
+        return ""
+
+
+def read_counters(path: str, *names: str) -> dict[str, int]:
+    found = dict.fromkeys(names, 0)
+    for line in _read(path).splitlines():
+        name, _, value = line.partition(":")
+        if name in found:
+            found[name] = int(value.split()[0])
+    return found
+
+
+def _open_shared_files(pid: int) -> dict[tuple[int, int], int]:
+    files = {}
+    with contextlib.suppress(OSError):
+        for descriptor in os.listdir(f"/proc/{pid}/fd"):
+            path = f"/proc/{pid}/fd/{descriptor}"
+            with contextlib.suppress(OSError):
+                if os.readlink(path).startswith(_SHARED_MEMORY_PREFIXES):
+                    status = os.stat(path)
+                    files[status.st_dev, status.st_ino] = 512 * status.st_blocks
+    return files
+
+
+class _Sampler:
+    def __init__(self, count_roots: bool) -> None:
+        self.count_roots = count_roots
+        self.usage = Usage()
+        self.loopback_at_start = loopback_bytes()
+        self.last_counts: dict[tuple[int, str], int] = {}
+
+    def sample(self, root: int) -> None:
+        usage, tree = self.usage, process_tree(root)
+        memory = memory_of(tree if self.count_roots else tree[1:])
+        usage.at_start.setdefault(root, memory)
+        usage.peaks[root] = max(memory, usage.peaks.get(root, 0))
+
+        # A parent inherits the counters of children that it reaps, so the living have them all.
+        counters = [read_counters(f"/proc/{pid}/io", *_IO_FIELDS) for pid in tree]
+        for counter, field in _IO_FIELDS.items():
+            count = sum(each[counter] for each in counters)
+            growth = max(0, count - self.last_counts.setdefault((root, counter), count))
+            self.last_counts[root, counter] += growth
+            setattr(usage, field, getattr(usage, field) + growth)
+
+    def serve(self) -> None:
+        """Answers each line of new nodes with the usage so far, until the input ends."""
+        while True:
+            asked = select.select([sys.stdin], [], [], INTERVAL_SECONDS)[0]
+            if not (line := sys.stdin.readline() if asked else "[]"):
+                return
+            for root in {*self.usage.peaks, *msgspec.json.decode(line, type=list[int])}:
+                self.sample(root)
+            if asked:
+                self.usage.loopback = loopback_bytes() - self.loopback_at_start
+                print(msgspec.json.encode(self.usage).decode(), flush=True)
+
+
+if __name__ == "__main__":
+    _Sampler(count_roots=sys.argv[1] == "1").serve()

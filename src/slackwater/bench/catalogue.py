@@ -1,0 +1,33 @@
+"""The workloads by name. Each is imported only when it is asked for."""
+
+from __future__ import annotations
+
+import pkgutil
+
+from slackwater.bench.workload import Workload
+
+SYNTHETIC = {
+    "nightly": "workloads.graphs:Nightly",
+    "waves": "workloads.replicas:Waves",
+    "storm": "workloads.graphs:Storm",
+    "hot-keys": "workloads.replicas:HotKeys",
+    "latency": "workloads.overhead:Latency",
+    "tiny-tasks": "workloads.overhead:TinyTasks",
+    "fairness": "workloads.fairness:Fairness",
+    "real-size": "workloads.graphs:RealSize",
+}
+REALISTIC = {
+    "skewed-join": "realistic.frames:SkewedJoin",
+    "group-by": "realistic.frames:GroupBy",
+    "sort": "realistic.frames:Sort",
+    "rechunk": "realistic.arrays:Rechunk",
+    "iterative-fit": "realistic.arrays:IterativeFit",
+    "text": "realistic.objects:Text",
+    "heavy-tail": "realistic.objects:HeavyTail",
+}
+WORKLOADS = SYNTHETIC | REALISTIC
+
+
+def workload_class(name: str) -> type[Workload]:
+    found: type[Workload] = pkgutil.resolve_name(f"{__package__}.{WORKLOADS[name]}")
+    return found

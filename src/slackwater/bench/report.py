@@ -1,0 +1,102 @@
+"""The results of `slackwater bench`: a table, a JSON file and a plot."""
+
+from __future__ import annotations
+
+import platform
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from importlib.metadata import distributions
+from pathlib import Path
+from statistics import median
+
+import msgspec
+from rich import box
+from rich.table import Table
+
+from slackwater.bench.catalogue import workload_class
+from slackwater.bench.systems import SYSTEMS
+from slackwater.bench.workload import Figures, Size
+from slackwater.deploy import machine
+
+PACKAGES = ("slackwater", "dask", "distributed", "numpy", "pandas", "pyarrow")
+COLOURS = {system: f"C{index}" for index, system in enumerate(SYSTEMS)}
+
+
+class Run(msgspec.Struct):
+    workload: str
+    system: str
+    size: Size
+    figures: Figures
+    error: str = ""  # a wrong answer is one, and its figures don't count
+
+
+def table(runs: Sequence[Run]) -> Table:
+    """One workload's figures by system: the median, then the range."""
+    size, by_system = runs[0].size, _grouped(runs, "system")
+    pace = f", {1000 * size.pace:g} ms pace" if size.pace else ""
+    title = f"{runs[0].workload}: {size.nodes} nodes{pace}"
+    result = Table("", title=title, title_justify="left", box=box.SIMPLE_HEAD)
+    for system in by_system:
+        result.add_column(system, justify="right")
+    right = [f"{sum(not run.error for run in own)} of {len(own)}" for own in by_system.values()]
+    result.add_row("right answers", *right)
+    for name in dict.fromkeys(name for run in runs if not run.error for name in run.figures):
+        result.add_row(name, *(spread(_values(own, name)) for own in by_system.values()))
+    return result
+
+
+def spread(values: Sequence[float]) -> str:
+    if not values:
+        return "-"
+    low, middle, high = map(_number, (min(values), median(values), max(values)))
+    return middle if low == high else f"{middle} ({low} to {high})"
+
+
+def write_json(runs: Sequence[Run], path: Path) -> None:
+    document = {
+        "machine": {"cores": machine.cores(), "memory": machine.memory_limit()},
+        "versions": {"python": platform.python_version()}
+        | {found.name: found.version for name in PACKAGES for found in distributions(name=name)},
+        "runs": runs,
+    }
+    path.write_bytes(msgspec.json.format(msgspec.json.encode(document)) + b"\n")
+
+
+def write_plot(runs: Sequence[Run], path: Path) -> None:
+    """A panel for each workload, with a bar for each system's median and a line for its range."""
+    from matplotlib.figure import Figure
+
+    by_workload = _grouped(runs, "workload")
+    columns = min(3, len(by_workload))
+    rows = -(-len(by_workload) // columns)
+    figure = Figure(figsize=(4.5 * columns, 1.8 * rows), dpi=150, layout="constrained")
+    for place, (workload, own) in enumerate(by_workload.items(), 1):
+        axes, headline = figure.add_subplot(rows, columns, place), workload_class(workload).headline
+        for system, repeats in _grouped(own, "system").items():
+            values = _values(repeats, headline)
+            middle = median(values or [0])
+            whiskers = [[middle - min(values, default=0)], [max(values, default=0) - middle]]
+            bars = axes.barh(system, middle, xerr=whiskers, color=COLOURS.get(system))
+            axes.bar_label(bars, [_number(middle) if values else "no answer"], padding=4)
+        axes.set_title(f"{workload}, {own[0].size.nodes} nodes", loc="left")
+        axes.set_xlabel(f"{headline} (less is better)")
+        axes.margins(x=0.2)
+        axes.set_xlim(left=0)
+        axes.invert_yaxis()
+        axes.spines[["top", "right"]].set_visible(False)
+    figure.savefig(path)
+
+
+def _grouped(runs: Iterable[Run], field: str) -> dict[str, list[Run]]:
+    groups = defaultdict(list)
+    for run in runs:
+        groups[getattr(run, field)].append(run)
+    return groups
+
+
+def _values(runs: Iterable[Run], name: str) -> list[float]:
+    return [run.figures[name] for run in runs if not run.error and name in run.figures]
+
+
+def _number(value: float) -> str:
+    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"

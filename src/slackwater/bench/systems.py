@@ -1,0 +1,96 @@
+"""The systems that are compared, each started only through its public commands."""
+
+from __future__ import annotations
+
+import importlib
+import sys
+from abc import ABC, abstractmethod
+from pathlib import Path
+
+from slackwater.bench.workload import Client
+from slackwater.limits import MIB
+
+HOST = "127.0.0.1"
+CONNECT_SECONDS = 120
+
+
+class System(ABC):
+    package: str  # where its Client is
+    capped = True
+    spills_to_cache = False  # so what it reads back never comes from the device
+    has_nanny = False  # whose memory is then not counted
+
+    @abstractmethod
+    def scheduler(self, port: int, folder: Path) -> list[str]: ...
+
+    @abstractmethod
+    def worker(self, address: str, name: str, slots: int, cap: int, folder: Path) -> list[str]: ...
+
+    def environment(self, folder: Path) -> dict[str, str]:
+        return {}
+
+    def connect(self, address: str, *, set_as_default: bool = False) -> Client:
+        client_class = importlib.import_module(self.package).Client
+        return client_class(address, timeout=CONNECT_SECONDS, set_as_default=set_as_default)
+
+
+class Slackwater(System):
+    package = "slackwater"
+
+    def scheduler(self, port: int, folder: Path) -> list[str]:
+        return python_module("slackwater", "scheduler", host=HOST, port=port, state_dir=folder)
+
+    def worker(self, address: str, name: str, slots: int, cap: int, folder: Path) -> list[str]:
+        command = python_module("slackwater", "worker", address, host=HOST, name=name)
+        return command + _flags(slots=slots, memory_limit=cap, spill_dir=folder)
+
+
+class Dask(System):
+    """dask.distributed with its default settings."""
+
+    package = "distributed"
+    spills_to_cache = True
+    has_nanny = True
+    LIBRARY_TEXT = 24 * MIB  # Dask holds this against its limit, and the audit does not
+
+    def scheduler(self, port: int, folder: Path) -> list[str]:
+        command = python_module("dask", "scheduler", "--no-dashboard", host=HOST, port=port)
+        return command + _flags(dashboard_address=f"{HOST}:0")
+
+    def worker(self, address: str, name: str, slots: int, cap: int, folder: Path) -> list[str]:
+        nanny = "--nanny" if self.has_nanny else "--no-nanny"
+        return python_module("dask", "worker", address, nanny, "--no-dashboard") + _flags(
+            host=HOST,
+            dashboard_address=f"{HOST}:0",
+            name=name,
+            nthreads=slots,
+            memory_limit=cap + self.LIBRARY_TEXT if self.capped else 0,
+            local_directory=folder,
+        )
+
+    def environment(self, folder: Path) -> dict[str, str]:
+        return {"DASK_TEMPORARY_DIRECTORY": str(folder)}
+
+
+class UnlimitedDask(Dask):
+    """Dask at its fastest: it never spills, and never trims replicas."""
+
+    capped = False
+    has_nanny = False
+
+    def environment(self, folder: Path) -> dict[str, str]:
+        return super().environment(folder) | {
+            "DASK_DISTRIBUTED__SCHEDULER__ACTIVE_MEMORY_MANAGER__START": "False",
+            "PYTHONHASHSEED": "1",  # a nanny's job: shuffles need workers to hash alike
+        }
+
+
+SYSTEMS = {"slackwater": Slackwater(), "dask": Dask(), "dask-unlimited": UnlimitedDask()}
+
+
+def python_module(module: str, *arguments: str, **options: object) -> list[str]:
+    return [sys.executable, "-P", "-m", module, *arguments, *_flags(**options)]
+
+
+def _flags(**options: object) -> list[str]:
+    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]

@@ -1,0 +1,93 @@
+"""What every workload offers: `run(client)` must give the same answer as `reference()`."""
+
+from __future__ import annotations
+
+import hashlib
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, ClassVar
+
+from slackwater.bench import kernels
+from slackwater.bench.kernels import Words
+from slackwater.deploy import machine
+from slackwater.limits import MIB
+
+if TYPE_CHECKING:
+    from slackwater.bench.audit import Usage
+
+Client = Any  # Slackwater's or dask.distributed's: workloads use only what the two share
+Connect = Callable[[], Client]  # picklable, so that other processes can connect too
+Figures = dict[str, float]
+
+WARM_UP_SECONDS = 0.3  # long enough that each of a worker's slots takes one task
+
+
+@dataclass(frozen=True)
+class Size:
+    nodes: int = 16
+    seed: int = 1
+    pace: float = 0.0  # least seconds that a synthetic task takes
+    scale: float = 1.0  # multiplies the work given to each node
+    part_mib: int = 1  # of one nightly partition
+    keep_mib: int = 300  # of nightly results, for each node
+    clients: int = 0  # in the crowd of `fairness`
+
+
+class Workload(ABC):
+    default_size: ClassVar[Size] = Size()
+    headline: ClassVar[str] = "seconds"  # the figure to plot
+    imports: ClassVar[tuple[str, ...]] = (kernels.__name__,)  # what its tasks will import
+    caps_dask: ClassVar[bool] = True  # False: Dask always gets all the memory that it needs
+    slots: ClassVar[int] = 1
+
+    def __init__(self, size: Size) -> None:
+        self.size = size
+
+    @property
+    def memory_limit(self) -> int:
+        return 256 * MIB
+
+    def scaled(self, amount: float) -> int:
+        return max(1, round(amount * self.size.scale))
+
+    def warm_up(self, client: Client, workers: list[str]) -> None:
+        """Has every slot of these workers import what the tasks need."""
+        task = (kernels.at_pace, WARM_UP_SECONDS, kernels.import_all, self.imports)
+        slots = workers * self.slots
+        client.gather([client.submit(*task, workers=[name], pure=False) for name in slots])
+
+    def prepare(self, connect: Connect) -> None:  # noqa: B027
+        """Does what should not be timed."""
+
+    @abstractmethod
+    def run(self, client: Client) -> str:
+        """Runs the job on a cluster, and returns a digest of its result."""
+
+    @abstractmethod
+    def reference(self) -> str:
+        """Works out the same digest on this machine, with no cluster."""
+
+    def finish(self, usage: Usage) -> Figures:
+        """Ends what `prepare` began, and returns this workload's own figures of the run."""
+        return {}
+
+    def reference_figures(self) -> Figures:
+        """What `reference` found out, to be shown beside every run."""
+        return {}
+
+
+def digest(*pieces: bytes) -> str:
+    return hashlib.blake2b(b"".join(pieces), digest_size=8).hexdigest()
+
+
+def total_over(count: int, summarise: Callable[[int], Words]) -> Words:
+    """Adds up `summarise(i)` for each i below `count`, on threads and in little memory."""
+    threads = min(count, machine.cores(), 8)  # more only queue for the GIL
+
+    def stripe(first: int) -> Words:
+        return kernels.total_of([summarise(i) for i in range(first, count, threads)])
+
+    with ThreadPoolExecutor(threads) as pool:
+        return kernels.total(*pool.map(stripe, range(threads)))
