@@ -202,10 +202,26 @@ async def test_idle_strangers_are_bounded_and_lock_nobody_out(net, monkeypatch, 
     assert await answers(await net.connect(address, timeout=20, force_tls=True))
 
 
-async def test_a_crowd_larger_than_the_lobby_all_gets_in(net, tls):
-    address = await net.listen(echo, max_connections=300)
-    crowd = [net.connect(address, Purpose.CONTROL, timeout=30, force_tls=tls) for _ in range(300)]
-    assert all([await answers(channel) for channel in await asyncio.gather(*crowd)])
+async def test_a_crowd_gets_into_a_busy_process_many_to_a_turn(net, tls):
+    address = await net.listen(echo, max_connections=400)
+    crowd = asyncio.gather(
+        *(net.connect(address, Purpose.CONTROL, timeout=30, force_tls=tls) for _ in range(300))
+    )
+    turns = 0
+    while not crowd.done():
+        await asyncio.sleep(0)
+        turns += 1
+    assert all([await answers(channel) for channel in await crowd])
+    assert turns < 300
+
+
+async def test_many_more_peers_than_places_are_all_served(net, tls):
+    address = await net.listen(echo, max_connections=32)
+
+    async def visit():
+        return await answers(await net.connect(address, timeout=30, force_tls=tls))
+
+    assert all(await asyncio.gather(*(visit() for _ in range(200))))
 
 
 async def test_a_full_listener_closes_its_longest_idle_data_connection(net):

@@ -3,15 +3,14 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import logging
 import math
 import socket
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 
 from slackwater.net.channel import Channel, wrap
 from slackwater.net.handshake import PREAMBLE, Applicant, Purpose
+from slackwater.net.seats import Guest, Seats
 from slackwater.net.tls import Certificate
 
 log = logging.getLogger(__name__)
@@ -19,70 +18,17 @@ log = logging.getLogger(__name__)
 Handler = Callable[[Channel, Purpose], Awaitable[None]]
 
 HANDSHAKE_SECONDS = 30.0
-MIN_STRANGERS = 128  # about 10 KiB each
+MIN_STRANGERS = 128  # about 9 KiB each
 MIN_TLS_STRANGERS = 12  # OpenSSL can be made to hold 200 KiB for each
+MAX_TLS_STRANGERS = 48  # all their handshakes may be computed in one turn of the loop
 _BACKLOG = 65535  # the kernel lowers this to net.core.somaxconn
-_TICK_SECONDS = 0.025
 # How long a stranger keeps its seat while others wait for one.
-_SILENT_TICKS = 4
+_SILENT_TICKS = 6
 _PROVING_TICKS = 40
 # How long a data connection must have been idle to lose its place. One that has not been used
 # yet gets longer, since its first request is on the way.
 _IDLE_SECONDS = 0.1
 _UNUSED_SECONDS = 2.0
-
-
-@dataclass(eq=False)
-class _Seat:
-    channel: Channel
-    expires: float  # on its lobby's clock
-
-
-class _Lobby:
-    """A fixed number of seats. A newcomer waits for a free one, or for a dawdler's.
-
-    The clock ticks only while somebody waits and the loop runs, so a process that was busy or
-    paused does not take its own delay for its peers'.
-    """
-
-    def __init__(self, size: int) -> None:
-        self._size = size
-        self._seats: set[_Seat] = set()
-        self._clock = 0.0
-        self._queue = asyncio.Lock()
-        self._freed = asyncio.Event()
-
-    async def enter(self, channel: Channel, ticks: float) -> _Seat:
-        async with self._queue:
-            while len(self._seats) >= self._size and not channel.closed:
-                self._freed.clear()
-                began = asyncio.get_running_loop().time()
-                await _wait_a_tick(self._freed)
-                waited = asyncio.get_running_loop().time() - began
-                self._advance(min(1.0, waited / _TICK_SECONDS))
-            seat = _Seat(channel, self._clock + ticks)
-            self._seats.add(seat)
-            return seat
-
-    def _advance(self, ticks: float) -> None:
-        before, self._clock = self._clock, self._clock + ticks
-        if int(before) < int(self._clock):
-            for seat in self._seats:
-                if seat.expires <= self._clock:
-                    seat.channel.abort()
-
-    def extend(self, seat: _Seat, ticks: float) -> None:
-        seat.expires = self._clock + ticks
-
-    def leave(self, seat: _Seat) -> None:
-        self._seats.remove(seat)
-        self._freed.set()
-
-
-async def _wait_a_tick(event: asyncio.Event) -> None:
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(_TICK_SECONDS):
-            await event.wait()
 
 
 class Listener:
@@ -93,14 +39,15 @@ class Listener:
         self._socket = sock
         self._token = token
         self._handle = handle
-        self._max_connections = max_connections
         self._certificate: Certificate | None = None
-        self._strangers = _Lobby(max(MIN_STRANGERS, max_connections))
-        self._tls_strangers = _Lobby(max(MIN_TLS_STRANGERS, max_connections // 16))
-        self._admitted: dict[Channel, Purpose] = {}
-        self._admission = asyncio.Lock()
-        self._departed = asyncio.Event()
-        self._tasks: dict[asyncio.Task[None], Channel] = {}
+        self._strangers = Seats(max(MIN_STRANGERS, max_connections))
+        # Newest first: after a flood or a rush, the oldest are the least likely to be in earnest.
+        self._tls_strangers = Seats(
+            min(max(MIN_TLS_STRANGERS, max_connections // 16), MAX_TLS_STRANGERS), newest_first=True
+        )
+        self._members = Seats(max_connections, spare=self._longest_idle)
+        self._on_data_links: set[Guest] = set()
+        self._tasks: dict[asyncio.Task[None], Guest] = {}
         self._loop = asyncio.get_running_loop()
         self._accepting = self._loop.create_task(self._accept())
 
@@ -110,12 +57,17 @@ class Listener:
 
     def close(self) -> None:
         """Frees the port and closes every connection, which ends the handlers that read them."""
-        if self._socket.fileno() >= 0:
+        if not self._closed:
             self._accepting.cancel()
             self._loop.remove_reader(self._socket)
             self._socket.close()
-        for channel in self._tasks.values():
-            channel.close()
+        for guest in self._tasks.values():
+            if guest.channel is not None:
+                guest.channel.close()
+
+    @property
+    def _closed(self) -> bool:
+        return self._socket.fileno() < 0
 
     async def _accept(self) -> None:
         # Not `create_server`, which can't leave connections waiting in the kernel's backlog.
@@ -135,65 +87,63 @@ class Listener:
                 await self._seat(sock)
 
     async def _seat(self, sock: socket.socket) -> None:
-        channel = await wrap(sock)
-        seat = await self._strangers.enter(channel, _SILENT_TICKS)
-        task = self._loop.create_task(self._serve(seat))
-        self._tasks[task] = channel
+        guest = Guest()
+        try:
+            await self._strangers.take(guest)
+        except asyncio.CancelledError:
+            sock.close()
+            self._strangers.leave(guest)
+            raise
+        task = self._loop.create_task(self._serve(guest, sock))
+        self._tasks[task] = guest
         task.add_done_callback(self._tasks.pop)
 
-    async def _serve(self, seat: _Seat) -> None:
-        channel = seat.channel
+    async def _serve(self, guest: Guest, sock: socket.socket) -> None:
         try:
-            try:
+            channel = guest.channel = await wrap(sock)
+            if not self._closed:
                 async with asyncio.timeout(HANDSHAKE_SECONDS):
-                    purpose = await self._admit(seat)
-            finally:
-                self._strangers.leave(seat)
-            await self._handle(channel, purpose)
+                    purpose = await self._admit(guest, channel)
+                await self._handle(channel, purpose)
         except OSError as error:
-            log.debug("a link from %s ended: %r", channel.peer_host, error)
+            log.debug("a link to port %d ended: %r", self.port, error)
         except Exception:
-            log.exception("failed to serve %s", channel.peer_host)
+            log.exception("failed to serve a link to port %d", self.port)
         finally:
-            channel.close()
-            if self._admitted.pop(channel, None) is not None:
-                self._departed.set()
+            (guest.channel or sock).close()
+            self._on_data_links.discard(guest)
+            for seats in (self._strangers, self._tls_strangers, self._members):
+                seats.leave(guest)
 
-    async def _admit(self, seat: _Seat) -> Purpose:
-        channel = seat.channel
+    async def _admit(self, guest: Guest, channel: Channel) -> Purpose:
+        self._strangers.limit_stay(guest, _SILENT_TICKS)
         applicant = Applicant(channel, self._token, await channel.receive_exactly(PREAMBLE.size))
-        self._strangers.extend(seat, _PROVING_TICKS)
+        self._strangers.limit_stay(guest, _PROVING_TICKS)
         if applicant.needs_tls:
-            tls_seat = await self._tls_strangers.enter(channel, _PROVING_TICKS)
-            try:
-                await applicant.check(self._certificate)
-            finally:
-                self._tls_strangers.leave(tls_seat)
-        else:
-            await applicant.check(None)
-        self._strangers.extend(seat, math.inf)
-        async with self._admission:
-            while len(self._admitted) >= self._max_connections and not channel.closed:
-                self._departed.clear()
-                self._close_longest_idle()
-                await _wait_a_tick(self._departed)
-            if channel.closed:
-                raise ConnectionError("the peer gave up waiting")
-            applicant.welcome()
-            self._admitted[channel] = applicant.purpose
+            await self._tls_strangers.take(guest)
+            self._tls_strangers.limit_stay(guest, _PROVING_TICKS)
+        await applicant.check(self._certificate)
+        self._tls_strangers.leave(guest)
+        self._strangers.limit_stay(guest, math.inf)
+        await self._members.take(guest)
+        self._strangers.leave(guest)
+        if channel.closed:
+            raise ConnectionError("the peer left before it was let in")
+        applicant.welcome()
+        if applicant.purpose is Purpose.DATA:
+            self._on_data_links.add(guest)
         return applicant.purpose
 
-    def _close_longest_idle(self) -> None:
+    def _longest_idle(self, count: int) -> list[Channel]:
         now = self._loop.time()
         idle = {
             channel: since
-            for channel, purpose in self._admitted.items()
-            if purpose is Purpose.DATA
+            for guest in self._on_data_links
+            if (channel := guest.channel) is not None
             and (since := channel.idle_since) is not None
             and now - since >= (_IDLE_SECONDS if channel.has_received else _UNUSED_SECONDS)
         }
-        if idle:
-            min(idle, key=idle.__getitem__).close()
+        return sorted(idle, key=idle.__getitem__)[:count]
 
 
 async def listen(
