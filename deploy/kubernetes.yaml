@@ -1,0 +1,65 @@
+# Build an image with Slackwater and your libraries, put its name below, then:
+#   openssl rand -hex 32 | kubectl create secret generic slackwater --from-file=token=/dev/stdin
+#   kubectl apply -f deploy/kubernetes.yaml
+apiVersion: v1
+kind: Service
+metadata: { name: slackwater }
+spec:
+  selector: { app: slackwater-scheduler }
+  ports:
+    - { name: scheduler, port: 8786 }
+    - { name: dashboard, port: 8787 }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: { name: slackwater-scheduler }
+spec:
+  serviceName: slackwater
+  replicas: 1
+  selector: { matchLabels: { app: slackwater-scheduler } }
+  template:
+    metadata: { labels: { app: slackwater-scheduler } }
+    spec:
+      containers:
+        - name: scheduler
+          image: your-image
+          command: [slackwater, scheduler, --host=0.0.0.0, --dashboard-port=8787, --state-dir=/state/slackwater]
+          env:
+            - { name: SLACKWATER_TOKEN, valueFrom: { secretKeyRef: { name: slackwater, key: token } } }
+          readinessProbe:
+            httpGet: { path: /health, port: 8787, scheme: HTTPS }
+            timeoutSeconds: 5
+          volumeMounts: [{ name: state, mountPath: /state }]
+  volumeClaimTemplates:
+    - metadata: { name: state }
+      spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 50Gi } } }
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata: { name: slackwater-workers }
+spec:
+  replicas: 8
+  selector: { matchLabels: { app: slackwater-worker } }
+  template:
+    metadata: { labels: { app: slackwater-worker } }
+    spec:
+      terminationGracePeriodSeconds: 90 # SIGTERM drains a worker
+      # Slackwater takes each pod for a machine, so copies meant to be apart need pods apart.
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: { app: slackwater-worker } }
+      containers:
+        - name: worker
+          image: your-image
+          command: [slackwater, worker, "tcp://slackwater:8786", --slots=4, --spill-dir=/spill, --spill-limit=90GiB]
+          env:
+            - { name: SLACKWATER_TOKEN, valueFrom: { secretKeyRef: { name: slackwater, key: token } } }
+            - { name: SLACKWATER_HOST, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: SLACKWATER_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+          resources:
+            requests: { cpu: "4", memory: 16Gi }
+            limits: { memory: 16Gi } # the worker reads its cap from this
+          volumeMounts: [{ name: spill, mountPath: /spill }]
+      volumes: [{ name: spill, emptyDir: { sizeLimit: 100Gi } }]
