@@ -112,6 +112,8 @@ class Model:
         self.nested = ([1], [2], {3})
         self.counts = collections.defaultdict(int)
         self.ordered = collections.OrderedDict(a=1, b=2)
+        self.names = [str(i) for i in range(100)]
+        self.known = set(range(100))
         self.itself = self
 
 
@@ -127,6 +129,11 @@ CHANGES = [
     "model.counts['missing']",
     "model.counts.default_factory = list",
     "model.ordered.move_to_end('a')",
+    "model.names[99] = None; model.names[99] = str(77)",
+    "model.names.reverse()",
+    "model.names.clear()",
+    "model.known.remove(99); model.known.add(99.0)",
+    "model.known.clear()",
     "model.extra = None",
     "model.__dict__ = {}",
 ]

@@ -82,12 +82,20 @@ def wrapped():
     return "right"
 
 
+def compress():
+    import numcodecs
+
+    numcodecs.Zstd(19).encode(bytes(4 * MIB))  # fails with a RuntimeError
+    return "right"
+
+
 TASKS = {
     "python": lambda: swallow(lambda: bytearray(40 * MIB)),
     "numpy": lambda: swallow(lambda: np.ones(5 * MIB)),
     "arrow": lambda: swallow(lambda: __import__("pyarrow").allocate_buffer(60 * MIB)),
     "thread": lambda: in_thread(lambda: swallow(lambda: bytearray(40 * MIB))),
     "wrapped": wrapped,
+    "library in a thread": lambda: in_thread(compress),
 }
 
 
@@ -109,6 +117,14 @@ def test_a_memory_error_raised_by_hand_is_the_tasks_own(worker):
     assert str(worker.run(refuse)) == "too big for me"
     assert worker.end.failure.cause == Cause.RAISED
     assert not any(need.failed for need in worker.needs())
+
+
+def test_an_error_that_merely_mentions_memory_is_not_retried(worker):
+    def refuse():
+        raise RuntimeError("the database is out of memory")
+
+    assert isinstance(worker.run(refuse), RuntimeError)
+    assert worker.end.failure.cause == Cause.RAISED
 
 
 def test_untouched_memory_stays_charged_across_an_import(worker):

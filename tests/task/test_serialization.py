@@ -102,6 +102,18 @@ def test_sets_keep_sharing_and_cycles():
     assert padding == b"x" * MIB
 
 
+def test_sets_of_numbers_keep_their_order():
+    assert list(round_trip({8, 0})) == list({8, 0})
+
+
+def test_a_frame_has_the_same_bytes_whether_it_was_mapped_or_copied():
+    frame = pd.DataFrame({"a": range(500), "b": "text", "c": pd.date_range("2020", periods=500)})
+    frame["d"] = frame.b.astype("category")
+    stored = memoryview(bytearray(serialize(frame).tobytes()))
+    mapped, copied = deserialize(stored), deserialize(stored, copy=True)
+    assert serialize(mapped[7:]).tobytes() == serialize(copied[7:]).tobytes()
+
+
 def run_python(code):
     environment = {**os.environ, "PYTHONHASHSEED": "0"}
     return subprocess.check_output([sys.executable, "-c", code], env=environment)

@@ -27,6 +27,19 @@ def _leave_stopping_to_the_worker() -> None:
     os.register_at_fork(after_in_child=restore)
 
 
+def _keep_from_children(*descriptors: int) -> None:
+    """A forked child must not answer for the task, store a result or hold the link open."""
+
+    def replace() -> None:
+        with open(os.devnull, "r+b", buffering=0) as nothing:
+            for descriptor in descriptors:
+                os.dup2(nothing.fileno(), descriptor, inheritable=False)
+
+    for descriptor in descriptors:
+        os.set_inheritable(descriptor, False)
+    os.register_at_fork(after_in_child=replace)
+
+
 def _add_uploads_to_path(folder: str) -> None:
     folder = os.path.abspath(folder)
     archives = []
@@ -41,8 +54,7 @@ def main(link: str, arena: str, arena_bytes: str, spill_path: str, files: str, w
     if os.getppid() != int(worker):
         return
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    for descriptor in (link, arena):
-        os.set_inheritable(int(descriptor), False)
+    _keep_from_children(int(link), int(arena))
     _add_uploads_to_path(files)
     del sys.argv[1:]  # user code that parses its arguments should find none
     Slot(int(link), int(arena), int(arena_bytes), spill_path).serve()

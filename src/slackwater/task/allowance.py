@@ -46,6 +46,10 @@ class Allowance:
         """False between tasks and in forked children, where there is nobody to ask."""
         return self._link.task is not None
 
+    @property
+    def last_reported(self) -> int:
+        return self._survey[0]
+
     def resident(self) -> int:
         reserved, touched = self._measure()
         gap = reserved - touched

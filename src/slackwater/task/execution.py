@@ -67,14 +67,13 @@ class _StartOver(Exception):
 
 
 class Execution:
-    __slots__ = ("_carried", "_doing", "_kit", "_mark", "_name", "_order", "_placed")
-
     def __init__(self, kit: Equipment, order: Execute) -> None:
         self._kit = kit
         self._order = order
         self._placed: list[Placed] | dict[int, Placed] = order.inputs or {}
         self._carried: Any = None
         self._mark: int | None = None  # the carried value's fingerprint, if a step can change it
+        self._inherited = kit.allowance.last_reported  # what earlier tasks left resident
         self._name = ""
         self._doing = ""  # what to say went wrong, unless it is the task's own code
 
@@ -163,14 +162,17 @@ class Execution:
         kit = self._kit
         had_kept = kit.inputs.has_kept
         kit.free_memory()
+        resident = kit.allowance.resident()
+        freed = had_kept or resident + MIB < self._inherited
+        self._inherited = 0
         if wanted:
-            wanted += max(peak - kit.allowance.resident(), 0)  # the next try builds that again
+            wanted += max(peak - resident, 0)  # the next try builds that again
         if kit.hooks.import_failed:
             return False
         if kit.allowance.grow(wanted, failed=True):
             return True
         kit.inputs.may_keep = False
-        return had_kept
+        return freed
 
     def _check_for_refused_write(self, error: BaseException) -> None:
         """A system call that writes into a shared input fails, where other code would crash."""

@@ -7,6 +7,7 @@ import ctypes
 import importlib._bootstrap
 import os
 import sys
+import threading
 import time
 from collections.abc import Callable
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
@@ -17,15 +18,15 @@ from slackwater.task import libc
 from slackwater.task.allowance import Allowance
 from slackwater.task.shortage import ShortageWatch
 
-THREAD_STACK_BYTES = 2 * MIB  # charged in full, so that a thread's end frees what it frees
+THREAD_STACK_BYTES = 2 * MIB  # small, because stacks are charged in full
 MODULE_MARGIN = 3 * MIB
 EXTENSION_MARGIN = 8 * MIB  # relocating a large library touches this much at once
 IMPORT_STRIDE = 8 * MIB
+RESTORED_SCRATCH = 16 * MIB  # most of a task's headroom that is asked for again after imports
 
 _STANDARD_LIBRARY = os.path.dirname(os.__file__)
 _SPAWN_EVENTS = frozenset({"os.fork", "os.forkpty", "os.posix_spawn", "os.system"})
-_THREAD_EVENTS = frozenset({"_thread.start_new_thread", "_thread.start_joinable_thread"})
-_EVENTS = _SPAWN_EVENTS | _THREAD_EVENTS | {"mmap.__new__"}
+_EVENTS = _SPAWN_EVENTS | {"mmap.__new__"}
 
 
 class Hooks:
@@ -44,30 +45,30 @@ class Hooks:
         libc.set_thread_stack_size(THREAD_STACK_BYTES)
         bootstrap: Any = importlib._bootstrap
         load, fork_exec = bootstrap._load_unlocked, _posixsubprocess.fork_exec
-        bootstrap._load_unlocked = lambda spec: self._import(load, spec)
+        start_thread = threading.Thread.start
 
         def spawn(*args: Any) -> int:  # multiprocessing calls this with no audit event
             self._announce_unguarded()
             return fork_exec(*args)
 
         def audit(event: str, args: tuple[Any, ...]) -> None:
-            if event in _EVENTS:
-                self._on_event(event, args)
+            if event in _EVENTS and (event in _SPAWN_EVENTS or _is_memory(descriptor=args[0])):
+                self._announce_unguarded()
 
+        def start(thread: threading.Thread) -> None:
+            if self._allowance.headroom() < 2 * THREAD_STACK_BYTES:
+                self._allowance.grow(4 * THREAD_STACK_BYTES)
+            start_thread(thread)
+
+        bootstrap._load_unlocked = lambda spec: self._import(load, spec)
         _posixsubprocess.fork_exec = spawn
+        threading.Thread.start = start  # type: ignore[method-assign, assignment]
         sys.addaudithook(audit)
 
     def begin_task(self) -> None:
         self.import_seconds = 0.0
         self.unguarded = self._refused = False
         self._scratch = 0
-
-    def _on_event(self, event: str, args: tuple[Any, ...]) -> None:
-        if event in _THREAD_EVENTS:
-            if self._allowance.headroom() < 2 * THREAD_STACK_BYTES:
-                self._allowance.grow(4 * THREAD_STACK_BYTES)
-        elif event in _SPAWN_EVENTS or _is_memory(descriptor=args[0]):
-            self._announce_unguarded()
 
     def _announce_unguarded(self) -> None:
         if not self.unguarded:
@@ -79,7 +80,7 @@ class Hooks:
         is_extension = isinstance(spec.loader, ExtensionFileLoader)
         outermost, started = not allowance.is_lifted, time.perf_counter()
         if not self._scratch:
-            self._scratch = max(allowance.headroom(), MODULE_MARGIN)
+            self._scratch = min(max(allowance.headroom(), MODULE_MARGIN), RESTORED_SCRATCH)
         self._keep_margin(EXTENSION_MARGIN if is_extension else MODULE_MARGIN, spec)
         if outermost and _is_user_code(spec):
             return load(spec)  # it may load any amount of data, so it stays under the limit

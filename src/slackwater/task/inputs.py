@@ -7,7 +7,6 @@ A real write ends the process with SIGSEGV, and the worker runs the task again o
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
 import gc
 import os
@@ -95,7 +94,6 @@ class Inputs:
 
     def drop_kept(self) -> None:
         self._kept.clear()
-        gc.unfreeze()
         gc.collect()
 
     def drop_stale(self) -> None:
@@ -107,10 +105,10 @@ class Inputs:
         name = (placed.key, placed.checksum)
         kept = self._kept.get(name)
         if kept is None:
-            value = deserialize(view, copy=True)
-            with contextlib.suppress(Exception):  # then it isn't kept
-                self._kept[name] = _Kept(value, Snapshot(value), time.monotonic())
-            return value
+            kept = self._kept[name] = _Kept(None, None, time.monotonic())
+            kept.value = deserialize(view, copy=True)
+            kept.snapshot = Snapshot(kept.value)
+            return kept.value
         kept.used = time.monotonic()
         if kept.snapshot is not None and kept.snapshot.is_intact():
             return kept.value

@@ -19,7 +19,10 @@ from slackwater.task import libc
 _ARGS_OFFSET = object.__basicsize__ + ctypes.sizeof(ctypes.c_void_p)  # in an exception
 _MARK = id(())  # harmless as `args`, should another thread take the object as it is marked
 _RAISE = opcode.opmap["RAISE_VARARGS"]
-_SYMPTOMS = ("can't start new thread", "Failed to launch worker thread", "std::bad_alloc")
+_SYMPTOMS = (  # how C libraries put it, which is all there is to go by in another thread
+    r"(?i)can't start new thread|failed to launch worker thread|bad_alloc|allocation (error|fail)"
+    r"|(out of|not enough|insufficient|(cannot|can't|could not|failed to|unable to) allocate) memory"
+)
 
 
 class ShortageWatch:
@@ -104,7 +107,9 @@ def _is_symptom(error: BaseException) -> bool:
     if isinstance(error, OSError) and error.errno == errno.ENOMEM:
         return True
     message = error.args[0] if error.args else None
-    return isinstance(message, str) and any(symptom in message for symptom in _SYMPTOMS)
+    if not isinstance(message, str) or _came_from_raise_statement(error):
+        return False
+    return re.search(_SYMPTOMS, message[:1000]) is not None
 
 
 def _came_from_raise_statement(error: BaseException) -> bool:

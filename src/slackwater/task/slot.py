@@ -32,6 +32,7 @@ class Slot:
         kit = self._kit
         kit.hooks.install()
         self._shrink()
+        gc.freeze()
         while True:
             order = self._link.receive(kit.allowance.relax)
             if isinstance(order, Execute):
@@ -42,7 +43,6 @@ class Slot:
 
     def _shrink(self) -> None:
         self._kit.free_memory()
-        gc.freeze()
         self._link.send(Idle(self._kit.allowance.usage(exact=True)))
 
     def _execute(self, order: Execute) -> None:

@@ -15,23 +15,26 @@ from operator import attrgetter, is_
 from types import BuiltinFunctionType, NoneType
 from typing import Any
 
+from xxhash import xxh3_64_intdigest
+
 from slackwater.serialization import fingerprint
 
 _IMMUTABLE = frozenset(
     {NoneType, bool, int, float, complex, str, bytes, range, type, BuiltinFunctionType}
 )
 _DICTS = (dict, defaultdict, Counter)
-# Until 3.14, every change to a dict gives it a new version number, stored after its length.
-_VERSIONED_LENGTH = 64 if sys.version_info < (3, 14) else sys.maxsize
-_VERSION_OFFSET = object.__basicsize__ + ctypes.sizeof(ctypes.c_ssize_t)
+_LARGE = 64  # from this length, a container's own memory is read instead of its members
+_LARGE_DICT = _LARGE if sys.version_info < (3, 14) else sys.maxsize  # 3.14 has no dict versions
+_WORD = ctypes.sizeof(ctypes.c_size_t)
 _HEAP_TYPE = 1 << 9
 
 
 class Snapshot:
     def __init__(self, value: Any) -> None:
-        self._collections: list[Any] = []  # lists, sets and small dicts
+        self._collections: list[Any] = []  # small lists, sets and dicts
         self._small_dicts: list[dict[Any, Any]] = []
-        self._large_dicts: list[dict[Any, Any]] = []
+        self._large: list[Any] = []
+        self._pinned: list[Any] = []  # so that no new member can take an old one's address
         self._default_dicts: list[Any] = []
         self._instances: list[Any] = []
         self._opaque: list[Any] = []
@@ -48,11 +51,10 @@ class Snapshot:
         )
 
     def _summarise(self) -> tuple[int | None, list[int], list[int]]:
-        read = ctypes.c_uint64.from_address
         return (
             fingerprint(self._opaque),
             list(map(len, self._collections)),
-            [read(id(each) + _VERSION_OFFSET).value for each in self._large_dicts],
+            list(map(_stamp, self._large)),
         )
 
     def _current_members(self) -> Iterator[Any]:
@@ -81,11 +83,15 @@ class Snapshot:
         if kind is tuple or kind is frozenset:
             pending.append(member)
         elif kind is list or kind is set:
-            self._collections.append(member)
+            if len(member) >= _LARGE:
+                self._large.append(member)
+                self._pinned += member
+            else:
+                self._collections.append(member)
             pending.append(member)
         elif kind in _DICTS:
-            if len(member) >= _VERSIONED_LENGTH:
-                self._large_dicts.append(member)
+            if len(member) >= _LARGE_DICT:
+                self._large.append(member)
             else:
                 self._collections.append(member)
                 self._small_dicts.append(member)
@@ -101,6 +107,22 @@ class Snapshot:
             pending.append((vars(member),))
         else:
             self._opaque.append(member)
+
+
+def _stamp(container: Any) -> int:
+    """A dict's version number, or a hash of the table of addresses in a list or set."""
+    fields = id(container) + object.__basicsize__  # see dictobject.h, listobject.h and setobject.h
+
+    def field(index: int) -> int:
+        return ctypes.c_size_t.from_address(fields + index * _WORD).value
+
+    if isinstance(container, dict):
+        return field(1)
+    if isinstance(container, list):
+        address, words = field(1), len(container)
+    else:
+        address, words = field(3), 2 * (field(2) + 1)
+    return xxh3_64_intdigest(memoryview((ctypes.c_size_t * words).from_address(address)))
 
 
 def _is_immutable(kind: type) -> bool:
