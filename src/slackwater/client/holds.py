@@ -48,25 +48,30 @@ class Holds:
         self._by_id: dict[int, Hold] = {}
         self._by_key: dict[Hashable, list[Hold]] = {}  # each computation of a key, oldest first
 
-    def lease(self, outputs: Iterable[tuple[Hashable, int]]) -> list[Lease]:
+    def lease(self, ids: Iterable[int]) -> list[Lease]:
+        """Comes before a key is sent, so that news of its end is never missed."""
         leases = []
-        by_id, by_key, dropped = self._by_id, self._by_key, self._dropped
+        by_id, dropped = self._by_id, self._dropped
         with self._lock:
-            for key, id in outputs:
+            for id in ids:
                 hold = by_id.get(id)
                 lease = None if hold is None else hold()
                 if lease is None:
                     lease = Lease()
-                    lease.hold = hold = Hold(lease, dropped)
+                    by_id[id] = lease.hold = hold = Hold(lease, dropped)
                     hold.id, hold.keys, hold.status = id, (), "pending"
                     hold.failure = hold.watchers = None
-                    by_id[id] = hold
-                hold = lease.hold
-                if key not in hold.keys:
-                    hold.keys += (key,)
-                    by_key.setdefault(key, []).append(hold)
                 leases.append(lease)
         return leases
+
+    def name(self, keys: Iterable[Hashable], leases: Iterable[Lease]) -> None:
+        """Comes after a key is sent, so that no other call shares one that never will be."""
+        by_key = self._by_key
+        with self._lock:
+            for key, lease in zip(keys, leases, strict=True):
+                if key not in (hold := lease.hold).keys:
+                    hold.keys += (key,)
+                    by_key.setdefault(key, []).append(hold)
 
     def with_id(self, id: int) -> Lease | None:
         hold = self._by_id.get(id)
@@ -88,9 +93,9 @@ class Holds:
     def __len__(self) -> int:
         return len(self._by_key)
 
-    def live(self) -> list[Lease]:
+    def keys_by_id(self) -> dict[int, Hashable]:
         with self._lock:
-            return [lease for hold in self._by_id.values() if (lease := hold()) is not None]
+            return {id: hold.keys[0] for id, hold in self._by_id.items() if hold.keys and hold()}
 
     def forget(self, holds: Iterable[Hold]) -> list[int]:
         """Returns the ids to release: those that have not been leased again since."""

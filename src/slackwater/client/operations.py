@@ -98,7 +98,7 @@ class Operations(Connection):
         """The workers that hold each future's result; by default, for all of this client's."""
         session = self.session
         if futures is None:
-            keys = {lease.hold.id: lease.hold.keys[0] for lease in session.holds.live()}
+            keys = session.holds.keys_by_id()
         else:
             keys = {future.id: future.key for future in futures_of(futures)}
         return {
@@ -109,7 +109,7 @@ class Operations(Connection):
 
     def has_what(self, workers: Workers = None) -> dict[str, list[Any]]:
         """The keys that each worker holds. Those that this client has no future for are text."""
-        own = {lease.hold.id: lease.hold.keys[0] for lease in self.session.holds.live()}
+        own = self.session.holds.keys_by_id()
         held = {_url(address): keys for address, keys in self.ask("has_what").items()}
         return {
             url: [own.get(id, name) for id, name in held.get(url, ())]

@@ -142,9 +142,11 @@ class Session:
 
     def want(self, outputs: Sequence[tuple[Hashable, int]]) -> list[Lease]:
         """Holds keys that something else is keeping alive."""
-        leases = self.holds.lease(outputs)
-        for piece in pieces([lease.hold.id for lease in leases]):
+        ids = [id for _, id in outputs]
+        leases = self.holds.lease(ids)
+        for piece in pieces(ids):
             self.commit(Want(UNNUMBERED, piece))
+        self.holds.name((key for key, _ in outputs), leases)
         return leases
 
     def borrow(self, id: int) -> Lease:

@@ -36,12 +36,12 @@ class Job:
 
     def want(self, batches: Iterable[Batch], client: Connection) -> dict[Hashable, Future[Any]]:
         futures: dict[Hashable, Future[Any]] = {}
-        session = self.session
-        for batch in batches:
-            leases = session.holds.lease(batch.outputs.items())
-            for key, lease in zip(batch.outputs, leases, strict=True):
-                futures[key] = Future(key, lease, session, client)
-            self._send(batch, list(dict.fromkeys(batch.outputs.values())), batch.hold)
+        try:
+            for batch in batches:
+                futures |= self._want(batch, client)
+        except BaseException:
+            futures.clear()  # or the traceback would keep the work running
+            raise
         return futures
 
     def hold(self, batches: Iterable[Batch], failed: Reply[Failure]) -> dict[Hashable, int]:
@@ -52,6 +52,16 @@ class Job:
             outputs |= batch.outputs
             self._send(batch, [], list(dict.fromkeys([*batch.hold, *batch.outputs.values()])))
         return outputs
+
+    def _want(self, batch: Batch, client: Connection) -> dict[Hashable, Future[Any]]:
+        session, outputs = self.session, batch.outputs
+        leases = session.holds.lease(outputs.values())
+        self._send(batch, list(dict.fromkeys(outputs.values())), batch.hold)
+        session.holds.name(outputs, leases)
+        return {
+            key: Future(key, lease, session, client)
+            for key, lease in zip(outputs, leases, strict=True)
+        }
 
     def _send(self, batch: Batch, want: list[int], hold: list[int]) -> None:
         session, first, last = self.session, self._first_id, self.session.last_id
