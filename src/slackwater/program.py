@@ -15,12 +15,14 @@ from functools import lru_cache
 from types import GeneratorType
 from typing import Any
 
+from slackwater.serialization import deserialize
+
 Expression = Any
 
 INPUT = 0  # position: one of the task's inputs or, in a subgraph, one of its own values
 CARRIED = 1  # the previous step's result
-CACHED = 2  # pickle: a function or subgraph, which is unpickled once a process
-FRESH = 3  # pickle: anything else, unpickled for each use
+CACHED = 2  # serialised bytes: a function or subgraph, which is loaded once a process
+FRESH = 3  # serialised bytes: anything else, loaded for each use
 CALL = 4  # keyword names, function, positional arguments..., keyword values...
 LIST = 5  # items...
 SUBGRAPH = 6  # body, arguments...; a body is a list of (position, expression, positions to free)
@@ -35,7 +37,12 @@ _LAZY = frozenset(
 )
 _DRAINED: type = type(iter([]))
 
-_load_cached = lru_cache(maxsize=CACHED_PICKLES)(pickle.loads)
+
+def _load_fresh(data: bytes) -> Any:
+    return deserialize(memoryview(bytearray(data)))
+
+
+_load_cached = lru_cache(maxsize=CACHED_PICKLES)(_load_fresh)
 
 
 class Step:
@@ -83,7 +90,7 @@ def _evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -
     if operation == CARRIED:
         return carried
     if operation == FRESH:
-        return pickle.loads(expression[1])
+        return _load_fresh(expression[1])
     parts = [_evaluate(part, carried, values) for part in expression[1:]]
     if operation == LIST:
         return parts

@@ -76,7 +76,7 @@ class Machine:
         values |= {key: self.value(handle.id) for key, handle in compiled.existing.items()}
 
         def pack(key):
-            return [pack(k) for k in key] if isinstance(key, list) else values[key]
+            return tuple(map(pack, key)) if isinstance(key, list) else values[key]
 
         return pack(keys)
 

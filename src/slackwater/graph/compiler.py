@@ -14,7 +14,8 @@ from slackwater.graph import hazards
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
-from slackwater.graph.encoding import EncodedStep, Encoder, Scope, unpicklable
+from slackwater.graph.encoding import EncodedStep, Encoder, Resolve, Scope, unpicklable
+from slackwater.graph.expressions import Annotations, materialise, persisted_handles
 from slackwater.graph.fusion import fuse
 from slackwater.graph.groups import group_of
 from slackwater.graph.nodes import name_of
@@ -44,11 +45,14 @@ def compile_graph(
     lacks, since Dask often replaces a future by its bare key. Raises GraphError.
     """
     with _collector_paused():
-        by_key = {}
+        by_key: Annotations = {}
+        known = {} if known is None else known
         if not isinstance(graph, Mapping):
-            by_key = graph.__dask_annotations__()
-            graph = graph.__dask_graph__()
-        topology = Topology(graph if type(graph) is dict else dict(graph), keys, known or {})
+            handles = persisted_handles(graph)
+            graph, by_key = materialise(graph)
+        else:
+            graph, handles = graph if type(graph) is dict else dict(graph), {}
+        topology = Topology(graph, keys, handles, known)
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
         return Compiled(topology, keys, choices, kinds, reserve)
 
@@ -124,6 +128,7 @@ class Compiled:
     def batches(self) -> Iterator[Batch]:
         """If a task can't be pickled, this raises, and the caller must release what it holds."""
         encoder = Encoder(self._reserve, self._topology.reader)
+        resolve = self._resolver(encoder)
         total, first = len(self._last_nodes), self._first_key
         by_last_user = np.argsort(self._last_user, kind="stable")
         last_users = self._last_user[by_last_user]
@@ -132,7 +137,7 @@ class Compiled:
             with _collector_paused():
                 stop = start
                 while stop < total and not encoder.full:
-                    self._encode(stop, encoder)
+                    self._encode(stop, encoder, resolve)
                     stop += 1
                 held = np.flatnonzero(self._last_user[start:stop] >= stop)
                 low, high = last_users.searchsorted(np.array([start, stop], dtype=np.int32))
@@ -143,20 +148,24 @@ class Compiled:
             yield from batches
             start = stop
 
-    def _encode(self, place: int, encoder: Encoder) -> None:
+    def _resolver(self, encoder: Encoder) -> Resolve:
         topology, first, places = self._topology, self._first_key, self._places
-        index, nodes, keys = topology.index, topology.nodes, topology.keys
+        index = topology.index
 
         def resolve(scope: Scope, key: Hashable) -> Expression:
             number = index[key]
-            if (other := places[number]) >= 0:
-                return scope.take(first + other)
-            if other == _INSIDE_CHAIN:
+            if (place := places[number]) >= 0:
+                return scope.take(first + place)
+            if place == _INSIDE_CHAIN:
                 return _CARRIED
             number = int(topology.target[number])
-            uses = int(topology.uses[number])
-            return encoder.value(topology.constants[number], scope, name_of(keys[number]), uses)
+            name, uses = name_of(topology.keys[number]), int(topology.uses[number])
+            return encoder.value(topology.constants[number], scope, name, uses)
 
+        return resolve
+
+    def _encode(self, place: int, encoder: Encoder, resolve: Resolve) -> None:
+        first, nodes, keys = self._first_key, self._topology.nodes, self._topology.keys
         members = self._members(self._last_nodes[place], self._previous)
         group = group_of(*[keys[number] for number in members])
         if place in self._outputs:

@@ -8,7 +8,6 @@ from collections.abc import Callable, Hashable, Sequence
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
-import cloudpickle
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
 from slackwater.graph import hazards
@@ -28,27 +27,7 @@ KEY_BYTES = 9
 LITERAL_GROUP = "literal"
 
 EncodedStep = tuple[str, Sequence[int], Expression]
-
-
-class _TooLarge(Exception):
-    pass
-
-
-class _Sink(bytearray):
-    """Stops the pickler as soon as it is clear that a value must be a literal."""
-
-    def write(self, data: Any) -> None:
-        if len(self) + memoryview(data).nbytes > EMBEDDED_ARGUMENT_BYTES:
-            raise _TooLarge
-        self.extend(data)
-
-
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def reducer_override(self, value: Any) -> Any:
-        if isinstance(value, Handle):
-            return Handle.__reduce__(value)
-        hazards.check_argument(value)
-        return super().reducer_override(value)
+Resolve = Callable[["Scope", Hashable], Expression]  # encodes a reference to a key
 
 
 def unpicklable(name: str, error: Exception) -> Exception:
@@ -60,12 +39,16 @@ def unpicklable(name: str, error: Exception) -> Exception:
     )
 
 
+def _no_graph(scope: Scope, key: Hashable) -> Expression:
+    raise KeyError(key)
+
+
 class Scope:
     """The inputs of one task or subgraph, numbered in order of first use."""
 
     __slots__ = ("positions", "resolve", "used")
 
-    def __init__(self, resolve: Callable[[Scope, Hashable], Expression] | None = None) -> None:
+    def __init__(self, resolve: Resolve = _no_graph) -> None:
         self.positions: dict[Any, int] = {}
         self.used: dict[int, None] = {}  # by the current step
         self.resolve = resolve
@@ -128,9 +111,10 @@ class Encoder:
     ) -> None:
         payload = pickle.dumps(steps, 5)
         if len(payload) > MAX_PAYLOAD_BYTES:
-            lifted = [(INDIRECT, scope.take(self._literal(step[2], "", 1))) for step in steps]
+            lifted = [self._literal(serialize(step[2]), f"{step[0]}-arguments") for step in steps]
+            codes = [(INDIRECT, scope.take(literal)) for literal in lifted]
             inputs = range(len(scope.positions))
-            steps = [(step[0], inputs, code) for step, code in zip(steps, lifted, strict=True)]
+            steps = [(step[0], inputs, code) for step, code in zip(steps, codes, strict=True)]
             payload = pickle.dumps(steps, 5)
         deps = list(scope.positions)
         groups = self._groups
@@ -158,13 +142,19 @@ class Encoder:
         """Encodes a node of a Dask graph, or one of its arguments."""
         kind = type(node)
         if kind is Task:
-            if is_fused(node):
+            resolve, small, function = scope.resolve, self._small, node.func
+            if entry := small.get(id(function)):
+                function = entry[0]
+            elif is_fused(node):
                 return self._subgraph(node, scope)
-            resolve, small = scope.resolve, self._small
-            assert resolve
-            parts = [CALL, tuple(node.kwargs) if node.kwargs else 0]
-            parts.append(self.value(node.func, scope))
-            for argument in (*node.args, *node.kwargs.values()) if node.kwargs else node.args:
+            else:
+                function = self.value(function, scope)
+            if keywords := node.kwargs:
+                parts = [CALL, tuple(keywords), function]
+                arguments = (*node.args, *keywords.values())
+            else:
+                parts, arguments = [CALL, (), function], node.args
+            for argument in arguments:
                 kind = type(argument)
                 if kind is TaskRef:
                     parts.append(resolve(scope, argument.key))
@@ -182,13 +172,12 @@ class Encoder:
             return self.value(node.value, scope)
         if not isinstance(node, GraphNode | TaskRef) or isinstance(node, Handle):
             return self.value(node, scope)
-        assert scope.resolve
         if isinstance(node, Alias | TaskRef):
             return scope.resolve(scope, node.target if isinstance(node, Alias) else node.key)
         inputs: list[Expression] = []  # a class of node that only its own code can run
         for key in sorted(node.dependencies, key=str):
             inputs += self.value(key, scope), scope.resolve(scope, key)
-        return CALL, 0, self.value(node, scope), self._container(dict, inputs, scope)
+        return CALL, (), self.value(node, scope), self._container(dict, inputs, scope)
 
     def value(self, value: Any, scope: Scope, name: str = "", uses: int = 0) -> Expression:
         """Encodes plain data, in which only handles are replaced."""
@@ -202,7 +191,7 @@ class Encoder:
         if entry := self._large.get(id(value)):
             return scope.take(entry[0])
         try:
-            return self._pickled(value, scope, name, uses)
+            return self._serialised(value, scope, name, uses)
         except BuriedHandle:
             if isinstance(value, dict):
                 items = [self.value(item, scope) for pair in value.items() for item in pair]
@@ -214,24 +203,21 @@ class Encoder:
                 raise
             return self._container(kind, items, scope)
 
-    def _pickled(self, value: Any, scope: Scope, name: str, uses: int) -> Expression:
-        sink = _Sink()
-        try:
-            _Pickler(sink, 5).dump(hazards.guarded(value))
-        except _TooLarge:
-            key = self._literal(value, name, uses)
+    def _serialised(self, value: Any, scope: Scope, name: str, uses: int) -> Expression:
+        data = serialize(hazards.guarded(value))
+        if data.size > EMBEDDED_ARGUMENT_BYTES:
+            key = self._literal(data, name or f"{type(value).__name__}-argument", uses)
             self._large[id(value)] = key, value
             return scope.take(key)
-        expression = CACHED if _is_function(value) else FRESH, bytes(sink)
+        expression = CACHED if _is_function(value) else FRESH, data.tobytes()
+        hazards.check_pickle(expression[1])
         if len(self._small) >= MEMO_ENTRIES:
             self._small.clear()
         self._small[id(value)] = expression, value
         return expression
 
-    def _literal(self, value: Any, name: str, uses: int) -> int:
-        data = serialize(value)
+    def _literal(self, data: Serialized, name: str, uses: int = 0) -> int:
         key = self._reserve(1)
-        name = name or f"{type(value).__name__}-{key:x}"
         self.add_literal(key, name, LITERAL_GROUP, data, uses, steps=0)
         self._new_literals.append(key)
         return key
@@ -242,8 +228,8 @@ class Encoder:
         if kind is list:
             return LIST, *items
         if hasattr(kind, "_make"):
-            return CALL, 0, self.value(kind, scope), *items
-        return CALL, 0, self.value(kind, scope), (LIST, *items)
+            return CALL, (), self.value(kind, scope), *items
+        return CALL, (), self.value(kind, scope), (LIST, *items)
 
     def _subgraph(self, fused: Task, scope: Scope) -> Expression:
         assert self._reader
@@ -253,9 +239,9 @@ class Encoder:
         if entry := self._bodies.get(id(layout)):
             body, sources, _ = entry
             if type(body) is list:  # it is shared, so from now on it is worth caching
-                pickled = pickle.dumps(body, 5)
-                small = len(pickled) <= EMBEDDED_ARGUMENT_BYTES
-                body = (CACHED, pickled) if small else self._literal(body, "", 0)
+                data = serialize(body)
+                small = data.size <= EMBEDDED_ARGUMENT_BYTES
+                body = (CACHED, data.tobytes()) if small else self._literal(data, "subgraph")
         else:
             body, sources = self._body(layout)
             if len(self._bodies) >= MEMO_ENTRIES:

@@ -12,7 +12,7 @@ from slackwater.graph.nodes import name_of
 
 @lru_cache(maxsize=4096)
 def _group(prefixes: tuple[Hashable, ...]) -> str:
-    return name_of("+".join(key_split(prefix) for prefix in prefixes))
+    return name_of("+".join(key_split(prefix or "") for prefix in prefixes))
 
 
 def group_of(*keys: Hashable) -> str:

@@ -89,9 +89,9 @@ def inspect(topology: Topology) -> dict[int, set[Hashable]]:
     return claims
 
 
-def check_argument(value: Any) -> None:
-    """Called for every object in a function or small argument, as it is pickled."""
-    if type(value).__name__ == "MemoryFileSystem":
+def check_pickle(data: bytes) -> None:
+    """Called for every function and small argument."""
+    if b"fsspec.implementations.memory" in data:
         raise GraphError(
             "memory:// files exist only in this process; use a path that the workers share"
         )

@@ -33,7 +33,7 @@ def modernise(value: Any, keys: Container[Hashable]) -> Any:
     """Converts a legacy task as Dask does, except that a handle is not reduced to its key."""
     kind = type(value)
     if kind is tuple and value and callable(value[0]):
-        arguments = [Dict(a) if type(a) is dict else modernise(a, keys) for a in value[1:]]
+        arguments = [_argument(argument, keys) for argument in value[1:]]
         return Task(None, value[0], *arguments)
     if isinstance(value, TaskRef):
         return value
@@ -43,6 +43,13 @@ def modernise(value: Any, keys: Container[Hashable]) -> Any:
             return value
         return List(items) if kind is list else Tuple(tuple(items))
     return convert_legacy_task(None, value, keys)
+
+
+def _argument(value: Any, keys: Container[Hashable]) -> Any:
+    if not isinstance(value, dict):
+        return modernise(value, keys)
+    nodes = any(isinstance(item, GraphNode | TaskRef) for item in (*value, *value.values()))
+    return Dict(value) if nodes or type(value) is not dict else value
 
 
 def _is_key(value: tuple[Any, ...], keys: Container[Hashable]) -> bool:

@@ -2,7 +2,8 @@
 
 The walk is depth-first from the outputs, deepest input first. Alone, that would finish one
 output before starting the next, and keep everything that they share. So after each task it
-also takes that task's other users, if they can run now or after a little more work.
+also takes that task's other users, if they can run now or after a little more work. That work
+never leads to a further detour, or the walk would race along a stencil and leave its sums behind.
 """
 
 from __future__ import annotations
@@ -11,6 +12,7 @@ from array import array
 from collections.abc import Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from slackwater.graph.edges import Edges, compact
 from slackwater.graph.fusion import WIDELY_SHARED
@@ -32,22 +34,24 @@ def order(edges: Edges, outputs: Iterable[int]) -> array[int]:
     deepest_first = edges.where(np.argsort(-depth[edges.needed], kind="stable"))
     starts, needed = deepest_first.by_owner()
 
-    # A widely used result is either a table that will stay anyway, or one of many parts that are
-    # each about to be split up, as in a shuffle. Only the splitting is worth hurrying.
-    wide = uses >= WIDELY_SHARED
-    is_split = (uses <= 2 * wide.sum())[edges.needed] & (inputs[edges.owners] == 1)
-    user_starts, users = edges.where(~wide[edges.needed] | is_split).reversed().by_owner()
-
+    user_starts, users = _worth_hurrying(edges, uses, inputs).reversed().by_owner()
     state, result = bytearray(edges.size), array("i")
-    cursor = starts[:-1]  # the first input of each node that may not be done
+    cursor = starts[:-1]  # each node's inputs before this one are done
+
+    def is_ready(node: int) -> bool:
+        at, end = cursor[node], starts[node + 1]
+        while at < end and state[needed[at]] == _DONE:
+            at += 1
+        cursor[node] = at
+        return at == end
 
     def detour(goal: int) -> list[int]:
         """What `goal` still needs, itself last; nothing if that is much, or is under way."""
         path: dict[int, None] = {}
         stack = [goal]
-        for _ in range(4 * DETOUR_TASKS):
+        while stack:
             node = stack[-1]
-            if starts[node + 1] - cursor[node] > DETOUR_TASKS:
+            if len(path) + len(stack) + starts[node + 1] - cursor[node] > DETOUR_TASKS:
                 return []
             for other in needed[cursor[node] : starts[node + 1]]:
                 if state[other] == _OPEN:
@@ -57,57 +61,44 @@ def order(edges: Edges, outputs: Iterable[int]) -> array[int]:
                     break
             else:
                 path[stack.pop()] = None
-                if not stack:
-                    return list(path)
-            if len(path) + len(stack) > DETOUR_TASKS:
-                break
-        return []
+        return list(path)
 
-    def take_users(first: int) -> None:
-        pending = [first]
+    def take(pending: list[int]) -> None:
+        """Runs those that are ready, last first, and whatever that makes ready."""
         while pending:
             node = pending.pop()
-            begin, stop = user_starts[node], user_starts[node + 1]
-            taken: list[int] = []
-            for user in users[begin:stop]:
-                if state[user] != _NEW:
-                    continue
-                at, end = cursor[user], starts[user + 1]
-                while at < end and state[needed[at]] == _DONE:
-                    at += 1
-                cursor[user] = at
-                if at == end:
-                    state[user] = _DONE
-                    taken.append(user)
-                elif stop - begin > 1 and state[needed[at]] == _NEW:
-                    for other in detour(user):
-                        state[other] = _DONE
-                        taken.append(other)
-            if taken:
-                result.extend(taken)
-                pending += reversed(taken)
-
-    for output in outputs:
-        if state[output] != _NEW:
-            continue
-        stack = [output]
-        state[output] = _OPEN
-        while stack:
-            node = stack[-1]
-            at, end = cursor[node], starts[node + 1]
-            while at < end and state[needed[at]] == _DONE:
-                at += 1
-            if at < end:
-                cursor[node] = at + 1
-                stack.append(needed[at])
-                state[needed[at]] = _OPEN
-            else:
-                stack.pop()
+            if state[node] != _DONE and is_ready(node):
                 state[node] = _DONE
                 result.append(node)
-                if user_starts[node + 1] - user_starts[node] > bool(stack):
-                    take_users(node)
+                pending += users[user_starts[node] : user_starts[node + 1]][::-1]
+
+    for output in outputs:
+        stack = [output]
+        while stack:
+            node = stack[-1]
+            if state[node] == _DONE:
+                stack.pop()
+            elif not is_ready(node):
+                state[node] = _OPEN
+                stack.append(needed[cursor[node]])
+            else:
+                take([node])
+                if 1 < user_starts[node + 1] - user_starts[node] < WIDELY_SHARED:
+                    for user in users[user_starts[node] : user_starts[node + 1]]:
+                        if state[user] == _NEW:
+                            take(detour(user)[::-1])
     return result
+
+
+def _worth_hurrying(edges: Edges, uses: NDArray[np.intp], inputs: NDArray[np.intp]) -> Edges:
+    """The edges along which finishing the input is a reason to run its user next."""
+    wide = uses >= WIDELY_SHARED
+    narrow = ~wide[edges.needed]
+    # One of many parts that are each split up, as in a shuffle, rather than a table or a seed.
+    splits = (uses <= 2 * wide.sum())[edges.needed] & (inputs == 1)[edges.owners]
+    # The user of a mean, say, lets go of the part that was waiting for it.
+    frees = (edges.where(narrow).reversed().uses() > 0) & (uses <= 1)
+    return edges.where(narrow | splits | frees[edges.owners])
 
 
 def _depths(edges: Edges, waiting: array[int]) -> array[int]:

@@ -1,0 +1,55 @@
+"""Gets the graph out of a collection's expression, with what Dask's optimiser drops from it."""
+
+from __future__ import annotations
+
+from collections.abc import Hashable, Iterator
+from typing import Any
+
+from dask._expr import Expr, HLGExpr
+from dask.core import flatten
+from dask.highlevelgraph import MaterializedLayer
+
+from slackwater.graph.batch import Handle
+
+Annotations = dict[str, dict[Hashable, Any]]
+
+
+def materialise(expr: Any) -> tuple[dict[Hashable, Any], Annotations]:
+    """Optimising loses annotations, so annotated collections are run as they were written."""
+    graph = dict(expr.__dask_graph__())
+    annotations: Annotations = {}
+    for part in _layered_parts(expr):
+        written = part.hlg
+        if not any(layer.annotations for layer in written.layers.values()):
+            continue
+        needed = dict(written.cull(set(flatten(part.__dask_keys__()))))
+        graph.update(needed)
+        for layer in written.layers.values():
+            for name, value in (layer.annotations or {}).items():
+                for key in layer.get_output_keys() & needed.keys():
+                    annotations.setdefault(name, {})[key] = value(key) if callable(value) else value
+    return graph, annotations
+
+
+def persisted_handles(expr: Any) -> dict[Hashable, Handle]:
+    """Optimising leaves only their keys, and two collections may well have the same keys."""
+    return {
+        value.key: value
+        for part in _layered_parts(expr)
+        for layer in part.hlg.layers.values()
+        if isinstance(layer, MaterializedLayer)
+        for value in layer.mapping.values()
+        if isinstance(value, Handle)
+    }
+
+
+def _layered_parts(expr: Any) -> Iterator[Any]:
+    stack, seen = [expr], set()
+    while stack:
+        part = stack.pop()
+        if isinstance(part, Expr) and id(part) not in seen:
+            seen.add(id(part))
+            if isinstance(part, HLGExpr):
+                yield part
+            else:
+                stack += part.operands

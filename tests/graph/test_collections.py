@@ -1,0 +1,237 @@
+"""Dask's collections: their results, their order, their annotations and their hazards."""
+
+import os
+import subprocess
+import sys
+from collections import Counter
+
+import dask
+import dask.array as da
+import dask.bag as db
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+from dask.utils import SerializableLock
+
+from slackwater.graph import DASK_CONFIG, GraphError
+from slackwater.protocol.clients import Options
+
+
+@pytest.fixture(autouse=True)
+def scheduler(machine):
+    with dask.config.set(DASK_CONFIG, scheduler=machine.get):
+        yield
+
+
+def noise(*shape, seed=0, chunks=2):
+    return da.random.default_rng(seed).random(shape, chunks=chunks)
+
+
+def frame():
+    return dd.from_pandas(pd.DataFrame({"k": np.arange(200) % 7, "v": np.arange(200.0)}), 5)
+
+
+def most_alive(tasks):
+    left = Counter(dep for task in tasks for dep in task.deps)
+    alive = most = 0
+    for task in tasks:
+        alive += 1
+        most = max(most, alive)
+        left.subtract(task.deps)
+        alive -= sum(left[dep] == 0 for dep in task.deps)
+    return most
+
+
+def fold():
+    total, larger = 0, dask.delayed(max)
+    for i in range(200):
+        total = larger(larger(larger(i, 0), larger(i, 1)), total)
+    return [total]
+
+
+X, Y = noise(40, 40), noise(40, 40, seed=1)  # 400 chunks each
+SHAPES = {
+    "two reductions": lambda: [X.mean(), X.std()],
+    "products of two arrays": lambda: [(X * X).mean(), (Y * Y).mean(), (X * Y).mean()],
+    "transpose": lambda: [(X + X.T).sum()],
+    "anomaly": lambda: [(X - X.mean(0)).std()],
+    "stencil": lambda: [noise(800).map_overlap(np.negative, 1, boundary="none").sum()],
+    "fold": fold,
+}
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_few_results_are_alive_at_once(machine, shape):
+    collections = SHAPES[shape]()
+    assert dask.compute(*collections) == dask.compute(*collections, scheduler="sync")
+    assert most_alive(machine.tasks) < 150
+
+
+def test_the_order_does_not_depend_on_hashes():
+    script = """
+import dask.array as da
+from slackwater.graph import compile_graph
+x = da.ones((6, 6), chunks=2, name="x")
+y = (x + x.T * x[::-1]).sum(0)
+from dask.base import collections_to_expr
+for batch in compile_graph(collections_to_expr(y), y.__dask_keys__(), lambda n: 0).batches():
+    print([(task.name.partition(",")[2], task.deps) for task in batch.tasks])
+"""
+    outputs = {
+        subprocess.check_output(
+            [sys.executable, "-c", script], env=os.environ | {"PYTHONHASHSEED": seed}
+        )
+        for seed in "123"
+    }
+    assert len(outputs) == 1
+
+
+def test_shuffles_keep_every_row():
+    assert frame().shuffle("k").v.sum().compute() == sum(range(200))
+    groups = db.range(100, npartitions=4).groupby(lambda n: n % 3).compute()
+    assert sum(len(members) for _, members in groups) == 100
+
+
+def test_disk_shuffles_are_refused():
+    bag = db.range(10, npartitions=1).groupby(abs, shuffle="disk")
+    for collection in (bag, frame().shuffle("k", shuffle_method="disk")):
+        with pytest.raises(GraphError, match="one machine's disk"):
+            collection.compute()
+
+
+def test_generators_cross_between_tasks():
+    numbers = dask.delayed(lambda: (n for n in range(4)))()
+    assert dask.compute(dask.delayed(sum)(numbers), dask.delayed(next)(numbers)) == (6, 0)
+
+
+def test_persisted_collections_with_equal_keys_stay_apart(machine):
+    def persisted(value):
+        handle = machine.handle(("x", 0), np.full(3, value))
+        return da.Array({("x", 0): handle}, "x", ((3,),), dtype=int), handle
+
+    (old, _), (_, newer) = persisted(1), persisted(2)
+    assert (old + 1).sum().compute(known={("x", 0): newer}) == 6
+    assert old.compute(known={("x", 0): newer}).tolist() == [1, 1, 1]
+
+
+class Wrapper:
+    def __init__(self):
+        self.array = np.zeros(4)
+
+    def __setitem__(self, index, value):
+        self.array[index] = value
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda path: np.zeros(4),
+        lambda path: np.memmap(path / "m", float, "w+", shape=4),
+        lambda path: zarr.zeros(4, chunks=2),
+        lambda path: Wrapper(),
+        lambda path: dask.delayed(np.zeros(4)),
+        lambda path: dask.delayed(np.zeros)(4),
+    ],
+)
+@pytest.mark.parametrize("chunks", [2, 4])
+def test_stores_into_memory_are_refused(make, tmp_path, chunks):
+    with pytest.raises(GraphError, match="one process's memory"):
+        da.store(noise(4, chunks=chunks) + 1, make(tmp_path), lock=False)
+
+
+def test_the_memory_filesystem_is_refused():
+    with pytest.raises(GraphError, match="memory://"):
+        frame().to_csv("memory://out-*.csv")
+
+
+def test_netcdf_writing_is_refused_and_reading_works(machine, tmp_path):
+    data = xr.Dataset({"v": ("x", noise(8))})
+    with pytest.raises(GraphError, match="netCDF"):
+        data.to_netcdf(tmp_path / "refused.nc", engine="scipy")
+    data.compute().to_netcdf(tmp_path / "a.nc", engine="scipy")
+    machine.tasks.clear()
+    with xr.open_dataset(tmp_path / "a.nc", chunks=2) as opened:
+        xr.testing.assert_equal(opened.compute(), data.compute(scheduler="sync"))
+    assert sum(len(task.deps) > 0 for task in machine.tasks) <= 1
+
+
+def test_files_can_be_written(tmp_path):
+    array, rows = noise(6, 6), frame()
+    array.to_zarr(tmp_path / "a.zarr", mode="w")
+    assert (da.from_zarr(tmp_path / "a.zarr") == array).all().compute()
+    xr.Dataset({"v": (("x", "y"), array)}).to_zarr(tmp_path / "x.zarr", consolidated=False)
+    assert (xr.open_zarr(tmp_path / "x.zarr", consolidated=False).v.data == array).all().compute()
+    rows.to_parquet(tmp_path / "parquet")
+    rows.to_csv(tmp_path / "one.csv", single_file=True, index=False)
+    for read in (dd.read_parquet(tmp_path / "parquet"), dd.read_csv(tmp_path / "one.csv")):
+        assert read.v.compute().tolist() == list(range(200))
+
+
+def waits(machine):
+    """For each task that waits for another's turn, how many it waits for."""
+    return [len(task.deps) for task in machine.tasks if task.deps]
+
+
+@pytest.mark.parametrize(("layout", "turns"), [({"chunks": (2,)}, 0), ({"chunks": (8,)}, 6)])
+def test_only_writes_to_the_same_zarr_chunk_take_turns(machine, tmp_path, layout, turns):
+    target = zarr.create_array(tmp_path / "z", shape=(16,), dtype=float, **layout)
+    stored = da.store(noise(16), target, lock=True, compute=False)
+    machine.get(stored.dask, stored.__dask_keys__())
+    assert waits(machine) == [1] * turns
+    assert (target[:] == noise(16).compute()).all()
+
+
+def test_tasks_that_share_a_lock_take_turns(machine):
+    lock = SerializableLock()
+
+    def in_closure(n):
+        with lock:
+            return n
+
+    as_argument = dask.delayed(lambda n, lock: n)
+    tasks = [dask.delayed(in_closure)(0), as_argument(1, lock), as_argument(2, lock=lock)]
+    tasks += [as_argument(3, dask.delayed(lock)), as_argument(4, SerializableLock())]
+    assert dask.compute(*tasks) == (0, 1, 2, 3, 4)
+    assert waits(machine) == [1, 1, 1]
+
+
+def test_reads_under_a_lock_do_not_take_turns(machine):
+    array = da.from_array(np.arange(8), chunks=2, lock=True)
+    machine.get(array.dask, array.__dask_keys__())
+    assert waits(machine) == []
+
+
+@pytest.mark.parametrize(
+    ("make", "finish"),
+    [
+        (lambda: noise(4) + 1, lambda x: (x * 2).sum()),
+        (lambda: db.range(4, npartitions=2).map(abs), lambda bag: bag.sum()),
+        (lambda: [dask.delayed(abs)(n) for n in (1, 2)], dask.delayed(sum)),
+    ],
+)
+def test_annotations_survive_and_are_not_fused_away(machine, make, finish):
+    with dask.annotate(priority=3, workers="w1"):
+        annotated = make()
+    result = finish(annotated)
+    assert result.compute(options=Options(retries=1)) == result.compute(scheduler="sync")
+    options = [task.options for task in machine.tasks]
+    assert options.count(Options(priority=3, retries=1, workers=["w1"])) == 2
+    assert options[-1] == Options(retries=1)
+
+
+def test_annotations_around_compute(machine):
+    machine.get(
+        {"a": (abs, 1), "bb": (abs, "a")}, "bb", annotations={"retries": 2, "priority": len}
+    )
+    assert [task.options for task in machine.tasks] == [Options(1, 2), Options(2, 2)]
+
+
+@pytest.mark.parametrize("annotation", [{"resources": {"GPU": 1}}, {"priority": 0.5}])
+def test_unsupported_annotations_are_refused_by_name(annotation):
+    with dask.annotate(**annotation):
+        array = noise(4) + 1
+    with pytest.raises(GraphError, match=next(iter(annotation))):
+        array.sum().compute()
