@@ -125,6 +125,15 @@ class Collect(Message):
     keys: list[int]
 
 
+class Delivered(Message):
+    """After a reconnection: (key, checksum) of what was collected and is still held.
+
+    A restarted scheduler may have lost its last moments, but what a user has seen stands.
+    """
+
+    results: list[tuple[int, int]]
+
+
 class Ask(Message):
     """A question or an operator's order; `core.scheduler.questions` has the verbs."""
 
@@ -184,7 +193,7 @@ class Answer(Message):
 
 FromClient = (
     ClientHello | Submit | Want | Release | Cancel | Detach | Publish | Unpublish | UploadFile
-) | (Collect | Ask | Goodbye | Ping)
+) | (Collect | Delivered | Ask | Goodbye | Ping)
 ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed) | (
     Collected | Answer | Output | Ping
 )

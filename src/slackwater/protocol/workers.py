@@ -134,7 +134,6 @@ class Input(Record):
 class Run(Message):
     key: int
     order: int  # lower starts first
-    group: int
     payload: bytes
     inputs: list[Input]
     steps: int

@@ -18,6 +18,7 @@ from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_o
 from slackwater.settings import WorkerSettings
 
 MOST_CRASHES = 3
+MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
 STUCK_SECONDS = 2.0  # waiting this long for memory, past `pause_at`, pauses the worker
 SHORTEST_PAUSE = 1.0
 ABANDONED_SECONDS = 0.5  # a shorter task may finish, which is cheaper than a new process
@@ -245,7 +246,12 @@ class WorkerMachine:
         queue, run = self.admission.queue, job.run
         place = len(queue)
         while place:
-            other = queue[place - 1].run
+            ahead = queue[place - 1]
+            other = ahead.run
+            if run.urgent > other.urgent:
+                if ahead.overtaken >= MOST_OVERTAKEN:
+                    break
+                ahead.overtaken += 1
             sooner = session_of(other.key) == session_of(run.key) and run.order < other.order
             if not (run.urgent > other.urgent or (sooner and run.urgent == other.urgent)):
                 break
@@ -286,7 +292,9 @@ class WorkerMachine:
         if copy is not None and copy.checksum == wish.checksum and copy.busy >= Busy.LOCATING:
             copy.asked_for = True
             return True
-        fits = size < (self.ledger.usable if wish.to_disk else -self._excess(self.settings.spill_at))
+        fits = size < (
+            self.ledger.usable if wish.to_disk else -self._excess(self.settings.spill_at)
+        )
         if copy is not None or self.health.paused or not fits or store.now > deadline:
             self.outbox.append(link.Declined(wish.key))
             return True

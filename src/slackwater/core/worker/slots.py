@@ -31,6 +31,7 @@ class Job:
     awaited: list[Input] = field(default_factory=list)  # inputs on their way into memory
     staged_at: int = -1  # Store.losses when every input was last in memory or on its way
     crashes: int = 0
+    overtaken: int = 0
     had_everything: bool = False  # it was once granted all that this worker has
     abandoned: bool = False
 

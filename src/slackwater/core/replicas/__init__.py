@@ -1,0 +1,1 @@
+"""The active memory manager: policies suggest, one arbiter decides, workers act."""

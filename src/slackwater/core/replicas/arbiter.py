@@ -1,0 +1,161 @@
+"""Checks every suggested copy and drop against the promises, and carries out those that pass.
+
+A count of holders is never trusted. A drop commits only when another holder has answered,
+after the drop was proposed, that it has the result, and is still live and on record.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from itertools import count, islice
+
+from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.records import DONE, Task, Worker
+from slackwater.protocol.workers import Acquire, Keep, Vouch, Vouched
+
+VOUCH_SECONDS = 1.0
+MOST_ASKED = 256  # copies on their way to one worker
+DECLINE_SECONDS = 0.5  # a worker that declined is left alone for this long
+REMEMBERED_DROPS = 256
+SAMPLE = 16
+
+
+@dataclass(slots=True)
+class _Drop:
+    task: Task
+    worker: Worker
+    copy: int
+    reason: str
+
+
+class Arbiter:
+    def __init__(self, cluster: Cluster, transfers: Transfers) -> None:
+        self._cluster = cluster
+        self._transfers = transfers
+        self.coming: dict[int, dict[Worker, Worker | None]] = {}  # targets, and whom they relieve
+        self.dropping: dict[int, set[Worker]] = {}
+        self._unasked: dict[Worker, list[_Drop]] = {}
+        self._rounds: dict[int, tuple[Worker, float, list[_Drop]]] = {}
+        self._round_numbers = count(1)
+
+    def add(
+        self,
+        task: Task,
+        target: Worker,
+        reason: str,
+        *,
+        instead_of: Worker | None = None,
+        to_disk: bool = False,
+    ) -> bool:
+        """Asks a worker for a copy. Once it has one, the copy on `instead_of` is dropped."""
+        cluster, key = self._cluster, task.key
+        coming = self.coming.get(key, {})
+        if (
+            task.state != DONE
+            or not target.open
+            or key in target.held
+            or key in target.asked
+            or key in target.incoming
+            or len(target.asked) >= MOST_ASKED
+            or cluster.now - target.declined_at < DECLINE_SECONDS
+            or (instead_of is not None and instead_of in coming.values())
+            or (not to_disk and target.load + task.size / max(target.health.room, 1) > 1)
+        ):
+            return False
+        self.coming.setdefault(key, coming)[target] = instead_of
+        target.asked[key] = task.size
+        target.asked_bytes += task.size
+        cluster.tell(target, Acquire(key, task.size, task.checksum, task.hot, to_disk))
+        cluster.note("add", task, target, reason)
+        return True
+
+    def answered(self, worker: Worker, key: int) -> None:
+        """A worker has fetched a key or declined to."""
+        if key not in worker.asked:
+            return
+        worker.asked_bytes -= worker.asked.pop(key)
+        relieved = self.coming[key].pop(worker)
+        if not self.coming[key]:
+            del self.coming[key]
+        if (task := worker.held.get(key)) is None:
+            worker.declined_at = self._cluster.now
+        elif relieved is not None:
+            self.drop(task, relieved, f"it moved to {worker.name}")
+
+    def drop(self, task: Task, worker: Worker, reason: str) -> bool:
+        holders, dropping = task.holders, self.dropping.get(task.key, set())
+        if not holders or worker not in holders or worker in dropping:
+            return False
+        if self._spare_copies(task, worker) < len(dropping):
+            return False
+        others = (w for w in holders if w is not worker and w not in dropping and not w.retiring)
+        voucher = max(islice(others, SAMPLE), key=lambda other: other.heard, default=None)
+        if voucher is None:
+            return False
+        self.dropping.setdefault(task.key, dropping).add(worker)
+        self._unasked.setdefault(voucher, []).append(_Drop(task, worker, holders[worker], reason))
+        return True
+
+    def keep(self, task: Task, worker: Worker, reason: str) -> None:
+        self._cluster.tell(worker, Keep(task.key))
+        self._cluster.note("keep", task, worker, reason)
+
+    def advance(self) -> None:
+        """Asks each voucher once, about all its keys."""
+        for voucher, drops in self._unasked.items():
+            number = next(self._round_numbers)
+            self._rounds[number] = voucher, self._cluster.now + VOUCH_SECONDS, drops
+            self._cluster.tell(voucher, Vouch(number, [drop.task.key for drop in drops]))
+        self._unasked.clear()
+
+    def vouched(self, voucher: Worker, answer: Vouched) -> None:
+        if answer.round not in self._rounds or self._rounds[answer.round][0] is not voucher:
+            return
+        confirmed = dict(answer.copies)
+        for drop in self._rounds.pop(answer.round)[2]:
+            task, worker = drop.task, drop.worker
+            holders = task.holders or {}
+            self._close(drop)
+            if holders.get(worker) != drop.copy:
+                continue
+            vouches = voucher in holders and holders[voucher] == confirmed.get(task.key)
+            if vouches and self._spare_copies(task, worker) >= 0:
+                self.commit(task, worker, f"{drop.reason}; {voucher.name} vouched for its copy")
+            else:
+                self.keep(task, worker, f"{voucher.name} could not vouch for its copy")
+
+    def commit(self, task: Task, worker: Worker, reason: str) -> None:
+        self._cluster.strike(task, worker)
+        self._transfers.lost(task, worker)
+        self._cluster.totals.bytes_dropped += task.size
+        self._cluster.note("drop", task, worker, reason)
+        worker.dropped[task.key] = None
+        if len(worker.dropped) > REMEMBERED_DROPS:
+            del worker.dropped[next(iter(worker.dropped))]
+
+    def tick(self) -> None:
+        now = self._cluster.now
+        for number in [number for number, each in self._rounds.items() if each[1] <= now]:
+            voucher, _, drops = self._rounds.pop(number)
+            for drop in drops:
+                self._close(drop)
+                self._cluster.totals.drops_unconfirmed += 1
+                self.keep(drop.task, drop.worker, f"{voucher.name} did not answer in time")
+
+    def left(self, worker: Worker) -> None:
+        for key in list(worker.asked):
+            self.answered(worker, key)
+
+    def _spare_copies(self, task: Task, leaving: Worker) -> int:
+        """How many copies beyond those required would be left without this one."""
+        required = self._cluster.requested_copies.get(task.key, 1)
+        if leaving.retiring:
+            required = min(required, max(self._cluster.staying, 1))
+        return len(task.holders or ()) - 1 - required
+
+    def _close(self, drop: _Drop) -> None:
+        dropping = self.dropping[drop.task.key]
+        dropping.remove(drop.worker)
+        if not dropping:
+            del self.dropping[drop.task.key]

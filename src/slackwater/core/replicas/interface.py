@@ -1,0 +1,175 @@
+"""What a policy sees and what it may suggest. It can be wasteful, but never unsafe."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.records import DONE, Task, Worker
+
+
+@dataclass(frozen=True, slots=True)
+class Node:
+    """A worker, read-only."""
+
+    _worker: Worker
+    _arbiter: Arbiter
+
+    @property
+    def name(self) -> str:
+        return self._worker.name
+
+    @property
+    def machine(self) -> str:
+        return self._worker.host
+
+    @property
+    def load(self) -> float:
+        """The share of `room` that is taken or promised. Spilling starts at 1."""
+        return self._worker.load
+
+    @property
+    def room(self) -> int:
+        return self._worker.health.room
+
+    @property
+    def open(self) -> bool:
+        """Neither paused nor retiring."""
+        return self._worker.open
+
+    @property
+    def idle(self) -> bool:
+        return not self._worker.assigned
+
+    @property
+    def disk_rate(self) -> float:
+        """Bytes a second; 0 until it has spilled."""
+        return self._worker.health.disk_rate
+
+    @property
+    def disk_full(self) -> bool:
+        return self._worker.health.out_of_room
+
+    def holds(self, result: Result) -> bool:
+        """True also while a copy is on its way."""
+        worker, key = self._worker, result._task.key
+        return key in worker.held or key in worker.asked or key in worker.incoming
+
+    def results(self) -> Iterator[Result]:
+        """Those in its memory, newest first."""
+        worker = self._worker
+        for key, task in reversed(worker.held.items()):
+            if key not in worker.on_disk:
+                yield Result(task, self._arbiter)
+
+
+@dataclass(frozen=True, slots=True)
+class Result:
+    """A finished task's result, read-only."""
+
+    _task: Task
+    _arbiter: Arbiter
+
+    @property
+    def name(self) -> str:
+        return self._task.name
+
+    @property
+    def size(self) -> int:
+        return self._task.size
+
+    @property
+    def hot(self) -> bool:
+        return self._task.hot
+
+    @property
+    def seconds(self) -> float:
+        """What tasks like the one that made it take."""
+        return self._task.group.seconds
+
+    @property
+    def siblings(self) -> int:
+        """How many tasks like it there are, itself included."""
+        return self._task.group.live
+
+    @property
+    def waiters(self) -> int:
+        """Unfinished tasks that take it."""
+        return self._task.waiter_count
+
+    @property
+    def copies(self) -> int:
+        return len(self._task.holders or ())
+
+    @property
+    def coming(self) -> int:
+        """Copies that have been asked for and not yet made."""
+        return len(self._arbiter.coming.get(self._task.key, ()))
+
+    def holders(self) -> Iterator[Node]:
+        return (Node(worker, self._arbiter) for worker in self._task.holders or ())
+
+
+class View:
+    """The cluster during one policy cycle."""
+
+    def __init__(self, cluster: Cluster, arbiter: Arbiter, changed: Iterable[Task]) -> None:
+        self.now = cluster.now
+        self.network_rate = cluster.network_rate
+        self.machines = len(cluster.hosts)
+        self._cluster = cluster
+        self._arbiter = arbiter
+        self._changed = changed
+
+    def nodes(self) -> list[Node]:
+        return [Node(worker, self._arbiter) for worker in self._cluster.workers.values()]
+
+    def changed(self) -> Iterator[Result]:
+        """Results made since the last cycle, and hot ones that lost a holder."""
+        return self._existing(self._changed)
+
+    def hot(self) -> Iterator[Result]:
+        """Results that many tasks take, newest first."""
+        return self._existing(reversed(self._cluster.hot.values()))
+
+    def _existing(self, tasks: Iterable[Task]) -> Iterator[Result]:
+        return (Result(task, self._arbiter) for task in tasks if task.state == DONE)
+
+
+@dataclass(frozen=True, slots=True)
+class Add:
+    result: Result
+    node: Node
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
+class Drop:
+    result: Result
+    node: Node
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
+class Move:
+    result: Result
+    source: Node
+    target: Node
+    reason: str
+
+
+Suggestion = Add | Drop | Move
+
+
+class Policy:
+    """Subclass this, and name the class in the scheduler's `policies` setting."""
+
+    def suggest(self, view: View) -> Iterable[Suggestion]:
+        """Called once a cycle."""
+        return ()
+
+    def offered(self, view: View, result: Result, node: Node) -> str | None:
+        """A node needs this copy's space. Return a reason to drop it, or None to spill it."""
+        return None

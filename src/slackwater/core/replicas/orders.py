@@ -1,0 +1,180 @@
+"""What users order: replicate, rebalance and retire. These run even with every policy off.
+
+Each order is a generator that does what it can through the arbiter, yields until the next
+tick, and returns its answer.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Generator, Iterable
+from heapq import heapify, heappop, heappush
+from itertools import islice
+
+from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.history import Fact, History
+from slackwater.core.scheduler.records import DONE, Task, Worker
+from slackwater.protocol.workers import Stop
+
+AT_ONCE = 256  # results that one order works on in one tick
+PATIENCE_SECONDS = 30.0  # without any progress, after which an order is given up
+Order = Generator[None, None, object]
+
+
+class OrderFailed(Exception):
+    pass
+
+
+class _Targets:
+    """Open workers, emptiest first."""
+
+    def __init__(self, workers: Iterable[Worker]) -> None:
+        self._heap = [(self._fullness(w), i, w) for i, w in enumerate(workers) if w.open]
+        heapify(self._heap)
+
+    @staticmethod
+    def _fullness(worker: Worker) -> float:
+        return worker.load + worker.health.on_disk / worker.memory_limit
+
+    def choose(self, task: Task, count: int, hosts: set[str]) -> list[Worker]:
+        """Workers that lack a result, on machines other than `hosts` where there are any."""
+        seen, chosen, nearby = [], [], []
+        while self._heap and len(chosen) < count and len(nearby) < count + 128:
+            seen.append(heappop(self._heap))
+            worker = seen[-1][2]
+            if task.key in worker.held or task.key in worker.asked:
+                continue
+            if task.size < worker.memory_limit:
+                (nearby if worker.host in hosts else chosen).append(worker)
+                hosts.add(worker.host)
+        chosen = (chosen + nearby)[:count]
+        for fullness, index, worker in seen:
+            added = task.size / worker.memory_limit if worker in chosen else 0
+            heappush(self._heap, (fullness + added, index, worker))
+        return chosen
+
+
+class Orders:
+    def __init__(self, cluster: Cluster, history: History, arbiter: Arbiter) -> None:
+        self._cluster = cluster
+        self._history = history
+        self._arbiter = arbiter
+        self._short: dict[int, Task] = {}  # results with fewer copies than a user asked for
+        self._stopped: set[Worker] = set()
+
+    def tick(self, weakened: Iterable[Task]) -> None:
+        """Restores lost copies that users asked for, and drains retiring workers."""
+        cluster = self._cluster
+        self._short.update((t.key, t) for t in weakened if t.key in cluster.requested_copies)
+        if not self._short and not cluster.retiring:
+            return
+        targets = _Targets(cluster.workers.values())
+        for task in list(islice(self._short.values(), AT_ONCE)):
+            del self._short[task.key]
+            wanted = cluster.requested_copies.get(task.key, 0)
+            if task.refs and len(task.holders or ()) < wanted:
+                self._short[task.key] = task
+                self._top_up(task, wanted, targets, "a copy that a user asked for was lost")
+        self._stopped &= cluster.retiring.keys()
+        for worker in cluster.retiring:
+            self._drain(worker, targets)
+
+    def replicate(self, tasks: list[Task], copies: int | None, names: list[str] | None) -> Order:
+        cluster = self._cluster
+        if copies is not None and copies < 1:
+            raise OrderFailed("the number of copies must be at least 1")
+        left, deadline = tasks, cluster.now + PATIENCE_SECONDS
+        for task in tasks:
+            asked = copies or len(cluster.find_workers(names) if names else cluster.workers)
+            cluster.requested_copies[task.key] = max(asked, 1)
+            self._history.fact(task, Fact.COPIES, max(asked, 1))
+        while left:
+            pool = cluster.find_workers(names) if names else list(cluster.workers.values())
+            pool = [worker for worker in pool if not worker.retiring]
+            wanted, targets = min(copies or len(pool), len(pool)), _Targets(pool)
+            among = set(pool) if names else None
+            unfinished = [
+                task
+                for task in left[:AT_ONCE]
+                if task.refs
+                and task.state <= DONE
+                and not (pool and self._top_up(task, wanted, targets, "a user asked", among))
+            ]
+            moving = any(t.key in self._arbiter.coming or t.state < DONE for t in unfinished)
+            if len(unfinished) < len(left[:AT_ONCE]) or moving or not pool:
+                deadline = cluster.now + PATIENCE_SECONDS
+            elif cluster.now > deadline:
+                raise OrderFailed(f"too few workers have room for a copy of {left[0].name}")
+            if left := unfinished + left[AT_ONCE:]:
+                yield
+        self._short.update((task.key, task) for task in tasks)  # for workers that join later
+        return None
+
+    def rebalance(self, tasks: list[Task] | None, names: list[str] | None) -> Order:
+        cluster, arbiter = self._cluster, self._arbiter
+        pool = cluster.find_workers(names) if names else list(cluster.workers.values())
+        held = {w: sum(task.size for task in w.held.values()) for w in pool if w.open}
+        only = None if tasks is None else set(tasks)
+        capacity = sum(worker.memory_limit for worker in held)
+        total = sum(held.values())
+        excess = {w: size - total * w.memory_limit // capacity for w, size in held.items()}
+        moves = []
+        for source in [worker for worker in held if excess[worker] > 0]:
+            for task in source.held.values():
+                movable = not task.hot and (only is None or task in only)
+                if movable and task.size <= 2 * excess[source]:
+                    target = min(excess, key=excess.__getitem__)
+                    gain = excess[source] - excess[target] > task.size
+                    if gain and task.key not in target.held:
+                        excess[source] -= task.size
+                        excess[target] += task.size
+                        moves.append((task, source, target))
+        for start in range(0, len(moves), AT_ONCE):
+            batch = moves[start : start + AT_ONCE]
+            for task, source, target in batch:
+                arbiter.add(task, target, "a user asked", instead_of=source, to_disk=True)
+            while any(t.key in arbiter.coming or t.key in arbiter.dropping for t, _, _ in batch):
+                yield
+        return None
+
+    def await_drained(self, workers: list[Worker]) -> Order:
+        cluster = self._cluster
+        left, deadline = -1, 0.0
+        while alive := [worker for worker in workers if worker.alive]:
+            count = sum(len(worker.held) for worker in alive)
+            if count != left or any(w.assigned or w.sending for w in alive):
+                left, deadline = count, cluster.now + PATIENCE_SECONDS
+            elif cluster.now > deadline or not cluster.staying:
+                raise OrderFailed(f"no other worker has room for what {alive[0].name} holds")
+            yield
+        return None
+
+    def _top_up(
+        self,
+        task: Task,
+        wanted: int,
+        targets: _Targets,
+        reason: str,
+        among: set[Worker] | None = None,
+    ) -> bool:
+        """Asks for the copies that are lacking. True if there are enough already."""
+        holders = [w for w in task.holders or () if not w.retiring and (not among or w in among)]
+        coming = list(self._arbiter.coming.get(task.key, ()))
+        hosts = {worker.host for worker in holders + coming}
+        lacking = wanted - len(holders) - len(coming)
+        if lacking > 0:
+            for target in targets.choose(task, lacking, hosts):
+                self._arbiter.add(task, target, reason, to_disk=True)
+        return len(holders) >= wanted
+
+    def _drain(self, worker: Worker, targets: _Targets) -> None:
+        cluster, reason = self._cluster, f"{worker.name} is retiring"
+        for task in list(islice(worker.held.values(), AT_ONCE)):
+            wanted = max(min(cluster.requested_copies.get(task.key, 1), cluster.staying), 1)
+            if self._top_up(task, wanted, targets, reason):
+                self._arbiter.drop(task, worker, reason)
+        hopeless = worker.health.draining and not cluster.staying
+        drained = not (worker.held or worker.assigned or worker.sending)
+        if (drained or hopeless) and worker not in self._stopped:
+            self._stopped.add(worker)
+            cluster.tell(worker, Stop())

@@ -1,0 +1,88 @@
+"""What the scheduler writes down so that it can restart: format version 1.
+
+A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and name. Each
+`take` is written whole or not at all, and in order. Where results are is never written.
+"""
+
+from __future__ import annotations
+
+from enum import IntEnum
+
+import msgspec
+
+from slackwater.core.scheduler.records import Batch, Session, Task
+from slackwater.protocol.base import Failure
+from slackwater.protocol.clients import Submit
+
+Row = tuple[int, int, bytes | None]
+encode = msgspec.msgpack.Encoder().encode
+
+
+class Shelf(IntEnum):
+    SESSION = 1  # name: its number; (user, seq)
+    BATCH = 2  # name: its first key; the Submit
+    FACTS = 3  # name: as its batch; a list of (Fact, key, value)
+    DATASET = 4  # name: a number of its own; the Publish
+    FILE = 5  # name: a number of its own; the UploadFile
+    WORKERS = 6  # the names to wait for after a restart
+
+
+class Fact(IntEnum):
+    CHECKSUM = 0  # 0 when the result was made from a generation that is gone
+    HELD = 1  # by that session
+    WANTED = 2
+    RELEASED = 3
+    DETACHED = 4  # 1 until it ends, then 0
+    DELIVERED = 5
+    FAILED = 6
+    COPIES = 7  # that a user asked for
+
+
+class History:
+    def __init__(self) -> None:
+        self.awaited = False  # a client is waiting for these rows to be on disk
+        self.dead_literals: list[int] = []
+        self._rows: list[Row] = []
+        self._submits: dict[int, Submit] = {}
+        self._changed: list[Batch] = []
+        self._sessions: dict[Session, None] = {}
+
+    def submitted(self, batch: Batch, submit: Submit) -> None:
+        self._submits[batch.key] = submit
+
+    def fact(self, task: Task, fact: int, value: int | Failure) -> None:
+        facts = task.batch.facts
+        if not facts:
+            self._changed.append(task.batch)
+        facts.append((fact, task.key, value))
+
+    def emptied(self, batch: Batch) -> None:
+        if self._submits.pop(batch.key, None) is None:
+            self._rows += [(Shelf.BATCH, batch.key, None), (Shelf.FACTS, batch.key, None)]
+
+    def advanced(self, session: Session) -> None:
+        self._sessions[session] = None
+        self.awaited = True
+
+    def left(self, session: Session) -> None:
+        self._sessions.pop(session, None)
+        self.replace(Shelf.SESSION, session.number, None)
+
+    def replace(self, shelf: Shelf, name: int, value: object) -> None:
+        self._rows.append((shelf, name, None))
+        if value is not None:
+            self._rows.append((shelf, name, encode(value)))
+
+    def take(self) -> tuple[list[Row], list[tuple[Session, int]]]:
+        """The rows to write, and the changes to acknowledge once they are on disk."""
+        acks = [(session, session.seq) for session in self._sessions]
+        for session, seq in acks:
+            self.replace(Shelf.SESSION, session.number, (session.user, seq))
+        rows, self._rows = self._rows, []
+        rows += [(Shelf.BATCH, key, encode(submit)) for key, submit in self._submits.items()]
+        for batch in self._changed:
+            if batch.live:
+                rows.append((Shelf.FACTS, batch.key, encode(batch.facts)))
+            batch.facts = []
+        self._submits, self._changed, self._sessions, self.awaited = {}, [], {}, False
+        return rows, acks

@@ -1,0 +1,288 @@
+"""Applies clients' changes: new tasks, holds, names and files. Also replays them at a restart."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from itertools import count
+
+import msgspec
+
+from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.delivery import Delivery
+from slackwater.core.scheduler.history import Fact, History, Shelf
+from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.placement import HOT_USES
+from slackwater.core.scheduler.records import DONE, FAILED, Batch, Group, Job, Session, Task
+from slackwater.limits import INLINE_BYTES, MAX_SESSION_TASKS
+from slackwater.protocol import clients as link
+from slackwater.protocol.base import Cause, Failure, session_of
+from slackwater.protocol.views import GroupReport
+from slackwater.protocol.workers import File
+
+MOST_GROUPS = 1_000  # of one job; tasks with further names share one group
+decode = msgspec.msgpack.decode
+
+
+class Intake:
+    def __init__(
+        self, cluster: Cluster, history: History, lifecycle: Lifecycle, delivery: Delivery
+    ) -> None:
+        self._cluster = cluster
+        self._history = history
+        self._lifecycle = lifecycle
+        self._delivery = delivery
+        self.datasets: dict[str, tuple[int, link.Publish, list[Task]]] = {}
+        self.files: dict[str, tuple[int, File]] = {}
+        self._detached: dict[int, Task] = {}
+        self._row_numbers = count(1)
+
+    def apply(self, session: Session, change: link.Change) -> None:
+        if change.seq <= session.seq:
+            return
+        session.seq = change.seq
+        self._history.advanced(session)
+        match change:
+            case link.Submit():
+                self._submit(session, change)
+            case link.Release():
+                self._release(session, change.keys)
+            case link.Want():
+                self._want(session, change.keys)
+            case link.Cancel():
+                for task in self._known(change.keys):
+                    if task.group.session is session:
+                        self._lifecycle.fail(task, Failure(Cause.CANCELLED, "was cancelled"))
+            case link.Detach():
+                for task in self._known(change.keys):
+                    self._detach(task)
+            case link.Publish():
+                self._unpublish(change.name)
+                self._history.replace(Shelf.DATASET, self._publish(change), change)
+            case link.Unpublish():
+                self._unpublish(change.name)
+            case link.UploadFile():
+                self._history.replace(Shelf.FILE, self._add_file(change), change)
+
+    def end_session(self, session: Session) -> None:
+        self._release(session, list(session.held))
+        self._cluster.sessions.pop(session.number, None)
+        self._history.left(session)
+
+    def ended(self, task: Task) -> None:
+        """A detached task has run to its end."""
+        if self._detached.pop(task.key, None):
+            self._history.fact(task, Fact.DETACHED, 0)
+            self._lifecycle.let_go(task)
+
+    def restore(self, rows: Iterable[tuple[int, int, bytes]]) -> list[str]:
+        """Rebuilds every task and hold. Returns the names of the workers to wait for."""
+        cluster, workers, present, last_row = self._cluster, [], set(), 0
+        datasets: list[tuple[int, link.Publish]] = []
+        for shelf, name, blob in rows:
+            if shelf == Shelf.BATCH:
+                submit = decode(blob, type=link.Submit)
+                self._add_batch(self._session(session_of(name)), submit, Batch(name))
+            elif shelf == Shelf.FACTS:
+                for fact, key, value in decode(blob, type=list[tuple[int, int, int | Failure]]):
+                    if task := cluster.tasks.get(key):
+                        self._replay(task, fact, value)
+            elif shelf == Shelf.SESSION:
+                session = self._session(name)
+                session.user, session.seq = decode(blob)
+                present.add(name)
+            elif shelf == Shelf.DATASET:
+                datasets.append((name, decode(blob, type=link.Publish)))
+            elif shelf == Shelf.FILE:
+                self._add_file(decode(blob, type=link.UploadFile), name)
+            elif shelf == Shelf.WORKERS:
+                workers = decode(blob)
+            if shelf in (Shelf.DATASET, Shelf.FILE):
+                last_row = max(last_row, name)
+        for name, publish in datasets:
+            self._publish(publish, name)
+        self._row_numbers = count(last_row + 1)
+        for number in cluster.sessions.keys() - present:
+            self.end_session(cluster.sessions[number])
+        return workers
+
+    def _session(self, number: int) -> Session:
+        return self._cluster.sessions.setdefault(number, Session(number, ""))
+
+    def _replay(self, task: Task, fact: int, value: int | Failure) -> None:
+        if isinstance(value, Failure):
+            task.state, task.failure = FAILED, value
+        elif fact == Fact.CHECKSUM:
+            task.group.job.finished += task.steps * (bool(value) - bool(task.checksum))
+            task.checksum = value
+        elif fact in (Fact.HELD, Fact.WANTED):
+            self._hold(self._session(value), task, fact == Fact.WANTED)
+        elif fact == Fact.RELEASED:
+            self._let_go(self._session(value), task.key)
+        elif fact == Fact.DETACHED and value:
+            self._detach(task, record=False)
+        elif fact == Fact.DETACHED and self._detached.pop(task.key, None):
+            self._lifecycle.let_go(task)
+        elif fact == Fact.DELIVERED:
+            task.delivered = True
+        elif fact == Fact.COPIES:
+            self._cluster.requested_copies[task.key] = value
+
+    def _known(self, keys: list[int]) -> list[Task]:
+        return [task for key in keys if (task := self._cluster.tasks.get(key))]
+
+    def _submit(self, session: Session, submit: link.Submit) -> None:
+        if max(submit.job_steps, session.tasks + len(submit.tasks)) > MAX_SESSION_TASKS:
+            text = f"a client may have at most {MAX_SESSION_TASKS:,} tasks at the scheduler"
+            self._refuse(session, submit, Failure(Cause.REFUSED, text))
+        elif submit.tasks:
+            batch = Batch(submit.tasks[0].key)
+            self._history.submitted(batch, submit)
+            if not self._add_batch(session, submit, batch):
+                self._refuse(session, submit, Failure(Cause.LOST, "an input has been released"))
+        self._release(session, submit.release)
+
+    def _refuse(self, session: Session, submit: link.Submit, failure: Failure) -> None:
+        if keys := [key for key in submit.want if key not in session.held]:
+            self._cluster.reply(session, link.Failed(keys, failure))
+        if submit.job:
+            self._cluster.reply(session, link.JobFailed(submit.job, failure))
+
+    def _add_batch(self, session: Session, submit: link.Submit, batch: Batch) -> bool:
+        """False if some tasks were left out, because an input of theirs is forgotten."""
+        cluster, tasks = self._cluster, self._cluster.tasks
+        job = self._job(session, submit)
+        groups = [self._group(job, name) for name in submit.groups]
+        hot_uses = max(HOT_USES, 4 * len(cluster.workers))
+        added, shared = [], set()
+        for spec in submit.tasks:
+            try:
+                deps = tuple([tasks[key] for key in spec.deps])
+            except KeyError:
+                continue
+            group = groups[spec.group]
+            task = tasks[spec.key] = Task(
+                spec.key,
+                spec.name,
+                group,
+                batch,
+                deps,
+                spec.payload,
+                spec.uses,
+                spec.steps,
+                spec.options,
+            )
+            for dep in deps:
+                dep.children += 1
+                if dep.dependents is None:
+                    dep.dependents = [task]
+                else:
+                    dep.dependents.append(task)
+                    if dep.children >= HOT_USES or dep.uses >= HOT_USES:
+                        shared.add(dep)
+            if spec.literal is not None:
+                task.literal, task.state = True, DONE
+                task.size, task.checksum = spec.literal.size, spec.literal.checksum
+                task.data = spec.payload if task.size <= INLINE_BYTES else None
+                job.finished += spec.steps
+            group.live += 1
+            job.received += spec.steps
+            added.append(task)
+        batch.live = len(added)
+        job.live += len(added)
+        session.tasks += len(added)
+        if not added:
+            self._history.emptied(batch)
+        for keys, wanted in ((submit.hold, False), (submit.want, True)):
+            for task in self._known(keys):
+                self._hold(session, task, wanted)
+        # In order, so that they are queued in order, and then by need alone.
+        for task in added:
+            if task.refs:
+                self._lifecycle.activate(task)
+        self._lifecycle.unneeded.extend(task for task in added if not task.refs)
+        for dep in sorted(shared, key=lambda each: each.key):
+            # Partitions that many rounds read are not hot: their tasks should stay with them.
+            uses = max(dep.uses, dep.refs)
+            if dep.literal or uses >= max(hot_uses, 16 * dep.group.live):
+                cluster.mark_hot(dep)
+        return len(added) == len(submit.tasks)
+
+    def _job(self, session: Session, submit: link.Submit) -> Job:
+        if (job := session.jobs.get(submit.job)) is None:
+            name, now = f"{session.number}-{submit.job}", self._cluster.now
+            job = Job(name, submit.job, submit.job_name, session, now, submit.job_steps, ended=now)
+            session.jobs[submit.job] = self._cluster.jobs[name] = job
+        return job
+
+    def _group(self, job: Job, name: str) -> Group:
+        if name not in job.groups and len(job.groups) >= MOST_GROUPS:
+            name = "other"
+        if (group := job.groups.get(name)) is None:
+            latest = job.session.latest_groups
+            group = job.groups[name] = Group(job, job.session, GroupReport(name))
+            if earlier := latest.pop(name, None):
+                group.seconds, group.size = earlier.seconds, earlier.size
+                group.scratch, group.writes_inputs = earlier.scratch, earlier.writes_inputs
+            latest[name] = group
+            if len(latest) > MOST_GROUPS:
+                del latest[next(iter(latest))]
+        return group
+
+    def _hold(self, session: Session, task: Task, wanted: bool) -> None:
+        if task.key not in session.held:
+            session.held[task.key] = task
+            self._lifecycle.hold(task)
+        if wanted:
+            session.wanted.add(task.key)
+            self._delivery.report_end(session, task)
+
+    def _want(self, session: Session, keys: list[int]) -> None:
+        for task in self._known(keys):
+            self._history.fact(task, Fact.WANTED, session.number)
+            self._hold(session, task, wanted=True)
+            self._lifecycle.activate(task)
+        if gone := [key for key in keys if key not in session.held]:
+            self._cluster.reply(session, link.Failed(gone, Failure(Cause.LOST, "was released")))
+
+    def _let_go(self, session: Session, key: int) -> Task | None:
+        if (task := session.held.pop(key, None)) is not None:
+            session.wanted.discard(key)
+            self._lifecycle.let_go(task)
+        return task
+
+    def _release(self, session: Session, keys: list[int]) -> None:
+        for key in keys:
+            if task := self._let_go(session, key):
+                self._history.fact(task, Fact.RELEASED, session.number)
+
+    def _detach(self, task: Task, record: bool = True) -> None:
+        if task.state < DONE and task.key not in self._detached:
+            self._detached[task.key] = task
+            self._lifecycle.hold(task)
+            task.watchers = [*(task.watchers or ()), self]
+            self._lifecycle.activate(task)
+            if record:
+                self._history.fact(task, Fact.DETACHED, 1)
+
+    def _publish(self, publish: link.Publish, row: int = 0) -> int:
+        row, tasks = row or next(self._row_numbers), self._known(publish.keys)
+        self.datasets[publish.name] = row, publish, tasks
+        for task in tasks:
+            self._lifecycle.hold(task)
+            self._lifecycle.activate(task)
+        return row
+
+    def _unpublish(self, name: str) -> None:
+        if name in self.datasets:
+            row, _, tasks = self.datasets.pop(name)
+            self._history.replace(Shelf.DATASET, row, None)
+            for task in tasks:
+                self._lifecycle.let_go(task)
+
+    def _add_file(self, upload: link.UploadFile, row: int = 0) -> int:
+        file = File(upload.name, upload.content)
+        row = row or self.files.get(file.name, (next(self._row_numbers),))[0]
+        self.files[file.name] = row, file
+        for worker in self._cluster.workers.values():
+            self._cluster.tell(worker, file)
+        return row

@@ -1,0 +1,179 @@
+"""Acts on what workers report of tasks and copies."""
+
+from __future__ import annotations
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.manager import Manager
+from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.membership import Membership
+from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.records import DONE, RUNNING, WAITING, Task, Worker
+from slackwater.protocol import workers as link
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.clients import Options
+
+MOST_UNREACHABLE = 3  # relays from a live worker that fail before its copy is called lost
+
+
+class Outcomes:
+    def __init__(
+        self,
+        cluster: Cluster,
+        lifecycle: Lifecycle,
+        placement: Placement,
+        membership: Membership,
+        transfers: Transfers,
+        arbiter: Arbiter,
+        manager: Manager,
+    ) -> None:
+        self._cluster = cluster
+        self._lifecycle = lifecycle
+        self._placement = placement
+        self._membership = membership
+        self._transfers = transfers
+        self._arbiter = arbiter
+        self._changed = manager.changed
+        self._roomless: dict[Task, float] = {}  # since when
+        self._unreachable: Counter[tuple[Worker, int]] = Counter()
+        self._full_for = 0.0
+
+    def done(self, worker: Worker, done: link.Done) -> None:
+        cluster, task = self._cluster, worker.assigned.get(done.key)
+        if task is None:
+            # Its worker was thought lost, or was told to stop. The result may still be of use.
+            if stale := worker.held.get(done.key):
+                self._replaced(worker, stale, done)
+            held = link.Held(done.key, done.copy, done.size, done.checksum, done.basis, False)
+            self._membership.claim(worker, held)
+            return
+        self._placement.unassign(task, worker)
+        for following in worker.assigned.values():
+            worker.due = cluster.now + following.group.seconds
+            break
+        if not self._lifecycle.made_from_current_inputs(task, done.basis):
+            cluster.discard(worker, done.key, done.copy)
+            self._placement.requeue(task)
+            return
+        group = task.group
+        group.learn(done.seconds, done.size)
+        if done.scratch or done.writes_inputs:
+            group.scratch = max(group.scratch, done.scratch)
+            group.writes_inputs |= done.writes_inputs
+        group.report.tasks += task.steps
+        group.report.seconds += done.seconds
+        cluster.totals.tasks_finished += task.steps
+        if task.checksum:
+            group.report.recomputed += task.steps
+            cluster.totals.tasks_recomputed += task.steps
+        self._lifecycle.finish(task, worker, done.copy, done.size, done.checksum)
+        if task.state == DONE:
+            task.data = done.data
+            self._changed.append(task)
+
+    def erred(self, worker: Worker, erred: link.Erred) -> None:
+        task, failure = worker.assigned.get(erred.key), erred.failure
+        if task is None:
+            return
+        self._placement.unassign(task, worker)
+        if self._may_retry(task, worker, failure):
+            self._placement.requeue(task)
+        else:
+            self._lifecycle.fail(task, failure)
+
+    def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
+        cluster, key = self._cluster, fetched.key
+        task = cluster.tasks.get(key)
+        size = task.size if task else 0
+        if task is not None and key in worker.incoming:
+            cluster.totals.bytes_copied += size
+            task.group.report.bytes_copied += size
+            if key in worker.dropped:
+                cluster.totals.bytes_refetched += size
+            if key not in worker.asked:
+                cluster.note("add", task, worker, "a task there takes it")
+        if size:
+            held = link.Held(key, fetched.copy, size, fetched.checksum, -1, False)
+            self._membership.claim(worker, held)
+        else:
+            cluster.discard(worker, key, fetched.copy)
+        self.fetch_ended(worker, key)
+
+    def fetch_ended(self, worker: Worker, key: int) -> None:
+        self._transfers.end(worker, key)
+        self._arbiter.answered(worker, key)
+
+    def spilled(self, worker: Worker, spilled: link.Spilled) -> None:
+        cluster = self._cluster
+        for task in filter(None, map(worker.held.get, spilled.keys)):
+            cluster.spilled(task, worker, True)
+            task.group.report.bytes_spilled += task.size
+            cluster.note("spill", task, worker, "memory was short, and it was needed least soon")
+        for task in filter(None, map(worker.held.get, spilled.loaded)):
+            cluster.spilled(task, worker, False)
+
+    def damaged(self, worker: Worker, damaged: link.Damaged) -> None:
+        self._membership.unclaim(worker, damaged.key)
+        task = worker.held.get(damaged.key)
+        if task is not None and task.holders and task.holders[worker] == damaged.copy:
+            self._lose(task, worker, "its copy on disk was damaged")
+
+    def unreachable(self, worker: Worker, key: int) -> None:
+        """The scheduler could not read a copy from a worker that is otherwise alive."""
+        if task := worker.held.get(key):
+            self._unreachable[worker, key] += 1
+            if self._unreachable[worker, key] >= MOST_UNREACHABLE:
+                del self._unreachable[worker, key]
+                self._lose(task, worker, "its copy could not be reached")
+
+    def tick(self, elapsed: float) -> None:
+        """Fails the largest user's work once the whole cluster has been out of room for long."""
+        cluster = self._cluster
+        self._roomless = {t: at for t, at in self._roomless.items() if WAITING <= t.state < DONE}
+        workers = cluster.workers.values()
+        full = workers and all(w.health.out_of_room and not w.assigned for w in workers)
+        self._full_for = self._full_for + elapsed if full else 0.0
+        stuck = self._placement.stuck_on_full_workers()
+        if self._full_for > cluster.settings.full_timeout:
+            self._full_for = cluster.settings.full_timeout - 2
+            jobs = [job for job in cluster.jobs.values() if job.active]
+            largest = max(jobs, key=lambda job: job.held, default=None)
+            reason = f"every worker is out of room: {next(iter(workers)).health.paused}"
+            for task in list(cluster.tasks.values()) if largest else ():
+                if task.group.job is largest and WAITING < task.state <= RUNNING:
+                    self._lifecycle.fail(task, Failure(Cause.NO_ROOM, reason))
+        for task in stuck:
+            if self._roomless_for_long(task):
+                reason = "every worker that it may run on is out of room"
+                self._lifecycle.fail(task, Failure(Cause.NO_ROOM, reason))
+
+    def _roomless_for_long(self, task: Task) -> bool:
+        now = self._cluster.now
+        return now - self._roomless.setdefault(task, now) > self._cluster.settings.full_timeout
+
+    def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
+        options = task.options or Options()
+        if failure.cause is Cause.NO_ROOM:
+            return not self._roomless_for_long(task)
+        if failure.cause is Cause.MEMORY:
+            strict = options.workers and not options.allow_other_workers
+            cluster = self._cluster
+            pool = cluster.find_workers(options.workers) if strict else cluster.workers.values()
+            larger = [each.name for each in pool if each.memory_limit > worker.memory_limit]
+            task.options = replace(options, workers=larger, allow_other_workers=not strict)
+            return bool(larger)
+        task.options = replace(options, retries=options.retries - 1)
+        return options.retries > 0
+
+    def _replaced(self, worker: Worker, task: Task, done: link.Done) -> None:
+        if task.checksum != done.checksum:
+            self._lose(task, worker, "its copy was replaced by a later run")
+
+    def _lose(self, task: Task, worker: Worker, reason: str) -> None:
+        self._transfers.lost(task, worker)
+        self._lifecycle.lose(task, worker, reason)

@@ -1,0 +1,397 @@
+"""Decides where each ready task runs, and when it is sent.
+
+A task with a large input waits in the backlog of the worker that holds it. The rest wait in
+lanes, from which workers take runs of neighbours. A worker is sent only a short window, so
+almost all waiting happens here, where it costs no memory and can be changed.
+"""
+
+from __future__ import annotations
+
+from collections import Counter, deque
+from heapq import heappop, heappush
+from itertools import islice
+
+from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.records import (
+    DONE,
+    QUEUED,
+    RUNNING,
+    WAITING,
+    Lane,
+    Session,
+    Task,
+    Worker,
+)
+from slackwater.limits import KIB, MIB
+from slackwater.protocol.base import KEY_MASK
+from slackwater.protocol.workers import Input, Recall, Run
+
+HOT_USES = 48  # a result is hot when this many tasks want it at once
+WIDELY_HELD = 8
+NEGLIGIBLE = 16 * KIB  # of input: not worth waiting for a particular worker
+LANE_INPUT = 256 * KIB  # smaller hot inputs don't get a lane of their own
+LONGEST_RUN = 48  # of neighbouring tasks that one worker takes from a lane
+SAMPLE = 16  # workers, lanes or sessions looked at for one choice
+MOST_INLINE = 128  # inputs of one task that travel with it
+FILLING = 0.6  # the load past which growing work moves to an emptier, idle worker
+
+
+def order_of(task: Task) -> int:
+    return task.key if task.options is None else task.key - (task.options.priority << 63)
+
+
+def missing_bytes(inputs: tuple[Task, ...], worker: Worker) -> int:
+    held, incoming = worker.held, worker.incoming
+    return sum(
+        each.size
+        for each in inputs
+        if each.key not in held and each.key not in incoming and each.data is None
+    )
+
+
+class Placement:
+    def __init__(self, cluster: Cluster, by_memory: bool) -> None:
+        self._cluster = cluster
+        self.unchecked: deque[Task] = deque()
+        self.idle: dict[Worker, None] = {}  # with a free slot, longest first
+        self.loaded: dict[Worker, None] = {}  # may have more tasks than slots
+        self.hungry: dict[Worker, None] = {}  # may have room in their windows
+        self._by_memory = by_memory
+        self._sharing: dict[Session, None] = {}  # sessions with lanes
+        self._fresh_lanes: dict[Lane, Session] = {}
+        self._parked: list[Task] = []  # no open worker may run them
+        self._active_sessions = 0
+        self._rotation: deque[Worker] = deque()
+
+    def opened(self, worker: Worker) -> None:
+        self.hungry[worker] = None
+        if worker not in self._rotation:
+            self._rotation.append(worker)
+        parked, self._parked = self._parked, []
+        self.place([task for task in parked if task.state == QUEUED and task.worker is None])
+
+    def closed(self, worker: Worker) -> None:
+        """A worker paused, began to retire or left, so its backlog goes elsewhere."""
+        self.idle.pop(worker, None)
+        backlog, worker.backlog = worker.backlog, {}
+        for orders in backlog.values():
+            for order in orders:
+                if task := self.queued_at(order, worker):
+                    self.requeue(task)
+
+    def stuck_on_full_workers(self) -> list[Task]:
+        """Tasks that are tied to workers which are all out of room."""
+        self._parked = [task for task in self._parked if task.state == QUEUED and not task.worker]
+        stuck = []
+        for task in self._parked[:LONGEST_RUN]:
+            allowed = self._cluster.find_workers(task.options.workers) if task.options else []
+            if allowed and all(worker.health.out_of_room for worker in allowed):
+                stuck.append(task)
+        return stuck
+
+    def spread_idle(self) -> None:
+        """Puts the emptiest idle workers first, taking machines in turn."""
+        turn: Counter[str] = Counter()
+        ranked = []
+        for place, worker in enumerate(sorted(self.idle, key=lambda each: round(each.load, 1))):
+            turn[worker.host] += 1
+            ranked.append((worker.load > FILLING / 2, turn[worker.host], place, worker))
+        self.idle = dict.fromkeys(each[-1] for each in sorted(ranked))
+        for session in self._sharing:
+            self._fresh_lanes.update(dict.fromkeys(islice(session.lanes.values(), SAMPLE), session))
+
+    def queued_at(self, order: int, worker: Worker | None) -> Task | None:
+        """Queues are never searched: an entry counts only while its task still agrees."""
+        task = self._cluster.tasks.get(order & KEY_MASK)
+        return task if task is not None and task.state == QUEUED and task.worker is worker else None
+
+    def place(self, tasks: list[Task]) -> None:
+        if len(tasks) >= HOT_USES:
+            for dep, count in Counter(dep for task in tasks for dep in task.deps).items():
+                if count >= HOT_USES and not dep.hot:
+                    self._cluster.mark_hot(dep)
+        for task in tasks:
+            self._place(task)
+
+    def enqueue(self, task: Task, worker: Worker) -> None:
+        task.worker = worker
+        session = task.group.session
+        if (orders := worker.backlog.get(session)) is None:
+            worker.backlog[session] = [order_of(task)]
+        else:
+            heappush(orders, order_of(task))
+        self.hungry[worker] = self.loaded[worker] = None
+
+    def assign(self, task: Task, worker: Worker) -> None:
+        task.state, task.worker = RUNNING, worker
+        assigned = worker.assigned
+        if not assigned:
+            worker.due = self._cluster.now + task.group.seconds
+        assigned[task.key] = task
+        if len(assigned) >= worker.slots:
+            self.idle.pop(worker, None)
+        session = task.group.session
+        self._active_sessions += not session.running
+        session.running += 1
+
+    def unassign(self, task: Task, worker: Worker) -> None:
+        del worker.assigned[task.key]
+        task.state, task.worker = WAITING, None
+        session = task.group.session
+        session.running -= 1
+        self._active_sessions -= not session.running
+        self.hungry[worker] = None
+
+    def stop(self, task: Task) -> None:
+        worker = task.worker
+        assert worker is not None
+        self._cluster.tell(worker, Recall([task.key], stop=True))
+        self.unassign(task, worker)
+
+    def requeue(self, task: Task) -> None:
+        task.state, task.worker, task.unchecked = WAITING, None, len(task.deps)
+        self.unchecked.append(task)
+
+    def dispatch(self) -> None:
+        """Fills every free slot before any window, so that no task queues beside an idle worker."""
+        hungry, self.hungry = self.hungry, {}
+        for worker in hungry:
+            if worker.open and len(worker.assigned) < worker.slots:
+                self._fill(worker, ahead=False)
+                if len(worker.assigned) < worker.slots:
+                    self.idle[worker] = None
+        if self._fresh_lanes:
+            lanes, self._fresh_lanes = self._fresh_lanes, {}
+            for lane, session in lanes.items():
+                self._offer(lane, session, hungry)
+        for worker in hungry:
+            if worker.open:
+                self._fill(worker, ahead=True)
+
+    def _place(self, task: Task) -> None:
+        options, session = task.options, task.group.session
+        largest, hot = None, []
+        for dep in task.deps:
+            if dep.hot:
+                if dep.size >= LANE_INPUT:
+                    hot.append(dep)
+            elif dep.holders and (largest is None or dep.size > largest.size):
+                largest = dep
+        worker = None
+        if options is not None:
+            session.prioritised |= bool(options.priority)
+            if options.workers:
+                allowed = [w for w in self._cluster.find_workers(options.workers) if w.open]
+                if allowed:
+                    worker = self._nearest(task, allowed)
+                elif not options.allow_other_workers:
+                    self._parked.append(task)
+                    return
+        if worker is None and largest is not None and largest.size > NEGLIGIBLE:
+            worker = self._home(task, largest)
+        if (options is not None and options.urgent) or self._is_owed_a_turn(session):
+            worker = worker or (None if self.idle else self._soonest_free(task))
+            if worker is not None:
+                worker.due += task.group.seconds
+                self._send(task, worker, urgent=True)
+                return
+        if worker is not None:
+            self.enqueue(task, worker)
+            return
+        signature = tuple(hot)
+        if (lane := session.lanes.get(signature)) is None:
+            lane = session.lanes[signature] = Lane(signature)
+            self._sharing[session] = None
+        heappush(lane.orders, order_of(task))
+        lane.added += 1
+        self._fresh_lanes[lane] = session
+
+    def _home(self, task: Task, largest: Task) -> Worker | None:
+        """The worker that has most of a task's inputs, unless the task would overfill it."""
+        holders = largest.holders
+        assert holders is not None
+        if len(holders) == 1 and len(task.deps) == 1:
+            worker = next(iter(holders))
+        elif len(holders) > WIDELY_HELD:
+            self._cluster.mark_hot(largest)
+            return None
+        else:
+            local: dict[Worker, int] = {}
+            for dep in task.deps:
+                if dep.holders and not dep.hot:
+                    for holder in islice(dep.holders, WIDELY_HELD):
+                        local[holder] = local.get(holder, 0) + dep.size
+            if len(local) == 1:
+                (worker,) = local
+            else:
+                worker = max(local, key=lambda each: (each.open, local[each], -each.queued))
+        if not worker.open:
+            return None
+        if self.idle and self._by_memory and worker.load > FILLING:
+            freed = sum(dep.size for dep in task.deps if dep.refs == 1)
+            if task.group.size > freed + largest.size // 4:
+                emptiest = min(islice(self.idle, SAMPLE), key=lambda each: each.load)
+                if emptiest.load < worker.load - FILLING / 2:
+                    self._cluster.note("place", task, emptiest, f"{worker.name} is filling up")
+                    del self.idle[emptiest]
+                    return emptiest
+        return worker
+
+    def _nearest(self, task: Task, workers: list[Worker]) -> Worker:
+        rate, seconds = self._cluster.network_rate, task.group.seconds
+        return min(
+            workers,
+            key=lambda w: missing_bytes(task.deps, w) / rate + w.queued * seconds / w.slots,
+        )
+
+    def _is_owed_a_turn(self, session: Session) -> bool:
+        others = self._active_sessions - bool(session.running)
+        return others > 0 and session.running < max(self._cluster.slots // (others + 1), 1) + 8
+
+    def _soonest_free(self, task: Task) -> Worker | None:
+        rotation, sample = self._rotation, []
+        for _ in range(min(len(rotation), 2 * SAMPLE)):
+            if (worker := rotation.popleft()).alive:
+                rotation.append(worker)
+                if worker.open:
+                    sample.append(worker)
+        now, rate = self._cluster.now, self._cluster.network_rate
+        # A task that is overdue is likely to stay so for as long again.
+        return min(
+            sample,
+            key=lambda w: abs(w.due - now) + missing_bytes(task.deps, w) / rate,
+            default=None,
+        )
+
+    def _offer(self, lane: Lane, session: Session, hungry: dict[Worker, None]) -> None:
+        """Shows a lane to idle workers, those that have its inputs first."""
+        if lane.hot and (holders := lane.hot[0].holders):
+            fewer, more = sorted((holders, self.idle), key=len)
+            for worker in list(islice((w for w in fewer if w in more), len(lane.orders))):
+                self._take_run(lane, session, worker)
+                self._fill(worker, ahead=False)
+                hungry[worker] = None
+        while lane.orders and self.idle:
+            worker = next(iter(self.idle))
+            if not self._is_worth_joining(lane, worker):
+                break
+            self._take_run(lane, session, worker)
+            self._fill(worker, ahead=False)
+            hungry[worker] = None
+
+    def _is_worth_joining(self, lane: Lane, worker: Worker) -> bool:
+        """Whether a lane's tasks would wait longer for its holders than its inputs take to copy."""
+        missing = missing_bytes(lane.hot, worker)
+        head = self._cluster.tasks.get(lane.orders[0] & KEY_MASK)
+        if missing < MIB or head is None:
+            return True
+        holders = min((each.holders or {} for each in lane.hot), key=len)
+        sample = [each for each in islice(holders, SAMPLE) if each.open]
+        if not sample:
+            return True
+        now = self._cluster.now
+        wait = min(abs(each.due - now) + len(each.assigned) * head.group.seconds for each in sample)
+        wait += len(lane.orders) * head.group.seconds / len(holders)
+        return wait > missing / self._cluster.network_rate
+
+    def _take_run(self, lane: Lane, session: Session, worker: Worker) -> None:
+        orders, workers = lane.orders, len(self._cluster.workers)
+        for _ in range(min(max(lane.added // workers, 1), LONGEST_RUN, len(orders))):
+            if task := self.queued_at(heappop(orders), None):
+                self.enqueue(task, worker)
+        if not orders and session.lanes.get(lane.hot) is lane:
+            del session.lanes[lane.hot]
+            if not session.lanes:
+                del self._sharing[session]
+
+    def _choose_lane(self, session: Session, worker: Worker) -> Lane | None:
+        """The earliest lane whose inputs are here; failing that, the one shortest of workers."""
+        lanes = list(islice(session.lanes.values(), SAMPLE))
+        if len(lanes) > 1:
+            lanes.sort(key=lambda lane: lane.orders[0])
+            top = lanes[0].orders[0] >> 63
+            lanes = [lane for lane in lanes if lane.orders[0] >> 63 == top]
+        for lane in lanes:
+            if all(each.key in worker.held and each.key not in worker.on_disk for each in lane.hot):
+                return lane
+        if len(worker.assigned) >= worker.slots:
+            # A busy worker only queues for inputs that are already on their way.
+            lanes = [lane for lane in lanes if self._is_expecting(worker, lane)] or [
+                lane for lane in lanes if len(lane.orders) > 2 * len(self._cluster.workers)
+            ]
+        lanes = [lane for lane in lanes if self._is_worth_joining(lane, worker)]
+        return max(
+            lanes,
+            key=lambda lane: len(lane.orders) / (1 + len(lane.hot[0].holders or ())),
+            default=None,
+        )
+
+    def _is_expecting(self, worker: Worker, lane: Lane) -> bool:
+        latest = next(reversed(worker.assigned.values()))
+        return all(each in latest.deps for each in lane.hot)
+
+    def _fill(self, worker: Worker, ahead: bool) -> None:
+        assigned, backlog = worker.assigned, worker.backlog
+        while ahead or len(assigned) < worker.slots:
+            session = self._next_session(worker)
+            if session is None:
+                return
+            orders = backlog[session]
+            task = self.queued_at(orders[0], worker)
+            if task is not None and len(assigned) >= worker.slots * task.group.depth:
+                return
+            heappop(orders)
+            if not orders:
+                del backlog[session]
+            if task is not None:
+                self._send(task, worker, urgent=False)
+
+    def _next_session(self, worker: Worker) -> Session | None:
+        """The session with the fewest tasks out that has one in this worker's backlog."""
+        backlog, sharing = worker.backlog, self._sharing
+        if len(backlog) == 1:
+            (session,) = backlog
+            if not sharing or (
+                len(sharing) == 1 and session in sharing and not session.prioritised
+            ):
+                return session
+        elif not backlog and not sharing:
+            return None
+        candidates = [*islice(backlog, SAMPLE), *islice(sharing, SAMPLE)]
+        for session in sorted(candidates, key=lambda each: each.running):
+            while session.lanes and (session not in backlog or session.prioritised):
+                lane = self._choose_lane(session, worker)
+                if lane is None:
+                    break
+                if session in backlog and lane.orders[0] >> 63 >= backlog[session][0] >> 63:
+                    break
+                sharing[session] = sharing.pop(session)
+                self._take_run(lane, session, worker)
+            if session in backlog:
+                return session
+        return None
+
+    def _send(self, task: Task, worker: Worker, urgent: bool) -> None:
+        inputs = []
+        inline = len(task.deps) <= MOST_INLINE
+        for dep in task.deps:
+            if dep.state != DONE:
+                self.requeue(task)
+                return
+            data = dep.data if inline else None
+            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, data))
+        self.assign(task, worker)
+        group = task.group
+        run = Run(
+            task.key,
+            order_of(task),
+            task.payload,
+            inputs,
+            task.steps,
+            group.size,
+            group.scratch,
+            group.writes_inputs,
+            task.dependents[-1].key if task.dependents and not task.holds else 0,
+            urgent,
+        )
+        self._cluster.tell(worker, run)
