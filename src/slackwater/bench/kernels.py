@@ -103,8 +103,8 @@ def query(index: int, table: Words, seed: int, pace: float = 0.0) -> Words:
 
 
 def traced_query(
-    index: int, table: Words, model: Words, seed: int, pace: float = 0.0
+    index: int, table: Words, other: Words, model: Words, seed: int, pace: float = 0.0
 ) -> tuple[Words, str, float]:
     """Also says which node ran it, and when."""
     node, started = os.environ.get(NODE_VARIABLE, str(os.getpid())), time.time()
-    return summary(query(index, table, seed, pace), model), node, started
+    return summary(query(index, table, seed, pace), other, model), node, started

@@ -61,7 +61,7 @@ class Sort(FrameJob):
     def compute(self) -> bytes:
         parts = self.for_each_node(6)
         trades = dd.from_map(read_trades, range(parts), seed=self.size.seed, parts=parts)
-        trades = trades.set_index("time")
+        trades = trades.set_index("time", upsample=10)  # or partitions are far from even
         trades["below_peak"] = trades.price.rolling(50, min_periods=1).max() - trades.price
         return as_bytes(trades.groupby("venue").below_peak.agg(["sum", "count"]).compute())
 

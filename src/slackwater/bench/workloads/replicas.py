@@ -52,7 +52,8 @@ class Waves(Workload):
 class HotKeys(Workload):
     """More hot tables than a node holds, unequally popular, and a new model every round.
 
-    The second most popular table goes unused for the middle third of the rounds.
+    Each query reads two tables, so that placing tasks well can't spare a node the choice of what
+    to keep. The second most popular table goes unused for the middle third of the rounds.
     """
 
     default_size = Size(pace=0.05)
@@ -66,16 +67,16 @@ class HotKeys(Workload):
         super().__init__(size)
         self.visits: dict[str, list[tuple[float, list[str]]]] = defaultdict(list)
 
-    def rounds(self) -> list[dict[int, int]]:
-        """For each round, the table that each query reads, by the query's number."""
+    def rounds(self) -> list[dict[int, list[int]]]:
+        """For each round, the two tables that each query reads, by the query's number."""
         rng, count = random.Random(self.size.seed), max(3, self.scaled(12))
         length, rounds = self.size.nodes * self.QUERIES_A_NODE, []
         for number in range(count):
             weights = [1 / (rank + 1) for rank in range(self.TABLES)]
             if count <= 3 * number < 2 * count:
                 weights[self.QUIET_TABLE] = 0
-            tables = rng.choices(range(self.TABLES), weights, k=length)
-            rounds.append(dict(enumerate(tables, number * length)))
+            pairs = [rng.choices(range(self.TABLES), weights, k=2) for _ in range(length)]
+            rounds.append(dict(enumerate(pairs, number * length)))
         return rounds
 
     def run(self, client: Client) -> str:
@@ -86,23 +87,24 @@ class HotKeys(Workload):
         for number, queries in enumerate(self.rounds()):
             time.sleep(self.GAP_SECONDS if number else 0)
             model = client.submit(kernels.fit, MODEL_BYTES, statistics)
-            read = [tables[table] for table in queries.values()]
+            read = [[tables[pair[side]] for pair in queries.values()] for side in (0, 1)]
             results = client.gather(
-                client.map(traced_query, list(queries), read, model=model, seed=seed, pace=pace)
+                client.map(traced_query, list(queries), *read, model=model, seed=seed, pace=pace)
             )
             statistics = kernels.total_of([answer for answer, _, _ in results])
-            for table, (_, node, started) in zip(queries.values(), results, strict=True):
-                self.visits[node].append((started, [f"table-{table}", f"model-{number}"]))
+            for pair, (_, node, started) in zip(queries.values(), results, strict=True):
+                keys = {f"model-{number}", *(f"table-{table}" for table in pair)}
+                self.visits[node].append((started, sorted(keys)))
         return digest(statistics.tobytes())
 
     def reference(self) -> str:
         seed = self.size.seed
         tables = [noise(TABLE_BYTES, seed, 4, i) for i in range(self.TABLES)]
 
-        def play(queries: list[tuple[int, int]], model: Words) -> Words:
+        def play(queries: list[tuple[int, list[int]]], model: Words) -> Words:
             def answer(position: int) -> Words:
-                index, table = queries[position]
-                return traced_query(index, tables[table], model, seed)[0]
+                index, (first, second) = queries[position]
+                return traced_query(index, tables[first], tables[second], model, seed)[0]
 
             return total_over(len(queries), answer)
 
