@@ -33,6 +33,7 @@ from slackwater.protocol.clients import (
     ClientWelcome,
     Collect,
     Collected,
+    Delivered,
     Failed,
     Goodbye,
     JobFailed,
@@ -139,8 +140,7 @@ def test_what_was_not_applied_is_sent_again(scheduler, client, background):
 
     scheduler.welcome = ClientWelcome(2, 3, [])
     scheduler.hang_up()
-    while len(scheduler.hellos) < 3:
-        time.sleep(0.01)
+    assert scheduler.expect(Delivered).results == [(kept[1].id, inline(0, -2).checksum)]
     assert scheduler.hellos[2].superseded == [1]
 
 

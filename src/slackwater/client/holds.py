@@ -8,6 +8,7 @@ from collections.abc import Callable, Hashable, Iterable
 from concurrent.futures import CancelledError
 
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.clients import Value
 
 Watcher = Callable[[], object]
 
@@ -23,10 +24,11 @@ class Hold(weakref.ref[Lease]):
     """Outlives its lease, and a weak reference is dead before its callback runs, so no thread
     can pick up a key that is on its way to being released."""
 
-    __slots__ = ("failure", "id", "keys", "status", "watchers")
+    __slots__ = ("checksum", "failure", "id", "keys", "status", "watchers")
     id: int
     keys: tuple[Hashable, ...]  # more than one where a graph has aliases
     status: str
+    checksum: int  # of the generation that the user has been given; 0 before that
     failure: Failure | Exception | None
     watchers: list[Watcher] | None
 
@@ -59,7 +61,7 @@ class Holds:
                 if lease is None:
                     lease = Lease()
                     by_id[id] = lease.hold = hold = Hold(lease, dropped)
-                    hold.id, hold.keys, hold.status = id, (), "pending"
+                    hold.id, hold.keys, hold.status, hold.checksum = id, (), "pending", 0
                     hold.failure = hold.watchers = None
                 leases.append(lease)
         return leases
@@ -126,6 +128,16 @@ class Holds:
                         hold.watchers = None
         for watcher in watchers:
             watcher()
+
+    def deliver(self, values: list[Value]) -> None:
+        for value in values:
+            if (hold := self._by_id.get(value.key)) is not None:
+                hold.checksum = value.checksum
+        self.end(value.key for value in values)
+
+    def delivered(self) -> list[tuple[int, int]]:
+        with self._lock:
+            return [(id, hold.checksum) for id, hold in self._by_id.items() if hold.checksum]
 
     def end_all(self, failure: Exception) -> None:
         with self._lock:

@@ -54,7 +54,6 @@ def collect(
             if len(ids) == 1:
                 session.holds.end(ids, values)
             raise as_exception(values)
-        session.holds.end(ids)
         if missing := _missing(values, fetched):
             started = time.monotonic()
             link.run(link.transfers.fetch(missing, fetched), deadline.left())

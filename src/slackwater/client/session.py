@@ -17,7 +17,7 @@ from concurrent.futures import CancelledError
 from concurrent.futures import Future as Reply
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from typing import Any, ClassVar
+from typing import Any, ClassVar, TypeVar
 
 import msgspec
 
@@ -32,6 +32,7 @@ from slackwater.protocol.clients import (
     Change,
     Collect,
     Collected,
+    Delivered,
     Failed,
     Finished,
     JobFailed,
@@ -48,12 +49,13 @@ KEYS_PER_MESSAGE = 100_000
 KEY_BYTES = 9
 UNNUMBERED = 0
 
+T = TypeVar("T")
 Uploads = Sequence[tuple[int, Serialized]]
 
 
 @dataclass(slots=True)
 class Outgoing:
-    message: Change | Collect | Ask
+    message: Change | Collect | Delivered | Ask
     size: int
     reply: Reply[Any] | None = None
     uploads: Uploads = ()
@@ -61,7 +63,7 @@ class Outgoing:
     values: list[Value] = field(default_factory=list)
 
 
-def pieces(keys: list[int]) -> Iterator[list[int]]:
+def pieces(keys: list[T]) -> Iterator[list[T]]:
     return (keys[at : at + KEYS_PER_MESSAGE] for at in range(0, len(keys), KEYS_PER_MESSAGE))
 
 
@@ -200,7 +202,9 @@ class Session:
         if not self._acknowledged <= seq <= self._seq:
             return False
         self._acknowledge(seq)
-        self._unsent = deque([*self._unacknowledged, *self._requests.values()])
+        seen = [Delivered(piece) for piece in pieces(self.holds.delivered())]
+        reminders = [Outgoing(message, _size_of(message)) for message in seen]
+        self._unsent = deque([*self._unacknowledged, *reminders, *self._requests.values()])
         for item in self._unsent:
             item.uploaded = False
             item.values = []
@@ -280,13 +284,14 @@ class Session:
             dropped.clear()
 
     def _enqueue(self, item: Outgoing) -> None:
-        if isinstance(item.message, Change):
-            item.message.seq = self._seq = self._seq + 1
-            self._unacknowledged.append(item)
-        elif item.reply is None:
-            self._requests.pop(item.message.request, None)
-        else:
-            self._requests[item.message.request] = item
+        match item.message:
+            case Change() as change:
+                change.seq = self._seq = self._seq + 1
+                self._unacknowledged.append(item)
+            case Collect(request, []):
+                self._requests.pop(request, None)
+            case Collect(request) | Ask(request):
+                self._requests[request] = item
         self._unsent.append(item)
 
     def _acknowledge(self, seq: int) -> None:
@@ -308,5 +313,7 @@ class Session:
         item.values += message.values
         if message.failure is not None or not message.more:
             del self._requests[message.request]
+            if message.failure is None:
+                self.holds.deliver(item.values)
             assert item.reply is not None
             item.reply.set_result(message.failure or item.values)
