@@ -45,10 +45,10 @@ def pickled(function):
     """By value, because the task process can't import the tests."""
     module = sys.modules[function.__module__]
     if not hasattr(module, "pytest"):
-        return cloudpickle.dumps(function)
+        return serialize(function).tobytes()
     cloudpickle.register_pickle_by_value(module)
     try:
-        return cloudpickle.dumps(function)
+        return serialize(function).tobytes()
     finally:
         cloudpickle.unregister_pickle_by_value(module)
 

@@ -105,6 +105,18 @@ def test_a_hidden_memory_error_does_not_change_the_answer(worker, name):
     assert any(need.failed for need in worker.needs())
 
 
+def test_waiting_for_a_thread_that_ran_short_does_not_hang(worker):
+    def wait():
+        import queue
+        import threading
+
+        answers = queue.Queue()
+        threading.Thread(target=lambda: answers.put(len(bytearray(40 * MIB)))).start()
+        return answers.get()
+
+    assert worker.run(wait) == 40 * MIB
+
+
 def test_a_deliberate_probe_ends_sensibly(worker):
     assert worker.run(lambda: swallow(lambda: np.empty(1000 * GIB))) == "fallback"
     assert worker.run(lambda: swallow(lambda: bytearray(1000 * GIB))) == "fallback"

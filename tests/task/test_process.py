@@ -92,6 +92,15 @@ def test_stop_signals_are_ignored_but_children_obey_them(worker):
     assert worker.run(stop_a_child) == -signal.SIGTERM
 
 
+def test_a_forked_child_cannot_answer_for_the_task(worker):
+    def fork():
+        if child := os.fork():
+            os.waitpid(child, 0)
+        return "parent" if child else "child"
+
+    assert [worker.run(fork), worker.run(lambda: "next")] == ["parent", "next"]
+
+
 def test_it_dies_with_its_worker(tmp_path):
     code = f"""
 import os, time

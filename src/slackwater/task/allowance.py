@@ -42,6 +42,11 @@ class Allowance:
         return self._lifts > 0
 
     @property
+    def is_busy(self) -> bool:
+        """Whether an exception thrown in from outside could break an import or the link."""
+        return self.is_lifted or self._link.in_use > 0
+
+    @property
     def is_answered(self) -> bool:
         """False between tasks and in forked children, where there is nobody to ask."""
         return self._link.task is not None

@@ -110,7 +110,12 @@ class Execution:
         load, placed = self._kit.inputs.load, self._placed
         values = {position: load(placed[position]) for position in step.inputs}
         self._doing = ""
-        return step.run(self._carried, values)
+        hooks = self._kit.hooks
+        try:
+            hooks.thread_starved, hooks.in_step = False, True
+            return step.run(self._carried, values)
+        finally:
+            hooks.in_step = False
 
     def _stage(self, positions: list[int]) -> None:
         """Swaps the inputs in place for those of the next step."""
@@ -154,8 +159,13 @@ class Execution:
                     return outcome  # it coped with all that this worker can give
                 raise _Failed(failure)
             outcome = None  # type: ignore[assignment]
-            if may_spoil and (self._mark is None or fingerprint(self._carried) != self._mark):
+            if may_spoil and not self._carried_is_intact():
                 raise _StartOver
+
+    def _carried_is_intact(self) -> bool:
+        if self._mark is None or self._kit.hooks.thread_starved:  # other threads may still run
+            return False
+        return fingerprint(self._carried) == self._mark
 
     def _find_memory(self, peak: int, wanted: int) -> bool:
         """Whether another try would have more room than the last."""

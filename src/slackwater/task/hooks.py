@@ -6,6 +6,7 @@ import _posixsubprocess
 import ctypes
 import importlib._bootstrap
 import os
+import signal
 import sys
 import threading
 import time
@@ -25,6 +26,7 @@ IMPORT_STRIDE = 8 * MIB
 RESTORED_SCRATCH = 16 * MIB  # most of a task's headroom that is asked for again after imports
 
 _STANDARD_LIBRARY = os.path.dirname(os.__file__)
+_THREAD_STARVED = signal.SIGRTMIN + 3
 _SPAWN_EVENTS = frozenset({"os.fork", "os.forkpty", "os.posix_spawn", "os.system"})
 _EVENTS = _SPAWN_EVENTS | {"mmap.__new__"}
 
@@ -33,7 +35,10 @@ class Hooks:
     def __init__(self, allowance: Allowance, watch: ShortageWatch) -> None:
         self.import_seconds = 0.0
         self.import_failed = False  # for want of memory, so a library may be half set up
-        self.unguarded = False
+        self.in_step = False
+        self.thread_starved = False  # during the latest step
+        self._unguarded = False
+        self._main_thread = threading.get_ident()
         self._allowance = allowance
         self._watch = watch
         self._scratch = 0  # the running task's headroom before its first import
@@ -64,15 +69,33 @@ class Hooks:
         _posixsubprocess.fork_exec = spawn
         threading.Thread.start = start  # type: ignore[method-assign, assignment]
         sys.addaudithook(audit)
+        threading.excepthook = self._on_thread_error
+        signal.signal(_THREAD_STARVED, self._interrupt_step)
 
     def begin_task(self) -> None:
         self.import_seconds = 0.0
-        self.unguarded = self._refused = False
+        self._unguarded = self._refused = False
         self._scratch = 0
 
+    def _on_thread_error(self, details: threading.ExceptHookArgs) -> None:
+        """A step may be waiting for a thread that has died of a shortage, so it is stopped."""
+        if not isinstance(details.exc_value, MemoryError) or not self.in_step:
+            threading.__excepthook__(details)
+            return
+        self._watch.record(0)
+        self.thread_starved = True
+        while self.in_step and self.thread_starved:
+            signal.pthread_kill(self._main_thread, _THREAD_STARVED)
+            time.sleep(0.05)
+
+    def _interrupt_step(self, *_: object) -> None:
+        if self.in_step and self.thread_starved and not self._allowance.is_busy:
+            self.in_step = False
+            raise MemoryError("a thread that the task started ran out of memory")
+
     def _announce_unguarded(self) -> None:
-        if not self.unguarded:
-            self.unguarded = True
+        if not self._unguarded:
+            self._unguarded = True
             self._allowance.grow(0, unguarded=True)
 
     def _import(self, load: Callable[[ModuleSpec], Any], spec: ModuleSpec) -> Any:

@@ -20,6 +20,7 @@ class Link:
         self.lock = RLock()
         self.task: int | None = None  # the running task's key; the worker listens only then
         self.seconds_waited = 0.0
+        self.in_use = 0  # sends and questions that are under way
         self._descriptor = descriptor
         self._reader = open(descriptor, "rb", closefd=False)  # noqa: SIM115
         self._encode = msgspec.msgpack.Encoder().encode
@@ -30,11 +31,14 @@ class Link:
         body = self._encode(message)
         frame = len(body).to_bytes(4, "little") + body
         with self.lock:
+            self.in_use += 1
             try:
                 while frame:
                     frame = frame[os.write(self._descriptor, frame) :]
             except ConnectionError:
                 os._exit(0)
+            finally:
+                self.in_use -= 1
 
     def receive(self, make_room: Callable[[int], None]) -> ToSlot:
         """Calls `make_room` with the frame's size before reading it."""
@@ -44,8 +48,12 @@ class Link:
 
     def ask(self, need: FromSlot, make_room: Callable[[int], None]) -> Granted:
         started = time.perf_counter()
-        self.send(need)
-        answer = self.receive(make_room)
+        self.in_use += 1
+        try:
+            self.send(need)
+            answer = self.receive(make_room)
+        finally:
+            self.in_use -= 1
         if not isinstance(answer, Granted):
             raise RuntimeError(f"the worker answered {need} with {type(answer).__name__}")
         self.seconds_waited += time.perf_counter() - started

@@ -21,7 +21,8 @@ _MARK = id(())  # harmless as `args`, should another thread take the object as i
 _RAISE = opcode.opmap["RAISE_VARARGS"]
 _SYMPTOMS = (  # how C libraries put it, which is all there is to go by in another thread
     r"(?i)can't start new thread|failed to launch worker thread|bad_alloc|allocation (error|fail)"
-    r"|(out of|not enough|insufficient|(cannot|can't|could not|failed to|unable to) allocate) memory"
+    r"|(out of|not enough|insufficient) memory"
+    r"|(cannot|can't|could not|failed to|unable to) allocate memory"
 )
 
 
