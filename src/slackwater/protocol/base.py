@@ -76,3 +76,4 @@ class Rejected(Message):
     """The scheduler's last word to a peer that it will not take."""
 
     reason: str
+    final: bool = True  # or else the peer should try again

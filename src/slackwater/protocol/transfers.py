@@ -28,3 +28,4 @@ class PutDone(Message):
 
 
 ABSENT = -1
+BUSY = -2  # sent each second while a slow disk is read; the real Blob follows

@@ -38,7 +38,9 @@ class _Targets:
 
     def choose(self, task: Task, count: int, hosts: set[str]) -> list[Worker]:
         """Workers that lack a result, on machines other than `hosts` where there are any."""
-        seen, chosen, nearby = [], [], []
+        seen = []
+        chosen: list[Worker] = []
+        nearby: list[Worker] = []
         while self._heap and len(chosen) < count and len(nearby) < count + 128:
             seen.append(heappop(self._heap))
             worker = seen[-1][2]

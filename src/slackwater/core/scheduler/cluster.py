@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter, deque
+from collections.abc import Callable
 from heapq import nlargest
 
 from slackwater.core.scheduler.records import Job, Session, Task, Worker
@@ -37,6 +38,7 @@ class Cluster:
         self.totals = Totals()
         self.longest_cycle = self.longest_stall = 0.0  # timed by the driver
         self.decisions: deque[tuple[float, str, str, str, str]] = deque(maxlen=REMEMBERED_DECISIONS)
+        self.on_decision: Callable[[str, str, str], None] = lambda action, worker, reason: None
         self.worker_mail: dict[Worker, None] = {}
         self.client_mail: dict[Session, None] = {}
         self._least_large = 0
@@ -57,6 +59,8 @@ class Cluster:
     def note(self, action: str, task: Task | None, worker: Worker | None, reason: str) -> None:
         names = task.name if task else "", worker.name if worker else ""
         self.decisions.append((self.now, action, *names, reason))
+        if task is None:
+            self.on_decision(action, names[1], reason)
 
     def find_workers(self, names: list[str]) -> list[Worker]:
         """The workers that have these names, addresses or hosts."""

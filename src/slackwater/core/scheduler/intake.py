@@ -120,7 +120,8 @@ class Intake:
             self._let_go(self._session(value), task.key)
         elif fact == Fact.DETACHED and value:
             self._detach(task, record=False)
-        elif fact == Fact.DETACHED and self._detached.pop(task.key, None):
+        elif fact == Fact.DETACHED and task.key in self._detached:
+            del self._detached[task.key]
             self._lifecycle.let_go(task)
         elif fact == Fact.DELIVERED:
             task.delivered = True

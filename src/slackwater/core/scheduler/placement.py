@@ -266,7 +266,10 @@ class Placement:
     def _offer(self, lane: Lane, session: Session, hungry: dict[Worker, None]) -> None:
         """Shows a lane to idle workers, those that have its inputs first."""
         if lane.hot and (holders := lane.hot[0].holders):
-            fewer, more = sorted((holders, self.idle), key=len)
+            idle = self.idle.keys()
+            fewer, more = (
+                (holders.keys(), idle) if len(holders) < len(idle) else (idle, holders.keys())
+            )
             for worker in list(islice((w for w in fewer if w in more), len(lane.orders))):
                 self._take_run(lane, session, worker)
                 self._fill(worker, ahead=False)

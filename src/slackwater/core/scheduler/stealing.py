@@ -44,7 +44,8 @@ class Stealing:
             self._placement.requeue(task)
 
     def _victims(self) -> list[Worker]:
-        loaded, victims = self._placement.loaded, []
+        loaded = self._placement.loaded
+        victims: list[Worker] = []
         while loaded and not victims:
             for worker in list(islice(loaded, SAMPLE)):
                 if worker.alive and worker.queued > worker.slots:

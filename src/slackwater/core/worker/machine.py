@@ -5,6 +5,8 @@ from __future__ import annotations
 
 from signal import SIGBUS, SIGSEGV
 
+from msgspec.structs import replace
+
 from slackwater.core.worker.admission import LEAST_GRANT, Admission
 from slackwater.core.worker.effects import Busy, Copy, Effect, Exit, Install
 from slackwater.core.worker.extents import whole_pages
@@ -186,7 +188,7 @@ class WorkerMachine:
         health.overhead, health.task_memory = ledger.overhead, ledger.allowances
         health.on_disk = store.disk.used
         health.spilled, health.read_back = store.spilled, store.read_back
-        return health.__copy__()
+        return replace(health)
 
     def _excess(self, share: float) -> int:
         """Bytes past a share of usable memory, counting the grants that tasks have needed."""

@@ -1,0 +1,75 @@
+"""Both ends of a Get: asking for results, and answering with them."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable
+from typing import TypeVar
+
+import xxhash
+from msgspec.msgpack import Decoder
+
+from slackwater.limits import KIB, MIB, STALL_SECONDS
+from slackwater.net.channel import Channel
+from slackwater.protocol.base import as_checksum
+from slackwater.protocol.transfers import ABSENT, BUSY, Blob
+
+T = TypeVar("T")
+
+REQUEST_BYTES = 64 * KIB
+_PIECE_BYTES = 2 * MIB
+_HELD_BACK = 256  # bytes of each piece, trickled out one a second while the next is awaited
+_BLOB = Decoder(Blob)
+
+
+async def is_coming(channel: Channel, size: int) -> bool:
+    """Reads the answer for one result. If it is True, the result's bytes follow."""
+    answer = BUSY
+    while answer == BUSY:
+        async with asyncio.timeout(STALL_SECONDS):
+            answer = (await channel.receive(_BLOB, KIB)).size
+    if answer not in (size, ABSENT):
+        raise ConnectionError(f"{channel.peer_host} sent {answer} bytes, not {size}")
+    return answer != ABSENT
+
+
+async def receive_result(channel: Channel, view: memoryview, checksum: int) -> bool:
+    """Fills `view` with the next result. False if it is absent or fails its checksum."""
+    if not await is_coming(channel, len(view)):
+        return False
+    digest = xxhash.xxh3_64()
+    for start in range(0, len(view), _PIECE_BYTES):
+        with view[start : start + _PIECE_BYTES] as piece:
+            await channel.receive_into(piece)
+            digest.update(piece)
+    return as_checksum(digest.intdigest()) == checksum
+
+
+async def send_slowly(channel: Channel, size: int, pieces: AsyncIterator[memoryview]) -> None:
+    """Sends a result from a source that may be slow, without ever looking dead.
+
+    A source that yields nothing at all is reported as absent.
+    """
+    held = bytearray()
+    started = False
+
+    async def patiently(step: Awaitable[T]) -> T:
+        future = asyncio.ensure_future(step)
+        while not (await asyncio.wait([future], timeout=1))[0]:
+            if not started:
+                channel.send(Blob(BUSY))
+            elif held:
+                channel.write(bytes([held.pop(0)]))
+        return future.result()
+
+    while (piece := await patiently(anext(pieces, None))) is not None:
+        if not started:
+            channel.send(Blob(size))
+            started = True
+        channel.write(bytes(held))
+        await channel.send_bytes(piece[:-_HELD_BACK])
+        held[:] = piece[-_HELD_BACK:]
+    if started:
+        channel.write(bytes(held))
+    else:
+        channel.send(Blob(ABSENT))

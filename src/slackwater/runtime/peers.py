@@ -1,0 +1,114 @@
+"""A worker's data links: serving its results to others, and fetching theirs."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections import deque
+from collections.abc import Callable
+
+from msgspec.msgpack import Decoder
+
+from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.store import Store
+from slackwater.limits import MIB
+from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
+from slackwater.net.channel import Channel
+from slackwater.net.links import Pool, Purpose
+from slackwater.protocol.transfers import ABSENT, Blob, Get
+from slackwater.runtime.arena import Arena
+from slackwater.runtime.rates import Rate
+from slackwater.runtime.spill import Damaged, SpillFile
+
+PEERS_AT_ONCE = 8
+IDLE_LINKS = 24
+BATCH_RESULTS = 64
+BATCH_BYTES = 8 * MIB
+_GET = Decoder(Get)
+
+
+class Peers:
+    def __init__(
+        self,
+        store: Store,
+        arena: Arena,
+        spill: SpillFile,
+        scheduler: str,
+        token: str,
+        changed: Callable[[], None],
+    ) -> None:
+        self.rate = Rate()
+        self._store = store
+        self._arena = arena
+        self._spill = spill
+        self._scheduler = scheduler
+        self._changed = changed
+        self._pool = Pool(token, IDLE_LINKS)
+        self._turns = asyncio.Semaphore(PEERS_AT_ONCE)
+        self._queues: dict[str, tuple[deque[Copy], asyncio.Task[None]]] = {}
+
+    def fetch(self, copy: Copy, address: str) -> None:
+        if address not in self._queues:
+            self._queues[address] = deque(), asyncio.create_task(self._fetch_all(address))
+        self._queues[address][0].append(copy)
+
+    async def serve(self, channel: Channel, purpose: Purpose) -> None:
+        while purpose is Purpose.DATA:
+            for key, checksum in (await channel.receive(_GET, REQUEST_BYTES)).wanted:
+                if (copy := self._store.lend(key, checksum)) is None:
+                    channel.send(Blob(ABSENT))
+                    continue
+                try:
+                    await self._send(channel, copy)
+                except Damaged:
+                    self._store.damaged(copy)
+                    raise
+                finally:
+                    self._store.returned(copy)
+                    self._changed()
+
+    async def _send(self, channel: Channel, copy: Copy) -> None:
+        if not copy.ready:
+            async with contextlib.aclosing(self._spill.stream(copy)) as pieces:
+                await send_slowly(channel, copy.size, pieces)
+            return
+        channel.send(Blob(copy.size))
+        if copy.data is None:
+            await channel.send_bytes(self._arena.view(copy.offset, copy.size))
+        else:
+            await channel.send_bytes(memoryview(copy.data))
+
+    async def _fetch_all(self, address: str) -> None:
+        queue, fresh = self._queues[address][0], False
+        while queue:
+            reused = False
+            try:
+                target = address or self._scheduler
+                async with self._turns, self._pool.channel(target, fresh=fresh) as channel:
+                    reused, fresh = channel.reused, False
+                    await self._fetch_some(channel, address, queue)
+            except OSError as error:
+                # The peer may have closed a pooled link as idle just as it was used.
+                fresh = reused and isinstance(error, ConnectionError)
+                while queue and not fresh:
+                    self._store.fetched(queue.popleft(), address, intact=False)
+                self._changed()
+        del self._queues[address]
+
+    async def _fetch_some(self, channel: Channel, address: str, queue: deque[Copy]) -> None:
+        batch: list[Copy] = []
+        size = 0
+        for copy in queue:
+            if len(batch) == BATCH_RESULTS or size > BATCH_BYTES:
+                break
+            batch.append(copy)
+            size += copy.size
+        channel.send(Get([(copy.key, copy.checksum) for copy in batch]))
+        for copy in batch:
+            began, view = time.monotonic(), self._arena.view(copy.offset, copy.size)
+            intact = await receive_result(channel, view, copy.checksum)
+            if intact:
+                self.rate.add(copy.size, time.monotonic() - began)
+            self._store.fetched(queue.popleft(), address, intact)
+            self._changed()

@@ -1,0 +1,122 @@
+"""Starts, measures and ends task processes."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+
+from msgspec.msgpack import Decoder
+
+from slackwater.limits import PAGE
+from slackwater.net.channel import Channel, wrap
+from slackwater.protocol.slots import FromSlot, ToSlot
+
+_FROM_SLOT: Decoder[FromSlot] = Decoder(FromSlot)
+
+
+def _read(path: str) -> bytes:
+    try:
+        with open(path, "rb", buffering=0) as file:
+            return file.read(1 << 16)
+    except OSError:  # the process has ended
+        return b""
+
+
+def anonymous_memory(pid: int) -> int:
+    pages = _read(f"/proc/{pid}/statm").split()
+    return (int(pages[1]) - int(pages[2])) * PAGE if pages else 0
+
+
+def shared_memory(pid: int) -> int:
+    found = _read(f"/proc/{pid}/status").partition(b"RssShmem:")[2].split(None, 1)
+    return int(found[0]) << 10 if found else 0
+
+
+def process_tree(pid: int) -> Iterator[int]:
+    yield pid
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            for child in _read(f"/proc/{pid}/task/{thread}/children").split():
+                yield from process_tree(int(child))
+
+
+class TaskProcess:
+    """Starts once its predecessor's memory is gone. After `kill`, it reports nothing."""
+
+    def __init__(
+        self,
+        arguments: list[str],
+        arena: int,
+        environment: dict[str, str],
+        predecessor: TaskProcess | None,
+        said: Callable[[FromSlot], None],
+        died: Callable[[int], None],
+    ) -> None:
+        self.pid = 0
+        self.has_spoken = False
+        self._killed = False
+        self._channel: Channel | None = None
+        self._said = said
+        self._died = died
+        self.life = asyncio.create_task(self._live(arguments, arena, environment, predecessor))
+
+    def tell(self, message: ToSlot) -> None:
+        assert self._channel is not None
+        self._channel.send(message)
+
+    def kill(self) -> None:
+        self._killed = True
+        for pid in list(process_tree(self.pid)) if self.pid else ():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+    def _hear(self, message: FromSlot) -> None:
+        self.has_spoken = True
+        if not self._killed:
+            self._said(message)
+
+    async def _live(
+        self,
+        arguments: list[str],
+        arena: int,
+        environment: dict[str, str],
+        predecessor: TaskProcess | None,
+    ) -> None:
+        if predecessor is not None:
+            await predecessor.life
+            del predecessor
+        if self._killed:
+            return
+        ours, theirs = socket.socketpair()
+        with theirs:
+            child = subprocess.Popen(
+                [sys.executable, "-m", "slackwater.task", str(theirs.fileno()), *arguments],
+                stdin=subprocess.DEVNULL,
+                pass_fds=(theirs.fileno(), arena),
+                env=environment,
+            )
+        self.pid = child.pid
+        self._channel = channel = await wrap(ours)
+        # Its own children may keep the link open, so its end is watched apart from the link.
+        loop, handle, exited = asyncio.get_running_loop(), os.pidfd_open(child.pid), asyncio.Event()
+        loop.add_reader(handle, exited.set)
+        pumping = asyncio.create_task(channel.pump(_FROM_SLOT, self._hear))
+        exiting = asyncio.create_task(exited.wait())
+        await asyncio.wait([pumping, exiting], return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.wait([exiting], timeout=1)
+        child.kill()
+        await exiting
+        loop.remove_reader(handle)
+        os.close(handle)
+        channel.abort()
+        self.pid = 0
+        code = child.wait()
+        await pumping
+        if not self._killed:
+            self._died(code)

@@ -1,0 +1,290 @@
+"""The scheduler process: drives its state machine with real sockets, time and a journal."""
+
+from __future__ import annotations
+
+import asyncio
+import gc
+import logging
+import secrets
+import signal
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import msgspec
+import uvloop
+from msgspec.msgpack import Decoder
+
+from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
+from slackwater.core.scheduler.records import Session, Worker
+from slackwater.limits import MIB
+from slackwater.net.certificate import make_certificate
+from slackwater.net.channel import Channel
+from slackwater.net.links import Purpose
+from slackwater.observe.server import serve_dashboard
+from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Output, Ping, Rejected
+from slackwater.runtime import StartError
+from slackwater.runtime.journal import Journal
+from slackwater.runtime.policies import TimeLimit, load_policies
+from slackwater.runtime.relay import Relay
+from slackwater.runtime.serving import cannot_listen, listen_or_refuse, stop_on_error
+from slackwater.settings import SchedulerSettings
+from slackwater.versions import versions
+
+log = logging.getLogger(__name__)
+
+MOST_CONNECTIONS = 16_384
+HELLO_SECONDS = 60.0
+PING_SECONDS = 2.0
+CLIENT_SILENCE_PINGS = 15
+ACK_SECONDS = 0.005  # for which changes are gathered into one write
+RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
+MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
+LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error"})
+
+_HELLO = Decoder(tuple[workers.Register | clients.ClientHello])
+_FROM_WORKER = Decoder(list[workers.FromWorker])
+_FROM_CLIENT = Decoder(list[clients.FromClient])
+
+
+def run_scheduler(
+    settings: SchedulerSettings, token: str, ready: Callable[[int, int], None]
+) -> None:
+    # Tasks are untracked, but their lists are not: a full collection would walk millions.
+    gc.set_threshold(20_000, 10, 1 << 30)
+    journal = Journal(settings.state_dir)
+
+    async def main() -> None:
+        await Scheduler(settings, token, journal).run(ready)
+
+    try:
+        uvloop.run(main())
+    finally:
+        journal.close()
+
+
+class Scheduler:
+    def __init__(self, settings: SchedulerSettings, token: str, journal: Journal) -> None:
+        self._settings = settings
+        self._token = token
+        self._journal = journal
+        self._loop = asyncio.get_running_loop()
+        self._stopped: asyncio.Future[None] = self._loop.create_future()
+        self._epoch = time.time() - time.monotonic()
+        self._instance = secrets.randbits(62)
+        self._certificate = make_certificate()
+        self._versions = versions()
+        policies = load_policies(settings.policies)
+        self._machine = SchedulerMachine(
+            settings, self._now(), journal.load(), policies, TimeLimit()
+        )
+        self._machine.cluster.on_decision = self._log
+        self._relay = Relay(self._machine, journal, token, self._wake)
+        self._channels: dict[Worker | Session, Channel] = {}
+        self._silence: dict[Session, int] = {}
+        self._unpinged: list[tuple[Worker | Session, Channel]] = []
+        self._dashboard_port = 0
+        self._awake = False
+        self._recording: asyncio.TimerHandle | None = None
+
+    async def run(self, ready: Callable[[int, int], None]) -> None:
+        settings, host = self._settings, self._settings.host
+        stop_on_error(self._stopped)
+        for number in (signal.SIGINT, signal.SIGTERM):
+            self._loop.add_signal_handler(number, self._stop)
+        listener = await listen_or_refuse(
+            host, settings.port, self._token, self._serve, MOST_CONNECTIONS
+        )
+        listener.use_certificate(self._certificate)
+        try:
+            dashboard = await serve_dashboard(host, settings.dashboard_port, self._token, self._ask)
+        except OSError as error:
+            raise cannot_listen(host, settings.dashboard_port, error) from None
+        self._dashboard_port = dashboard.port
+        ready(listener.port, dashboard.port)
+        self._loop.call_soon(self._tick, self._now(), 0)
+        try:
+            await self._stopped
+            self._record()
+        finally:
+            listener.close()
+            await dashboard.close()
+
+    def _now(self) -> float:
+        return time.monotonic() + self._epoch
+
+    def _stop(self, error: Exception | None = None) -> None:
+        if not self._stopped.done():
+            self._stopped.set_exception(error) if error else self._stopped.set_result(None)
+
+    def _log(self, action: str, worker: str, reason: str) -> None:
+        if action in LOGGED_ACTIONS:
+            log.warning("%s: %r: %s", action, worker, reason)
+
+    def _ask(self, verb: str, arguments: dict[str, Any]) -> Any:
+        order = self._machine.ask(verb, arguments)
+        try:
+            for _ in range(100):
+                next(order)
+        except StopIteration as end:
+            return msgspec.to_builtins(end.value)
+        raise TimeoutError("the scheduler is still recovering")
+
+    async def _serve(self, channel: Channel, purpose: Purpose) -> None:
+        try:
+            if purpose is Purpose.DATA:
+                return await self._relay.serve(channel)
+            async with asyncio.timeout(HELLO_SECONDS):
+                (hello,) = await channel.receive(_HELLO)
+            self._machine.cluster.now = self._now()
+            if self._instance in hello.superseded:
+                channel.send([Rejected("this scheduler has been replaced", final=False)])
+                self._stop(StartError("another scheduler has taken over this cluster"))
+            elif isinstance(hello, workers.Register):
+                await self._serve_worker(channel, hello)
+            else:
+                await self._serve_client(channel, hello)
+        except Exception as error:
+            if isinstance(error, OSError):
+                raise
+            self._stop(error)
+
+    async def _serve_worker(self, channel: Channel, hello: workers.Register) -> None:
+        machine = self._machine
+        if not await self._is_name_free(hello):
+            channel.send([Rejected(f"another worker is named {hello.name!r}")])
+            return
+        channel.send([workers.WorkerWelcome(self._instance, self._certificate)])
+        worker = machine.worker_joined(hello)
+        self._channels[worker] = channel
+        self._wake()
+
+        def hear(messages: list[workers.FromWorker]) -> None:
+            if not self._awake:
+                self._wake()
+            machine.worker_said(worker, messages)
+
+        await channel.pump(_FROM_WORKER, hear)
+        self._channels.pop(worker, None)
+        if not self._stopped.done():
+            self._wake()
+            machine.worker_left(worker)
+
+    async def _is_name_free(self, hello: workers.Register) -> bool:
+        """A namesake may be this worker's own dead predecessor: its next heartbeat tells."""
+        rival = self._machine.cluster.workers.get(hello.name)
+        if rival is None or rival.process == hello.process or rival.address == hello.address:
+            return True
+        await asyncio.sleep(0.1)
+        heard = rival.heard
+        for _ in range(int(10 * self._settings.worker_timeout)):
+            await asyncio.sleep(0.1)
+            if not rival.alive or rival.heard != heard:
+                break
+        return not rival.alive or rival.heard == heard
+
+    async def _serve_client(self, channel: Channel, hello: clients.ClientHello) -> None:
+        machine = self._machine
+        session = machine.client_joined(hello)
+        if former := self._channels.get(session):
+            former.abort()
+        self._channels[session], self._silence[session] = channel, 0
+        distinct = {str(w.versions): w.versions for w in machine.cluster.workers.values()}
+        known = [self._versions, *distinct.values()]
+        channel.send(
+            [clients.ClientWelcome(self._instance, session.seq, known, self._dashboard_port)]
+        )
+        self._wake()
+
+        def hear(messages: list[clients.FromClient]) -> None:
+            self._wake()
+            self._silence[session] = 0
+            machine.client_said(session, messages)
+
+        await channel.pump(_FROM_CLIENT, hear)
+        if self._channels.get(session) is channel:
+            del self._channels[session], self._silence[session]
+            machine.client_left(session)
+
+    def _wake(self) -> None:
+        """All that arrives in one turn of the loop is decided on, and answered, together."""
+        if not self._awake:
+            self._awake = True
+            self._machine.cluster.now = self._now()
+            self._loop.call_soon(self._step)
+
+    def _step(self) -> None:
+        machine, channels = self._machine, self._channels
+        self._awake = False
+        machine.advance()
+        for peer, mail in machine.take_mail():
+            if (channel := channels.get(peer)) is None:
+                continue
+            if isinstance(peer, Session):
+                self._send_to_client(channel, mail)
+            elif peer.alive:
+                channel.send(mail)
+            else:
+                channel.abort()
+        if machine.history.awaited and self._recording is None:
+            self._recording = self._loop.call_later(ACK_SECONDS, self._record)
+        if machine.busy:
+            self._wake()
+
+    @staticmethod
+    def _send_to_client(channel: Channel, mail: list[clients.ToClient]) -> None:
+        if channel.unsent > MOST_UNSENT:
+            mail = [message for message in mail if not isinstance(message, Output)]
+        start = 0
+        for end, message in enumerate(mail, 1):
+            # These can be large, so each ends a frame.
+            large = isinstance(message, clients.Failed | clients.Answer) or (
+                isinstance(message, clients.Collected) and len(message.values) > 16
+            )
+            if large or end == len(mail) or end - start == 512:
+                channel.send(mail[start:end])
+                start = end
+
+    def _record(self) -> None:
+        if self._recording is not None:
+            self._recording.cancel()
+            self._recording = None
+        history = self._machine.history
+        rows, acks = history.take()
+        if rows:
+            self._journal.write(rows, partial(self._acknowledge, acks))
+        if dead := history.dead_literals:
+            history.dead_literals = []
+            self._journal.delete_blobs(dead)
+
+    def _acknowledge(self, acks: list[tuple[Session, int]]) -> None:
+        if acks:
+            self._wake()
+            self._machine.durable(acks)
+
+    def _tick(self, due: float, number: int) -> None:
+        cluster = self._machine.cluster
+        self._wake()
+        cluster.now = began = self._now()
+        self._machine.tick()
+        cluster.longest_cycle = max(cluster.longest_cycle, self._now() - began)
+        cluster.longest_stall = max(cluster.longest_stall, began - due)
+        if number % round(RECORD_SECONDS / TICK_SECONDS) == 0:
+            self._record()
+        self._ping(number % round(PING_SECONDS / TICK_SECONDS))
+        if number % round(60 / TICK_SECONDS) == 0:
+            self._relay.sweep()
+        self._loop.call_later(TICK_SECONDS, self._tick, self._now() + TICK_SECONDS, number + 1)
+
+    def _ping(self, turn: int) -> None:
+        """Pings a share of the peers, so that each hears something every PING_SECONDS."""
+        if turn == 0:
+            self._unpinged = list(self._channels.items())
+        for peer, channel in self._unpinged[turn :: round(PING_SECONDS / TICK_SECONDS)]:
+            channel.send([Ping()])
+            if isinstance(peer, Session) and self._channels.get(peer) is channel:
+                self._silence[peer] += 1
+                if self._silence[peer] > CLIENT_SILENCE_PINGS:
+                    channel.abort()

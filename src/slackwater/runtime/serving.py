@@ -1,0 +1,37 @@
+"""What the scheduler and worker processes do alike."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+from typing import Any
+
+from slackwater.net.listener import Handler, Listener, listen
+from slackwater.runtime import StartError
+
+
+def cannot_listen(host: str, port: int, error: OSError) -> StartError:
+    reason = os.strerror(error.errno) if error.errno and error.errno > 0 else str(error)
+    return StartError(f"can't listen on port {port} of {host}: {reason}")
+
+
+async def listen_or_refuse(
+    host: str, port: int, token: str, handle: Handler, max_connections: int
+) -> Listener:
+    try:
+        return await listen(host, port, token, handle, max_connections=max_connections)
+    except OSError as error:
+        raise cannot_listen(host, port, error) from None
+
+
+def stop_on_error(stopped: asyncio.Future[None]) -> None:
+    """A state machine that raised can't be trusted, and a restart costs only time."""
+
+    def handle(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        error = context.get("exception")
+        if isinstance(error, Exception) and not isinstance(error, OSError) and not stopped.done():
+            stopped.set_exception(error)
+        else:
+            loop.default_exception_handler(context)
+
+    stopped.get_loop().set_exception_handler(handle)

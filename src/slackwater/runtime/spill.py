@@ -1,0 +1,148 @@
+"""A worker's spill file. Direct I/O keeps spilled results out of the page cache.
+
+The file has no format of its own: it means nothing without the worker that wrote it, so
+whatever an earlier worker left in the folder is discarded at the start.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import ctypes
+import fcntl
+import mmap
+import os
+import time
+from collections.abc import AsyncGenerator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+import xxhash
+
+from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.extents import whole_pages
+from slackwater.limits import KIB, MIB, PAGE
+from slackwater.protocol.base import as_checksum
+from slackwater.runtime import StartError
+from slackwater.runtime.arena import Arena
+from slackwater.runtime.rates import Rate
+
+PIECE_BYTES = 8 * MIB
+BOUNCE_BYTES = 512 * KIB
+BOUNCE_BUFFERS = 3  # peers served from disk at once
+_MEMORY_FILESYSTEMS = ("tmpfs", "ramfs", "devtmpfs")
+_PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, which `os` does not offer
+
+
+class Damaged(OSError):
+    pass
+
+
+def _filesystem(folder: Path) -> str:
+    device = folder.stat().st_dev
+    number = f"{os.major(device)}:{os.minor(device)}"
+    mounts = (line.split() for line in Path("/proc/self/mountinfo").read_text().splitlines())
+    return next((each[each.index("-") + 1] for each in mounts if each[2] == number), "")
+
+
+def _claim(folder: Path) -> tuple[Path, int]:
+    """Opens the first spill file that no live worker has locked, emptied."""
+    number = 0
+    while True:
+        path = folder / f"spill-{number}"
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DIRECT, 0o600)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(descriptor)
+            number += 1
+        else:
+            os.ftruncate(descriptor, 0)
+            return path, descriptor
+
+
+class SpillFile:
+    def __init__(self, folder: str, arena: Arena) -> None:
+        place = Path(folder).expanduser().absolute()
+        try:
+            place.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if (kind := _filesystem(place)) in _MEMORY_FILESYSTEMS:
+                raise StartError(
+                    f"the spill folder {place} is on {kind}, which is memory, not disk"
+                )
+            self.path, self.descriptor = _claim(place)
+        except OSError as error:
+            raise StartError(f"the spill folder {place} can't be written: {error}") from None
+        self.rate = Rate()
+        self._arena = arena
+        # One writer a worker bounds the writers to a disk, and keeps punches in order with writes.
+        self._writer = ThreadPoolExecutor(1, "spill-writer")
+        self._readers = ThreadPoolExecutor(2, "spill-reader")
+        self._bounces: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
+        for _ in range(BOUNCE_BUFFERS):
+            self._bounces.put_nowait(memoryview(mmap.mmap(-1, BOUNCE_BYTES, mmap.MAP_PRIVATE)))
+        self._fallocate = ctypes.CDLL(None).fallocate64
+        self._fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
+
+    def write(self, copy: Copy) -> Future[str]:
+        """Gives the error, or ""."""
+        return self._writer.submit(self._write, copy.offset, copy.disk, whole_pages(copy.size))
+
+    def read(self, copy: Copy) -> Future[bool]:
+        """Gives whether the copy is intact."""
+        return self._readers.submit(self._read, copy)
+
+    def punch(self, offset: int, size: int) -> Future[int]:
+        return self._writer.submit(self._fallocate, self.descriptor, _PUNCH_HOLE, offset, size)
+
+    async def stream(self, copy: Copy) -> AsyncGenerator[memoryview, None]:
+        """Yields a spilled copy piece by piece. Raises Damaged, at the latest before the last."""
+        bounce, digest = await self._bounces.get(), xxhash.xxh3_64()
+        try:
+            for start in range(0, copy.size, BOUNCE_BYTES):
+                size = min(BOUNCE_BYTES, copy.size - start)
+                reading = self._readers.submit(self._read_piece, bounce, copy.disk + start, size)
+                digest.update(piece := await asyncio.wrap_future(reading))
+                if start + size == copy.size and as_checksum(digest.intdigest()) != copy.checksum:
+                    raise Damaged("a spilled result failed its checksum")
+                yield piece
+        finally:
+            self._bounces.put_nowait(bounce)
+
+    def remove(self) -> None:
+        with contextlib.suppress(OSError):
+            self.path.unlink()
+
+    def _write(self, offset: int, position: int, size: int) -> str:
+        began, done = time.monotonic(), 0
+        try:
+            while done < size:
+                piece = self._arena.view(offset + done, min(size - done, PIECE_BYTES))
+                written = os.pwrite(self.descriptor, piece, position + done)
+                if written < PAGE:
+                    return "the spill disk is full"
+                done += written & -PAGE
+        except OSError as error:
+            return f"the spill disk failed: {error.strerror}"
+        self.rate.add(size, time.monotonic() - began)
+        return ""
+
+    def _read(self, copy: Copy) -> bool:
+        digest = xxhash.xxh3_64()
+        try:
+            for start in range(0, copy.size, PIECE_BYTES):
+                size = min(PIECE_BYTES, copy.size - start)
+                target = self._arena.view(copy.offset + start, whole_pages(size))
+                digest.update(self._read_piece(target, copy.disk + start, size))
+        except Damaged:
+            return False
+        return as_checksum(digest.intdigest()) == copy.checksum
+
+    def _read_piece(self, target: memoryview, position: int, size: int) -> memoryview:
+        try:
+            read = os.preadv(self.descriptor, [target[: whole_pages(size)]], position)
+        except OSError as error:
+            raise Damaged(f"a spilled result can't be read: {error}") from None
+        if read < size:
+            raise Damaged("the spill file is truncated")
+        return target[:size]
