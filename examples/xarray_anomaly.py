@@ -21,7 +21,7 @@ DAYS_PER_CHUNK = 31
 def temperatures(years: int) -> xr.DataArray:
     """A seasonal cycle, warming of 0.1 degrees a year, and noise."""
     time = xr.date_range("2001-01-01", f"{2000 + years}-12-31")
-    day, year = time.dayofyear.to_numpy(), time.year.to_numpy() - 2001
+    day, year = time.day_of_year.to_numpy(), time.year.to_numpy() - 2001
     shape, chunks = (len(time), *GRID), (DAYS_PER_CHUNK, *GRID)
     noise = da.random.default_rng(0).normal(size=shape, chunks=chunks)
     climate = 10 * np.sin(2 * np.pi * day / 365) + 0.1 * year

@@ -8,6 +8,7 @@ from collections.abc import Iterator, MutableMapping
 from typing import Any
 
 import cloudpickle
+from dask._expr import SingletonExpr
 
 from slackwater.client.arguments import refuse
 from slackwater.client.connection import Connection
@@ -111,6 +112,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def describe(self, value: Any) -> bytes:
         self.dump(value)
         return pickle.dumps([(f.key, f.id) for f in self.futures]) + self._file.getvalue()
+
+    def reducer_override(self, value: Any) -> Any:
+        # Dask reuses a live expression of the same name, which may have another client's
+        # futures in it. Built anew, it is named after the futures that it is given.
+        if isinstance(value, SingletonExpr):
+            return type(value), tuple(value.operands)
+        return super().reducer_override(value)
 
     def persistent_id(self, value: Any) -> int | None:
         if not isinstance(value, Future):

@@ -28,8 +28,6 @@ class _Union(Expr):
     def __dask_graph__(self) -> dict[Any, Any]:
         return {key: task for part in self.operands for key, task in part.__dask_graph__().items()}
 
-    __dask_annotations__ = _ExprSequence.__dask_annotations__
-
 
 def plan(collections: list[Any], optimize_graph: bool, persist: bool) -> Plan:
     """Collections are optimised together where Dask can, so that they share their work."""

@@ -106,6 +106,9 @@ class Future(Handle, Generic[T]):
         finally:
             self.session.holds.unwatch(hold, ended.set)
 
+    def __dask_tokenize__(self) -> tuple[str, int]:
+        return f"slackwater-{self.session.number}", self.id
+
     def __copy__(self) -> Future[T]:
         return Future(self.key, self.lease, self.session, self.client)
 

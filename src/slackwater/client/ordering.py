@@ -11,6 +11,7 @@ import itertools
 from typing import Any
 
 from dask._expr import _HLGExprGroup, _HLGExprSequence
+from dask.highlevelgraph import HighLevelGraph
 
 _group_by_kind: Any = _HLGExprSequence._tune_down
 
@@ -25,8 +26,8 @@ def _group_in_order(self: Any) -> Any:
     if grouped is None or len(list(itertools.groupby(kinds))) == len(grouped.operands):
         return grouped
     whole = _HLGExprGroup(
-        dsk=grouped._optimized_dsk,
-        low_level_optimizer=None,
+        dsk=HighLevelGraph.merge(*(operand.hlg for operand in self.operands)),
+        low_level_optimizer=lambda graph, keys: grouped._optimized_dsk,
         output_keys=[operand.__dask_keys__() for operand in self.operands],
         postcompute=[operand.postcompute for operand in self.operands],
     )

@@ -1,0 +1,124 @@
+"""Dask's collections and raw graphs, on a real cluster."""
+
+import subprocess
+import sys
+from operator import add, neg
+
+import dask
+import dask.array as da
+import dask.bag as db
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+from slackwater import Client, futures_of, wait
+
+
+@pytest.fixture
+def default(cluster):
+    with Client(cluster) as client:
+        yield client
+
+
+def table():
+    return pd.DataFrame({"k": np.arange(1000) % 7, "v": np.arange(1000)})
+
+
+def test_importing_the_package_loads_nothing_heavy():
+    code = "import slackwater, sys; print({'dask', 'numpy', 'rich'} & set(sys.modules))"
+    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "set()\n"
+
+
+def test_get_takes_nested_keys_and_futures(client):
+    graph = {"x": client.submit(neg, 1), ("y", 0): (add, "x", 10), "z": ("y", 0)}
+    assert client.get(graph, [["x", ("y", 0)], "z", []]) == [[-1, 9], 9, []]
+    assert client.get(graph, ("y", 0)) == 9
+    assert client.gather(client.get(graph, ["x", "z"], sync=False)) == [-1, 9]
+    with pytest.raises(ValueError, match="cycle"):
+        client.get({"a": (neg, "b"), "b": (neg, "a")}, "a")
+
+
+def test_default_clients_can_close_in_any_order(cluster):
+    def settings():
+        return [dask.config.get(name, None) for name in ("scheduler", "dataframe.shuffle.method")]
+
+    before = settings()
+    first, second, third = Client(cluster), Client(cluster), Client(cluster)
+    first.close()
+    assert settings() == [third.get, "tasks"]
+    third.close()
+    assert settings() == [second.get, "tasks"]
+    second.close()
+    assert settings() == before
+
+
+def test_mixed_collections_come_back_in_order(default):
+    ones, five, zeros = da.ones(4, chunks=2), dask.delayed(abs)(-5), da.zeros(3, chunks=2)
+    for results in (
+        dask.compute(ones, five, zeros),
+        dask.compute(*dask.persist(ones, five, zeros)),
+        default.compute([ones, five, zeros], sync=True),
+    ):
+        assert [np.asarray(result).tolist() for result in results] == [[1] * 4, 5, [0] * 3]
+
+
+def test_compute_takes_every_kind_of_value(client):
+    frame = dd.from_pandas(table(), npartitions=3)
+    items = [frame.v.sum(), 7, db.range(4, npartitions=2), {"a": dask.delayed(neg)(1)}, frame]
+    *small, whole = client.gather(client.compute(items))
+    assert small == [499_500, 7, [0, 1, 2, 3], {"a": -1}]
+    pd.testing.assert_frame_equal(whole, table())
+
+
+def test_a_client_that_is_not_the_default_still_shuffles_correctly(client):
+    shuffled = dd.from_pandas(table(), npartitions=6).shuffle("k")
+    assert sorted(client.compute(shuffled).result().v) == list(range(1000))
+    assert dask.config.get("scheduler", None) is None
+
+
+def test_persist_keeps_each_kind_of_collection_on_the_cluster(default):
+    noise = da.ones(8, chunks=2).map_blocks(lambda x: np.random.random(len(x)), dtype=float)
+    frame = dd.from_pandas(table(), npartitions=12).set_index("v")
+    dataset = xr.Dataset({"a": ("x", da.arange(6, chunks=2))})
+    kept = dask.persist(noise, frame, db.range(6, npartitions=2), dask.delayed(neg)(1), dataset)
+    assert [len(futures_of(each)) for each in kept] == [4, 12, 2, 1, 3]
+    assert not wait(kept).not_done
+    noise, frame, bag, number, dataset = kept
+    assert np.array_equal(noise.compute(), noise.persist().compute())
+    assert frame.loc[990:].k.compute().tolist() == table().k[990:].tolist()
+    assert (bag.sum().compute(), (number + 1).compute(), dataset.a.sum().compute()) == (15, 0, 15)
+
+
+def test_persist_follows_partitions_that_optimising_merged(default, tmp_path):
+    wide = table().assign(**{f"c{i}": 1.5 * i for i in range(8)})
+    dd.from_pandas(wide, npartitions=12).to_parquet(tmp_path)
+    (kept,) = dask.persist(dd.read_parquet(tmp_path)[["v"]])
+    assert kept.v.compute().tolist() == list(range(1000))
+
+
+def test_a_future_can_be_an_argument_of_a_delayed_call(default):
+    future = default.compute(dask.delayed(neg)(2))
+    assert dask.delayed(add)(future, 1).compute() == -1
+    assert dask.delayed(add)(default.submit(neg, 3), 1).compute() == -2
+
+
+def test_a_published_dataset_outlives_its_publisher(cluster, client):
+    with Client(cluster) as publisher:
+        frame = dd.from_pandas(table(), npartitions=2).persist()
+        token = publisher.submit(np.random.random, 1000)
+        publisher.publish_dataset(table=frame, token={"value": token})
+        ids, expected = [future.id for future in futures_of(frame)], token.result()
+        with pytest.raises(KeyError, match="already exists"):
+            publisher.publish_dataset(token, name="token")
+    assert {"table", "token"} <= set(client.datasets)
+    shared, token = client.get_dataset("table"), client.datasets["token"]["value"]
+    client.unpublish_dataset("table")
+    del client.datasets["token"]
+    assert [future.id for future in futures_of(shared)] == ids
+    assert client.compute(shared.v.sum()).result() == 499_500
+    assert np.array_equal(token.result(), expected)
+    assert client.get_dataset("table", default=None) is None
+    with pytest.raises(KeyError, match="token"):
+        client.get_dataset("token")

@@ -1,0 +1,55 @@
+"""A client's work across the death of a real scheduler."""
+
+import os
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from operator import add, neg
+
+import numpy as np
+import pytest
+
+from slackwater import Client, LocalCluster, SessionLost
+
+
+def when_there(path):
+    (path.parent / "started").touch()
+    while not path.exists():
+        time.sleep(0.005)
+    return 1
+
+
+def test_work_survives_a_restart_and_fails_clearly_without_its_state(tmp_path):
+    state = tmp_path / "state"
+    with (
+        ThreadPoolExecutor(1) as pool,
+        LocalCluster(
+            n_workers=1, threads_per_worker=1, memory_limit="256MiB", state_dir=str(state)
+        ) as cluster,
+        Client(cluster, set_as_default=False) as client,
+    ):
+        scattered = client.scatter(np.arange(100_000))
+        noise = client.submit(os.urandom, 100_000)
+        seen = noise.result()
+        graph = {"gate": (when_there, tmp_path / "go"), "sum": (add, "gate", scattered)}
+        getting = pool.submit(client.get, graph, "sum")
+        while not (tmp_path / "started").exists():
+            time.sleep(0.01)
+
+        os.kill(cluster.scheduler_process.pid, signal.SIGKILL)
+        meanwhile = client.map(neg, range(100))
+        (tmp_path / "go").touch()
+        assert np.array_equal(getting.result(), np.arange(1, 100_001))
+        assert client.gather(meanwhile) == list(range(0, -100, -1))
+        assert noise.result() == seen
+
+        pid = cluster.scheduler_process.pid
+        os.kill(pid, signal.SIGSTOP)
+        for path in state.iterdir():
+            if path.name != "token":
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+        os.kill(pid, signal.SIGKILL)
+        with pytest.raises(SessionLost, match="submit the work anew"):
+            noise.result()
+        assert client.submit(neg, 7).result() == -7
