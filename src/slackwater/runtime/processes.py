@@ -72,9 +72,13 @@ class TaskProcess:
 
     def kill(self) -> None:
         self._killed = True
-        for pid in list(process_tree(self.pid)) if self.pid else ():
+        self._end_tree()
+
+    def _end_tree(self) -> None:
+        # The group has the orphans, and the tree has the children that left the group.
+        for target in [*process_tree(self.pid), -self.pid] if self.pid else ():
             with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+                os.kill(target, signal.SIGKILL)
 
     def _hear(self, message: FromSlot) -> None:
         self.has_spoken = True
@@ -100,6 +104,7 @@ class TaskProcess:
                 stdin=subprocess.DEVNULL,
                 pass_fds=(theirs.fileno(), arena),
                 env=environment,
+                process_group=0,
             )
         self.pid = child.pid
         self._channel = channel = await wrap(ours)
@@ -110,7 +115,7 @@ class TaskProcess:
         exiting = asyncio.create_task(exited.wait())
         await asyncio.wait([pumping, exiting], return_when=asyncio.FIRST_COMPLETED)
         await asyncio.wait([exiting], timeout=1)
-        child.kill()
+        self._end_tree()
         await exiting
         loop.remove_reader(handle)
         os.close(handle)

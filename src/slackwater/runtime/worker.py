@@ -102,7 +102,7 @@ class Worker:
             )
             self._step()
             gc.freeze()
-            duties = asyncio.gather(self._stay_connected(), self._keep_time())
+            duties: asyncio.Future[Any] = asyncio.gather(self._stay_connected(), self._keep_time())
             await asyncio.wait([duties, self._stopped], return_when=asyncio.FIRST_COMPLETED)
             (duties if duties.done() else self._stopped).result()
             duties.cancel()
@@ -286,7 +286,7 @@ class Worker:
             report(work.result())
             self._step()
 
-        work.add_done_callback(partial(self._loop.call_soon_threadsafe, finished))
+        work.add_done_callback(lambda work: self._loop.call_soon_threadsafe(finished, work))
 
     def _install(self, name: str, content: bytes) -> None:
         try:

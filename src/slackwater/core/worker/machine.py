@@ -24,7 +24,7 @@ MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
 STUCK_SECONDS = 2.0  # waiting this long for memory, past `pause_at`, pauses the worker
 SHORTEST_PAUSE = 1.0
 ABANDONED_SECONDS = 0.5  # a shorter task may finish, which is cheaper than a new process
-RESTING_SECONDS = 10.0  # an idle process then gives its caches back
+REST_SECONDS = 10.0  # an idle process then gives its caches back
 ACQUIRE_SECONDS = 10.0
 
 
@@ -173,9 +173,8 @@ class WorkerMachine:
             if job is not None and job.abandoned and now - slot.started > ABANDONED_SECONDS:
                 self.slots.respawn(slot)
                 self._forget(job)
-            elif slot.phase is Phase.IDLE and not slot.shrunk:
-                if now - slot.started > RESTING_SECONDS:
-                    self.slots.shrink(slot)
+            elif slot.phase is Phase.IDLE and not slot.shrunk and now - slot.started > REST_SECONDS:
+                self.slots.shrink(slot)
         if store.disk.warm > store.disk.used and (not self.jobs or store.disk_error):
             store.trim_disk()
         self._pause_or_resume()
@@ -282,10 +281,10 @@ class WorkerMachine:
                 self.admission.queue.remove(job)
                 self._end(job, None)
         for slot in self.slots.all:
-            if (waiting := slot.job) and isinstance(slot.need, process.NeedInputs):
-                if any(each.key == key for each in waiting.awaited):
-                    self.slots.respawn(slot)
-                    self._end(waiting, None)
+            waiting = slot.job if isinstance(slot.need, process.NeedInputs) else None
+            if waiting and any(each.key == key for each in waiting.awaited):
+                self.slots.respawn(slot)
+                self._end(waiting, None)
 
     def _acquire(self, wish: link.Acquire, deadline: float) -> bool:
         """Starts or refuses a copy that the scheduler asked for. False if it must wait."""
@@ -327,6 +326,7 @@ class WorkerMachine:
             copy = Copy(run.key, result.size, 0, data=result.data)
         copy.checksum, copy.ready, copy.next_use = result.checksum, copy.disk < 0, run.next_use
         copy.basis = basis_of([each.checksum for each in run.inputs])
+        job.writes_inputs |= result.tainted  # tasks that keep their inputs need copies too
         self._leave(slot, result.usage, result.tainted)
         self._forget(job)
         self.store.add(copy)

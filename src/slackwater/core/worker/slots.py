@@ -14,7 +14,7 @@ from slackwater.protocol import slots as process
 from slackwater.protocol.workers import Input, Run
 
 FRESH_PROCESS = 18 * MIB  # reserved while a task process starts
-ALWAYS_SHARED = 12 * MIB  # larger inputs are mapped, not copied, until a task writes to one
+ALWAYS_SHARED = 4 * MIB  # larger inputs are mapped, not copied, until a task writes to one
 SHARED_IF_HOT = 256 * KIB
 BLOATED = 32 * MIB  # growth past which replacing an idle process is worth its imports
 
