@@ -1,0 +1,70 @@
+"""python -m slackwater.sim --seed N [--trace], or --seeds A:B [--jobs J]"""
+
+from __future__ import annotations
+
+import argparse
+import sys
+import traceback
+from multiprocessing import Pool
+
+from slackwater.sim import chaos
+from slackwater.sim.clock import Violation
+
+
+def _seed_range(text: str) -> range:
+    first, colon, last = text.partition(":")
+    if not (colon and first.strip().isdecimal() and last.strip().isdecimal()):
+        raise argparse.ArgumentTypeError(f"{text!r} is not like 0:1000")
+    if not (seeds := range(int(first), int(last))):
+        raise argparse.ArgumentTypeError(f"{text!r} has no seeds in it")
+    return seeds
+
+
+def _try_seed(seed: int) -> str:
+    """One line on what went wrong, or nothing."""
+    try:
+        chaos.run(chaos.build(seed))
+    except Violation as violation:
+        return f"seed {seed}: {str(violation).splitlines()[0]}"
+    except Exception as error:
+        place = traceback.extract_tb(error.__traceback__)[-1]
+        return f"seed {seed}: {error!r} in {place.name}, {place.filename}:{place.lineno}"
+    return ""
+
+
+def _replay(seed: int, trace: bool) -> None:
+    world = chaos.build(seed)
+    clock = world.clock
+    if trace:
+        world.network.trace = lambda line: print(f"{clock.now:10.4f} {line}")
+    try:
+        chaos.run(world)
+    finally:
+        counts = f"{clock.steps} steps, {world.work.finishes} tasks, {world.faults} faults"
+        print(f"seed {seed}: {clock.now:.4f} s, {counts}", flush=True)
+
+
+def main(arguments: list[str] | None = None) -> int:
+    parser = argparse.ArgumentParser("python -m slackwater.sim", description="Simulates clusters.")
+    which = parser.add_mutually_exclusive_group(required=True)
+    which.add_argument("--seed", type=int, help="replay one seed")
+    which.add_argument("--seeds", type=_seed_range, metavar="A:B", help="try A up to, not with, B")
+    parser.add_argument("--jobs", type=int, default=1, help="processes to try seeds in")
+    parser.add_argument("--trace", action="store_true", help="print every message and fault")
+    options = parser.parse_args(arguments)
+    if options.jobs < 1:
+        parser.error("--jobs must be at least 1")
+    if options.seeds is None:
+        _replay(options.seed, options.trace)
+        return 0
+    failed = 0
+    with Pool(options.jobs) as pool:
+        for finding in filter(None, pool.imap_unordered(_try_seed, options.seeds)):
+            failed += 1
+            print(finding, flush=True)
+    print(f"{len(options.seeds) - failed} of {len(options.seeds)} seeds are clean")
+    return int(failed > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

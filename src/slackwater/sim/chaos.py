@@ -1,0 +1,141 @@
+"""One seed's scenario: a random cluster, random users and random faults."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from itertools import islice
+from random import Random
+
+from slackwater.core.replicas.interface import (
+    Add,
+    Drop,
+    Move,
+    Node,
+    Policy,
+    Result,
+    Suggestion,
+    View,
+)
+from slackwater.limits import MIB
+from slackwater.protocol.clients import Unpublish
+from slackwater.settings import SchedulerSettings
+from slackwater.sim.client import Client, Wait
+from slackwater.sim.faults import Faults
+from slackwater.sim.graphs import RandomUser, between
+from slackwater.sim.world import Pace, World, default_policies
+
+MEDDLING_SECONDS = 30.0
+
+
+class Meddler(Policy):
+    """Suggests anything at all, as a user's own policy may."""
+
+    def __init__(self, random: Random) -> None:
+        self._random = random
+
+    def suggest(self, view: View) -> Iterator[Suggestion]:
+        random, nodes = self._random, view.nodes()
+        for node in nodes if view.now < MEDDLING_SECONDS else ():
+            for result in islice(node.results(), random.randint(0, 4)):
+                other = random.choice(nodes)
+                ideas: list[Suggestion] = [Add(result, other, ""), Drop(result, node, "")]
+                yield random.choice([*ideas, Move(result, node, other, "")])
+
+    def offered(self, view: View, result: Result, node: Node) -> str | None:
+        return "why not"
+
+
+def build(seed: int) -> World:
+    random = Random(f"scenario {seed}")
+    choice = random.choice(["default", "default", "meddling", "none"])
+
+    def policies() -> list[Policy]:
+        meddlers: list[Policy] = [Meddler(random)] if choice == "meddling" else []
+        return [] if choice == "none" else default_policies() + meddlers
+
+    world = World(
+        seed,
+        SchedulerSettings(),
+        Pace(scheduler_tick=0.125, worker_tick=0.2),
+        policies,
+        disk_rate=between(random, 100e6, 3e9),
+        link_rate=between(random, 100e6, 3e9),
+    )
+    world.network.hiccups = random.choice([0.0, 0.02, 0.3])
+    world.journal.sync_seconds = between(random, 0.001, 1.0)
+    world.rehire_after = between(random, 0.1, 5)
+    _add_workers(world, random)
+    settings = [worker.settings for worker in world.workers.values()]
+    for _ in range(random.choice([1, 1, 2, 3])):
+        world.add_client(RandomUser(random.getrandbits(62), settings))
+    span = between(random, 1, 20)
+    for _ in range(random.choice([0, 1, 3, 6, 12])):
+        world.after(random.uniform(0, span), _strike, world, random)
+    return world
+
+
+def run(world: World) -> None:
+    world.run(within=3000.0)
+    world.add_client(_tidy_up)
+    world.run()
+    world.settle(within=300.0)
+
+
+def _tidy_up(client: Client) -> Wait[None]:
+    """Withdraws what clients that crashed had published."""
+    yield from client.sleep(0.0)
+    for name in (yield from client.ask("datasets")).value:
+        client.change(Unpublish(0, name))
+
+
+def _add_workers(world: World, random: Random) -> None:
+    count, caps = random.choice([1, 2, 2, 3, 3, 4, 6, 10]), [128 * MIB, 256 * MIB, 1024 * MIB]
+    machines, most_slots = random.randint(1, count), random.randint(1, 4)
+    caps = random.sample(caps, random.choice([1, 1, 1, 2]))
+    limited = random.random() < 0.08
+    for index in range(count):
+        cap = random.choice(caps)
+        world.add_worker(
+            f"w{index}",
+            f"m{index % machines}",
+            cap,
+            slots=random.randint(1, most_slots),
+            spill_limit=int(cap * between(random, 0.1, 4)) if limited else 0,
+        )
+
+
+def _strike(world: World, random: Random) -> None:
+    faults, seconds = Faults(world), between(random, 0.05, 20)
+    worker, other = random.choices(list(world.workers), k=2)
+    client = random.choice(world.clients)
+    anyone = random.choice([worker, worker, "scheduler", client.name])
+    match random.randrange(14):
+        case 0 | 1:
+            faults.crash(worker, seconds, silently=random.random() < 0.5)
+        case 2 | 3:
+            faults.crash("scheduler", seconds, silently=random.random() < 0.3)
+        case 4 if client.alive and random.random() < 0.3:
+            faults.crash(client.name, silently=random.random() < 0.5)
+            settings = [each.settings for each in world.workers.values()]
+            world.add_client(RandomUser(random.getrandbits(62), settings))
+        case 4:
+            faults.terminate(worker)
+        case 5:
+            faults.freeze(anyone, seconds)
+        case 6:
+            faults.isolate(anyone, seconds)
+        case 7:
+            sender, receiver = random.sample([random.choice([worker, client.name]), "scheduler"], 2)
+            faults.cut(sender, receiver, seconds)
+        case 8:
+            faults.cut(worker, other, seconds)
+        case 9:
+            faults.reset(random.choice([worker, worker, client.name]))
+        case 10:
+            faults.kill_task_process(worker)
+        case 11:
+            faults.fill_disk(worker, 2 * seconds)
+        case 12:
+            faults.slow_disk(worker, between(random, 2, 30), seconds)
+        case 13:
+            faults.corrupt_disk(worker, random.random())

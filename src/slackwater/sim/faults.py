@@ -1,0 +1,106 @@
+"""Things that go wrong. Each takes a process's name, and lasts `seconds`, or for ever."""
+
+from __future__ import annotations
+
+from signal import SIGKILL
+from typing import Any
+
+from slackwater.protocol.base import Cause
+from slackwater.sim.clock import Action
+from slackwater.sim.network import ANYONE
+from slackwater.sim.peer import Peer
+from slackwater.sim.scheduler import Scheduler
+from slackwater.sim.worker import Worker
+from slackwater.sim.world import World
+
+
+class Faults:
+    def __init__(self, world: World) -> None:
+        self._world = world
+
+    def crash(self, name: str, seconds: float | None = None, silently: bool = False) -> None:
+        """A worker or the scheduler restarts after `seconds`. A client never does."""
+        world, process = self._world, self._process(name)
+        if not process.alive:
+            return
+        process.crash(silently)
+        if isinstance(process, Worker) and not silently:
+            del world.addresses[process.address]
+        restarts = isinstance(process, Worker | Scheduler)
+        self._begin(f"{name} crashes", seconds if restarts else None, world.restart, name)
+
+    def freeze(self, name: str, seconds: float | None = None) -> None:
+        process = self._process(name)
+        process.freeze()
+        self._begin(f"{name} freezes", seconds, process.thaw)
+
+    def cut(self, sender: str, receiver: str, seconds: float | None = None) -> None:
+        """One direction only. Either name may be ANYONE."""
+        network = self._world.network
+        network.cut(sender, receiver)
+        self._begin(f"{sender} can't reach {receiver}", seconds, network.heal, sender, receiver)
+
+    def isolate(self, name: str, seconds: float | None = None) -> None:
+        self.cut(name, ANYONE, seconds)
+        self.cut(ANYONE, name, seconds)
+
+    def reset(self, name: str) -> None:
+        """Breaks a worker's or client's connection to the scheduler."""
+        process = self._process(name)
+        assert isinstance(process, Peer)
+        process.after(0.0, process.hang_up)
+        self._begin(f"{name}'s connection is reset")
+
+    def terminate(self, name: str) -> None:
+        """SIGTERM, on which a worker drains."""
+        worker = self._world.workers[name]
+        worker.after(0.0, worker.machine.drain)
+        self._begin(f"{name} is told to stop")
+
+    def kill_task_process(self, name: str) -> None:
+        worker = self._world.workers[name]
+        worker.after(0.0, self._kill, worker)
+        self._begin(f"a task process of {name} is killed")
+
+    def fill_disk(self, name: str, seconds: float | None = None) -> None:
+        worker = self._world.workers[name]
+        self._world.short_of_room = True
+        self._fill(worker, +1)
+        self._begin(f"{name}'s disk is full", seconds, self._fill, worker, -1)
+
+    def slow_disk(self, name: str, factor: float, seconds: float | None = None) -> None:
+        self._slow(name, factor)
+        self._begin(f"{name}'s disk is slow", seconds, self._slow, name, 1 / factor)
+
+    def corrupt_disk(self, name: str, share: float = 1.0) -> None:
+        for content in self._world.workers[name].spill_file.contents.values():
+            content.rotten |= self._world.random.random() < share
+        self._begin(f"{name}'s disk is corrupted")
+
+    def _kill(self, worker: Worker) -> None:
+        slot = self._world.random.choice(list(worker.slots.values()))
+        if slot.task is not None:
+            slot.task.excuse(Cause.CRASHED)
+        slot.die(-SIGKILL)
+
+    def _fill(self, worker: Worker, change: int) -> None:
+        worker.disk_full += change
+
+    def _slow(self, name: str, factor: float) -> None:
+        self._world.workers[name].host.disk.rate /= factor
+
+    def _process(self, name: str) -> Peer | Scheduler:
+        world = self._world
+        if name == world.scheduler.name:
+            return world.scheduler
+        return world.workers.get(name) or next(c for c in world.clients if c.name == name)
+
+    def _begin(
+        self, what: str, seconds: float | None = None, undo: Action | None = None, *arguments: Any
+    ) -> None:
+        world = self._world
+        world.faults += 1
+        if world.network.trace is not None:
+            world.network.trace(f"FAULT {what}" + (f" for {seconds:.3f} s" if seconds else ""))
+        if seconds is not None and undo is not None:
+            world.after(seconds, undo, *arguments)

@@ -1,0 +1,192 @@
+"""Random users: programs that submit, collect and release random graphs."""
+
+from __future__ import annotations
+
+from math import exp, log
+from random import Random
+
+from slackwater.limits import INLINE_BYTES, KIB, MIB
+from slackwater.protocol import clients as link
+from slackwater.protocol.base import Cause
+from slackwater.settings import WorkerSettings
+from slackwater.sim.client import Client, Wait
+from slackwater.sim.slot import FRESH_BYTES
+from slackwater.sim.work import LEAST_SIZE, Habits, Task
+from slackwater.sim.worker import OVERHEAD
+
+
+def between(random: Random, low: float, high: float) -> float:
+    """Every order of magnitude is as likely as any other."""
+    return exp(random.uniform(log(low), log(high)))
+
+
+def surely_fits(task: Task, worker: WorkerSettings) -> bool:
+    """Whether a worker has no excuse for failing a task for lack of memory."""
+    habits, usable = task.habits, worker.memory_limit - OVERHEAD
+    inputs = sum(dep.size for dep in task.deps)
+    if habits.steps > 1 and inputs > usable // 2 + len(task.deps) * INLINE_BYTES:
+        inputs = max(
+            sum(task.deps[at].size for at in task.positions(s)) for s in range(habits.steps)
+        )
+    copied = inputs if habits.writes_inputs else min(inputs, usable // 8)
+    needed = inputs + copied + habits.scratch + habits.leak + task.size
+    return needed + worker.slots * FRESH_BYTES + usable // 8 + MIB < usable
+
+
+class RandomUser:
+    def __init__(self, seed: int, workers: list[WorkerSettings]) -> None:
+        self._random = random = Random(seed)
+        self._workers = workers
+        self._room = min(
+            each.memory_limit - OVERHEAD - each.slots * FRESH_BYTES for each in workers
+        )
+        self._oddness = random.choice([0.0, 0.05, 0.2])
+        self._unstable = random.choice([0.0, 0.0, 0.3])
+        self._largest = self._room * random.choice([0.02, 0.1, 0.2, 0.35, 0.8])
+        self._groups = 0
+
+    def __call__(self, client: Client) -> Wait[None]:
+        random = self._random
+        yield from client.sleep(random.choice([0.0, random.uniform(0, 3)]))
+        for _ in range(random.randint(1, 4)):
+            if random.random() < 0.2:
+                yield from client.scatter(min(self._size(), self._room // 2))
+            tasks, want = self._graph(client)
+            client.submit(tasks, want, batch=random.choice([3, 20, 2000]))
+            for _ in range(random.randint(0, 4)):
+                yield from self._act(client)
+        if random.random() < 0.9:
+            for task in random.sample(list(client.held.values()), min(len(client.held), 3)):
+                yield from client.collect([task])
+            if client.held:
+                yield from client.collect(list(client.held.values()))
+        if random.random() < 0.5:
+            client.release(list(client.held.values()))
+
+    def _act(self, client: Client) -> Wait[None]:
+        random, held = self._random, list(client.held.values())
+        if not held:
+            return
+        some = random.sample(held, random.randint(1, min(len(held), 8)))
+        keys = [task.key for task in some]
+        acts = ["collect", "wait", "sleep", "release", "replicate", "rebalance", "retire"]
+        acts += ["cancel", "publish", "detach", "upload", "status"]
+        match random.choices(acts, [6, 4, 6, 4, 3, 1, 1, 0.3, 0.5, 0.5, 0.3, 0.5])[0]:
+            case "collect":
+                yield from client.collect(some)
+            case "wait":
+                yield from client.wait(some)
+            case "sleep":
+                yield from client.sleep(between(random, 0.01, 5))
+            case "release":
+                client.release(some)
+            case "replicate":
+                yield from client.replicate(some, random.choice([2, 3, None]))
+            case "rebalance":
+                yield from client.ask("rebalance", keys=random.choice([None, keys]))
+            case "retire":
+                yield from client.ask("retire", workers=[random.choice(self._workers).name])
+            case "cancel":
+                client.cancel(some[:1])
+            case "publish":
+                client.change(link.Publish(0, client.name, keys, b""))
+                client.release(some)
+                yield from client.sleep(between(random, 0.01, 2))
+                client.held.update(zip(keys, some, strict=True))
+                client.change(link.Want(0, keys))
+                client.change(link.Unpublish(0, client.name))
+            case "detach":
+                client.change(link.Detach(0, keys))
+                client.release(some)
+            case "upload":
+                client.change(link.UploadFile(0, "module.py", random.randbytes(4)))
+            case "status":
+                yield from client.ask("status")
+
+    def _graph(self, client: Client) -> tuple[list[Task], list[Task]]:
+        """Layers of similar tasks, each drawing on the last, on any earlier, or on hot results."""
+        random, held = self._random, list(client.held.values())
+        tasks: list[Task] = []
+        layer = random.sample(held, random.randint(0, len(held)))
+        want: list[Task] = []
+        for _ in range(random.randint(1, 5)):
+            shape = random.choice(["map", "reduce", "shuffle", "any", "hot"]) if layer else "new"
+            width = int(between(random, 1, 24))
+            if shape == "map":
+                inputs = [[task] for task in layer]
+            elif shape == "reduce":
+                fan = random.randint(2, 8)
+                inputs = [layer[at : at + fan] for at in range(0, len(layer), fan)]
+            elif shape == "hot":
+                hot = random.sample(layer + held, 1) + random.choices(layer, k=random.randint(0, 1))
+                inputs = [hot[: random.randint(1, 2)] for _ in range(random.randint(20, 70))]
+            elif shape == "new":
+                inputs = [[] for _ in range(width)]
+            else:
+                pool = layer if shape == "shuffle" else tasks + held
+                inputs = [random.choices(pool, k=random.randint(1, 4)) for _ in range(width)]
+            layer = self._layer(client, inputs)
+            tasks += layer
+            want += [task for task in layer if random.random() < 0.05]
+        return tasks, want + layer
+
+    def _layer(self, client: Client, inputs: list[list[Task]]) -> list[Task]:
+        random, habits, options = self._random, self._habits(), self._options()
+        self._groups += 1
+        size, seconds = self._size(), between(random, 0.001, 0.5)
+        literal = not inputs[0] and random.random() < 0.1
+        spread, layer = random.choice([1, 1.2, 8]), []
+        for deps in inputs:
+            task = client.task(
+                f"layer{self._groups}",
+                deps,
+                int(size / between(random, 1, spread)),
+                seconds * random.uniform(0.5, 1.5),
+                Habits() if literal else habits,
+                options,
+                literal,
+            )
+            if not all(surely_fits(task, worker) for worker in self._workers):
+                task.excuse(Cause.MEMORY)
+                if habits.native:
+                    task.excuse(Cause.CRASHED)
+            layer.append(task)
+        return layer
+
+    def _size(self) -> int:
+        large = (self._largest / 4, self._largest)
+        low, high = self._random.choice([(LEAST_SIZE, 2 * KIB), (KIB, self._largest), large, large])
+        return int(between(self._random, low, high))
+
+    def _habits(self) -> Habits:
+        random = self._random
+
+        def odd() -> bool:
+            return random.random() < self._oddness
+
+        return Habits(
+            scratch=self._size() if random.random() < 0.3 else 0,
+            steps=random.choice([1, 1, 2, 4]),
+            leak=int(between(random, 100 * KIB, self._room / 8)) if odd() else 0,
+            greedy=random.random() < 0.5,
+            writes_inputs=odd(),
+            taints=odd(),
+            forks=odd(),
+            native=odd(),
+            unstable=random.random() < self._unstable,
+            raises=random.choice([1, 1, 99]) if odd() and odd() else 0,
+            crashes=random.choice([1, 1, 99]) if odd() and odd() else 0,
+        )
+
+    def _options(self) -> link.Options | None:
+        random = self._random
+        if random.random() < 0.75:
+            return None
+        place = random.choice(self._workers)
+        return link.Options(
+            priority=random.choice([0, 0, 1, -1, 100]),
+            retries=random.choice([0, 2]),
+            workers=random.choice([[], [place.name], [place.host]]),
+            allow_other_workers=random.random() < 0.5,
+            urgent=random.random() < 0.2,
+        )

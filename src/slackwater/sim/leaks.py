@@ -1,0 +1,70 @@
+"""What must be empty once every client has gone."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from operator import attrgetter
+from typing import TYPE_CHECKING
+
+from slackwater.core.scheduler.history import Shelf
+
+if TYPE_CHECKING:
+    from slackwater.sim.world import World
+
+_SCHEDULER = [
+    "cluster.tasks",
+    "cluster.sessions",
+    "cluster.hot",
+    "cluster.largest",
+    "cluster.requested_copies",
+    "cluster.recovering",
+    "arbiter.coming",
+    "arbiter.dropping",
+    "transfers._trees",
+    "transfers._tried",
+    "placement._active_sessions",
+    "placement._sharing",
+    "orders._short",
+]
+_RECORD = [
+    "held",
+    "on_disk",
+    "in_memory",
+    "assigned",
+    "incoming",
+    "asked",
+    "asked_bytes",
+    "sending",
+]
+_WORKER = [
+    "machine.jobs",
+    "machine.admission.queue",
+    "machine.health.paused",
+    "machine.store.copies",
+    "machine.store.uses",
+    "machine.store.leaving",
+    "machine.store.in_flight",
+    "machine.store.disk.used",
+    "machine.ledger.heap",
+    "machine.ledger.arena.used",
+    "spill_file.resident",
+]
+
+
+def _leftovers(name: str, owner: object, paths: list[str]) -> Iterator[str]:
+    for path in paths:
+        if value := attrgetter(path)(owner):
+            yield f"{name}: {path} is {repr(value)[:400]}"
+
+
+def leaks(world: World) -> Iterator[str]:
+    machine = world.scheduler.machine
+    yield from _leftovers("scheduler", machine, _SCHEDULER)
+    for record in machine.cluster.workers.values():
+        yield from _leftovers(f"record of {record.name}", record, _RECORD)
+    for worker in world.addresses.values():
+        if worker.alive:
+            yield from _leftovers(worker.name, worker, _WORKER)
+    for shelf, name in world.journal.shelves:
+        if shelf not in (Shelf.WORKERS, Shelf.FILE):
+            yield f"journal: {Shelf(shelf).name} {name}"

@@ -1,0 +1,192 @@
+"""Checks the promises after every step, against the bytes that really exist.
+
+The checks form a chain. A worker must really have each copy that it has announced, until it is
+told to free it. The scheduler's record must equal what it has heard announced. And it may strike
+a needed copy only while another really exists. Each looks only at the keys that a step touched.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from slackwater.core.scheduler import records
+from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.worker.store import COPY_BOOKKEEPING
+from slackwater.protocol import workers as link
+from slackwater.sim.clock import Violation
+from slackwater.sim.work import checksum_of
+
+if TYPE_CHECKING:
+    from slackwater.sim.worker import Worker
+
+
+class WorkerWatch:
+    def __init__(self, worker: Worker, process_bytes: int) -> None:
+        self.disturbed: set[int] = set()
+        self.peak = 0
+        self._worker = worker
+        self._process_bytes = process_bytes
+        self._announced: dict[int, tuple[int, int]] = {}  # copy number and checksum
+        self._tiny: dict[int, int] = {}
+        self._tiny_bytes = 0
+        self._unwelcome: list[link.Run | link.Acquire] = []
+
+    def has(self, key: int, number: int) -> bool:
+        """Whether the worker has announced this copy, and its bytes are where it thinks."""
+        worker = self._worker
+        announced, checksum = self._announced.get(key, (0, 0))
+        copy = worker.machine.store.copies.get(key)
+        if copy is None or announced != number:
+            return False
+        if copy.data is not None:
+            return checksum_of(copy.data) == checksum
+        if copy.ready:
+            return worker.arena.holds(copy.offset, key, checksum)
+        return worker.spill_file.holds(copy.disk, key, checksum)
+
+    def hears(self, message: link.ToWorker) -> None:
+        machine = self._worker.machine
+        if isinstance(message, link.Free):
+            for key, number in message.copies:
+                self._withdraw(key, number)
+        elif machine.health.paused and isinstance(message, link.Run | link.Acquire):
+            known = machine.jobs if isinstance(message, link.Run) else machine.store.copies
+            if message.key not in known:
+                self._unwelcome.append(message)
+
+    def said(self, messages: list[link.FromWorker]) -> None:
+        name, announced = self._worker.name, self._announced
+        for message in messages:
+            match message:
+                case link.Done() | link.Fetched():
+                    announced[message.key] = message.copy, message.checksum
+                    self.disturbed.add(message.key)
+                    if isinstance(message, link.Done):
+                        self._worker.world.finished(message.key)
+                case link.Damaged():
+                    self._withdraw(message.key, message.copy)
+                case link.Register():
+                    listed = {each.key: (each.copy, each.checksum) for each in message.inventory}
+                    if listed.keys() != announced.keys():
+                        wrong = sorted(listed.keys() ^ announced.keys())
+                        raise Violation(f"promise 4: {name}'s inventory is wrong about {wrong}")
+                    announced.update(listed)
+                    self.disturbed.update(listed)
+                case link.Vouched():
+                    self.disturbed.update(key for key, _ in message.copies)
+
+    def check(self) -> None:
+        worker, machine = self._worker, self._worker.machine
+        if self.disturbed:
+            for key in self.disturbed:
+                if key in self._announced and not self.has(key, self._announced[key][0]):
+                    raise Violation(f"promise 1: {worker.name} lost key {key} without an order")
+                self._weigh(key)
+            self.disturbed.clear()
+            self.check_memory()
+        while self._unwelcome:
+            message = self._unwelcome.pop()
+            taken = machine.jobs if isinstance(message, link.Run) else machine.store.copies
+            if message.key in taken:
+                raise Violation(f"promise 3: {worker.name} took {message} while paused")
+
+    def check_memory(self) -> None:
+        worker = self._worker
+        held = self._process_bytes + worker.arena.resident + self._tiny_bytes
+        held += COPY_BOOKKEEPING * len(worker.machine.store.copies)
+        for slot in worker.slots.values():
+            held += slot.resident
+        if held > self.peak:
+            self.peak = held
+            if held > (cap := worker.settings.memory_limit):
+                raise Violation(f"promise 3: {worker.name} holds {held:,} bytes of {cap:,}")
+
+    def _withdraw(self, key: int, number: int) -> None:
+        if key in self._announced and self._announced[key][0] == number:
+            del self._announced[key]
+            self.disturbed.add(key)
+
+    def _weigh(self, key: int) -> None:
+        copy = self._worker.machine.store.copies.get(key)
+        self._tiny_bytes -= self._tiny.pop(key, 0)
+        if copy is not None and copy.data is not None and key in self._announced:
+            self._tiny[key] = len(copy.data)
+            self._tiny_bytes += len(copy.data)
+
+
+class SchedulerWatch:
+    def __init__(self, cluster: Cluster) -> None:
+        self.processes: dict[records.Worker, Worker] = {}
+        self.excused: tuple[records.Worker, int] | None = None  # a copy that is out of reach
+        self._cluster = cluster
+        self._heard: dict[records.Worker, dict[int, int]] = {}
+        self._touched: list[tuple[records.Worker, int]] = []
+        self._vouched: set[tuple[records.Worker, int, int]] = set()
+        self._orphaned: list[tuple[records.Task, int, records.Worker]] = []
+        self._strike = cluster.strike
+        cluster.strike = self._judge_strike  # type: ignore[method-assign]
+
+    def joined(self, record: records.Worker, process: Worker, hello: link.Register) -> None:
+        self.processes[record] = process
+        self._heard[record] = {each.key: each.copy for each in hello.inventory}
+        self._touched += [(record, each.key) for each in hello.inventory]
+
+    def left(self, record: records.Worker) -> None:
+        if record.held:
+            raise Violation(f"promise 4: {record.name} has left, and is still a holder")
+        del self.processes[record], self._heard[record]
+
+    def hears(self, record: records.Worker, messages: Iterable[link.FromWorker]) -> None:
+        for message in messages:
+            if isinstance(message, link.Done | link.Fetched):
+                self._heard[record][message.key] = message.copy
+                self._touched.append((record, message.key))
+            elif isinstance(message, link.Damaged):
+                self.frees(record, [(message.key, message.copy)])
+            elif isinstance(message, link.Vouched):
+                self._vouched.update((record, *copy) for copy in message.copies)
+
+    def frees(self, record: records.Worker, copies: list[tuple[int, int]]) -> None:
+        heard = self._heard[record]
+        for key, number in copies:
+            if heard.get(key) == number:
+                del heard[key]
+            self._touched.append((record, key))
+
+    def check(self) -> None:
+        for task, checksum, worker in self._orphaned:
+            if task.checksum == checksum and task.state < records.FAILED:
+                raise Violation(f"promise 1: {worker.name} dropped the last copy of {task.name}")
+        self._orphaned.clear()
+        self._vouched.clear()
+        self.excused = None
+        if self._cluster.recovering:
+            return
+        for record, key in self._touched:
+            if record.alive:
+                held = record.held.get(key)
+                recorded = held.holders.get(record) if held and held.holders else None
+                if recorded != (heard := self._heard[record].get(key)):
+                    text = f"{record.name} has copy {heard} of key {key}, recorded as {recorded}"
+                    raise Violation(f"promise 4: {text}")
+        self._touched.clear()
+
+    def _judge_strike(self, task: records.Task, worker: records.Worker) -> None:
+        holders = task.holders or {}
+        if task.refs and task.data is None and not task.literal and worker.alive:
+            real = self._heard[worker].get(task.key) == holders[worker]
+            if real and self.excused != (worker, task.key):
+                others = (each for each in holders.items() if each[0] is not worker)
+                if not any(self._stands_in(task.key, *other) for other in others):
+                    self._orphaned.append((task, task.checksum, worker))
+        self._strike(task, worker)
+
+    def _stands_in(self, key: int, holder: records.Worker, number: int) -> bool:
+        """A holder that dies just after answering is a crash, not a bad drop."""
+        if not holder.alive:
+            return False
+        process = self.processes[holder]
+        reachable = process.world.network.can_talk(process, process.world.scheduler)
+        answered = (holder, key, number) in self._vouched
+        return answered or (reachable and process.watch.has(key, number))

@@ -1,0 +1,198 @@
+"""Drives a real SchedulerMachine, with a journal that loses its unsynced tail in a crash."""
+
+from __future__ import annotations
+
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from slackwater.core.scheduler import records
+from slackwater.core.scheduler.history import Row
+from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Ping
+from slackwater.sim.clock import Action, Process, Violation
+from slackwater.sim.network import Socket
+from slackwater.sim.promises import SchedulerWatch
+from slackwater.sim.transfers import Transfer
+from slackwater.sim.worker import Worker
+
+if TYPE_CHECKING:
+    from slackwater.sim.world import World
+
+MOST_ADVANCES = 100_000  # in answer to one event
+_FROM_WORKER = msgspec.msgpack.Decoder(list[workers.FromWorker])
+_FROM_CLIENT = msgspec.msgpack.Decoder(list[clients.FromClient])
+
+
+class Journal:
+    """What is durable. It outlives the scheduler."""
+
+    def __init__(self) -> None:
+        self.sync_seconds = 0.005
+        self.shelves: dict[tuple[int, int], list[tuple[int, bytes]]] = {}
+        self._position = 0
+
+    def commit(self, rows: list[Row]) -> None:
+        for shelf, name, blob in rows:
+            if blob is None:
+                self.shelves.pop((shelf, name), None)
+            else:
+                self._position += 1
+                self.shelves.setdefault((shelf, name), []).append((self._position, blob))
+
+    def load(self) -> list[tuple[int, int, bytes]]:
+        rows = [(at, *place, blob) for place, each in self.shelves.items() for at, blob in each]
+        return [row[1:] for row in sorted(rows)]
+
+
+class Scheduler(Process):
+    def __init__(self, world: World) -> None:
+        super().__init__(world.clock, "scheduler")
+        self.world = world
+        self.host = world.host("scheduler")
+        self.machine = SchedulerMachine(
+            world.settings, world.clock.now, world.journal.load(), world.policies()
+        )
+        self.watch = SchedulerWatch(self.machine.cluster)
+        self._instance = world.random.getrandbits(62)
+        self._peers: dict[Socket, records.Worker | records.Session | None] = {}
+        self._sockets: dict[records.Worker | records.Session, Socket] = {}
+        self._syncing = False
+        self.after(0.0, self._tick)
+        self.after(0.0, self._beat)
+
+    def crash(self, silently: bool = False) -> None:
+        self.alive = False
+        for socket in self._peers:
+            socket.close(flush=False, silently=silently)
+
+    def accept(self, other: Socket) -> None:
+        decoder = _FROM_WORKER if isinstance(other.owner, Worker) else _FROM_CLIENT
+        socket = Socket(self.world.network, self, decoder, self._receive, self._ended)
+        socket.join(other)
+        self._peers[socket] = None
+
+    def perform(self, action: Action, arguments: tuple[Any, ...]) -> None:
+        machine = self.machine
+        machine.cluster.now = self.clock.now
+        action(*arguments)
+        for _ in range(MOST_ADVANCES):
+            machine.advance()
+            if not machine.busy:
+                break
+        else:
+            raise Violation("hang: the scheduler is busy for ever")
+        for peer, mail in machine.take_mail():
+            self._post(peer, mail)
+        if machine.history.awaited:
+            self._sync()
+        self.watch.check()
+
+    def serve(self, transfer: Transfer) -> None:
+        """Sends a literal or a tiny result, or relays one from a holder."""
+        task = self.machine.cluster.tasks.get(transfer.key)
+        if task is None or task.checksum != transfer.checksum:
+            transfer.sent(self, False)
+        elif task.literal or task.data is not None:
+            self._send(transfer, task.size)
+        elif task.holders:
+            holder = max(task.holders, key=lambda each: each.heard)
+            done = partial(self._relayed, transfer, holder, task.size)
+            relay = Transfer(self.world, self, self.host, task.key, task.checksum, done)
+            relay.start(holder.address)
+        else:
+            transfer.sent(self, False)
+
+    def _send(self, transfer: Transfer, size: int) -> None:
+        self.after(transfer.seconds(self.host, size), transfer.sent, self, True)
+
+    def _relayed(self, transfer: Transfer, holder: records.Worker, size: int, intact: bool) -> None:
+        if intact:
+            self._send(transfer, size)
+        else:
+            self.watch.excused = holder, transfer.key
+            self.machine.outcomes.unreachable(holder, transfer.key)
+            transfer.sent(self, False)
+
+    def _post(self, peer: records.Worker | records.Session, mail: list[Any]) -> None:
+        if (socket := self._sockets.get(peer)) is None:
+            return
+        if isinstance(peer, records.Worker):
+            if not peer.alive:
+                self._drop(socket)
+                return
+            if mail and isinstance(mail[0], workers.Free):
+                self.watch.frees(peer, mail[0].copies)
+        if mail:
+            socket.send(mail)
+
+    def _receive(self, socket: Socket, messages: list[Any]) -> None:
+        if self._peers[socket] is None:
+            self._welcome(socket, messages.pop(0))
+        peer = self._peers[socket]
+        if isinstance(peer, records.Worker):
+            self.watch.hears(peer, messages)
+            self.machine.worker_said(peer, messages)
+        elif peer is not None:
+            self.machine.client_said(peer, messages)
+
+    def _welcome(self, socket: Socket, hello: workers.Register | clients.ClientHello) -> None:
+        machine, process = self.machine, socket.peer.owner
+        peer: records.Worker | records.Session
+        if isinstance(hello, workers.Register):
+            assert isinstance(process, Worker)
+            peer = machine.worker_joined(hello)
+            self.watch.joined(peer, process, hello)
+            socket.send([workers.WorkerWelcome(self._instance, b"")])
+        else:
+            known = machine.cluster.sessions.get(hello.session)
+            if known is not None and known in self._sockets:
+                self._ended(self._sockets[known])
+            peer = machine.client_joined(hello)
+            socket.send([clients.ClientWelcome(self._instance, peer.seq, [])])
+        self._peers[socket], self._sockets[peer] = peer, socket
+
+    def _ended(self, socket: Socket) -> None:
+        peer = self._peers[socket]
+        if isinstance(peer, records.Worker):
+            self.machine.worker_left(peer)
+        elif peer is not None:
+            self.machine.client_left(peer)
+        self._drop(socket)
+
+    def _drop(self, socket: Socket) -> None:
+        socket.close()
+        if (peer := self._peers.pop(socket)) is not None:
+            del self._sockets[peer]
+        if isinstance(peer, records.Worker):
+            self.watch.left(peer)
+
+    def _tick(self) -> None:
+        self.after(self.world.pace.scheduler_tick, self._tick)
+        self.machine.tick()
+
+    def _beat(self) -> None:
+        pace = self.world.pace
+        self.after(pace.heartbeat, self._beat)
+        self._sync()
+        for socket, peer in list(self._peers.items()):
+            socket.silence += pace.heartbeat
+            if socket.silence > pace.silence and not isinstance(peer, records.Worker):
+                self._ended(socket)
+            elif peer is not None:
+                socket.send([Ping()])
+
+    def _sync(self) -> None:
+        if not self._syncing:
+            self.machine.history.dead_literals.clear()
+            rows, acks = self.machine.history.take()
+            if rows:
+                self._syncing = True
+                self.after(self.world.journal.sync_seconds, self._synced, rows, acks)
+
+    def _synced(self, rows: list[Row], acks: list[tuple[records.Session, int]]) -> None:
+        self._syncing = False
+        self.world.journal.commit(rows)
+        self.machine.durable(acks)

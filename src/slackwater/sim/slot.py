@@ -1,0 +1,178 @@
+"""A task process that follows `protocol.slots`, and really reads and writes the fake arena."""
+
+from __future__ import annotations
+
+from collections.abc import Generator, Iterable
+from signal import SIGSEGV
+from typing import TYPE_CHECKING, Any
+
+from slackwater.limits import MIB
+from slackwater.protocol import slots as link
+from slackwater.protocol.base import Cause, Failure
+from slackwater.sim.clock import Violation
+from slackwater.sim.space import Content
+from slackwater.sim.work import Task, checksum_of, tiny_bytes
+
+if TYPE_CHECKING:
+    from slackwater.sim.worker import Worker
+
+FRESH_BYTES = 12 * MIB
+START_SECONDS = 0.05
+MESSAGE_SECONDS = 0.00005
+MEMORY_RATE = 5e9
+
+# Yields seconds to wait, or a message whose answer it is then sent.
+Steps = Generator[float | link.FromSlot, Any, None]
+
+
+class _Exit(Exception):
+    def __init__(self, code: int) -> None:
+        self.code = code
+
+
+class Slot:
+    def __init__(self, worker: Worker, index: int, predecessor: Slot | None) -> None:
+        self.task: Task | None = None
+        # A killed process holds its memory for a moment longer.
+        self.resident: int = predecessor.resident if predecessor else 0
+        self._worker = worker
+        self._index = index
+        self._kept = FRESH_BYTES  # imports and leaks
+        self._allowance = 0
+        self._ended = False
+        self._steps = self._serve()
+        if predecessor:
+            predecessor._ended = True
+        worker.after(START_SECONDS, self.resume, None)
+
+    def resume(self, answer: link.ToSlot | None) -> None:
+        if self._ended:
+            return
+        try:
+            event = self._steps.send(answer)
+        except _Exit as end:
+            self.die(end.code)
+            return
+        if isinstance(event, float):
+            self._worker.after(event, self.resume, None)
+        else:
+            self._worker.slot_said(self._index, event)
+
+    def die(self, code: int) -> None:
+        if not self._ended:
+            self._ended, self.resident = True, 0
+            self._worker.machine.slot_died(self._index, code)
+
+    def _serve(self) -> Steps:
+        self._hold(self._kept)
+        order = yield link.Idle(self._usage())
+        while True:
+            if isinstance(order, link.Shrink):
+                self._hold(self._kept)
+                order = yield link.Idle(self._usage())
+            elif isinstance(order, link.Execute):
+                self.task, self._allowance = (
+                    self._worker.world.work.tasks[order.key],
+                    order.allowance,
+                )
+                outcome = yield from self._execute(self.task, order)
+                self.task = None
+                order = yield outcome
+            else:
+                raise Violation(f"an idle task process of {self._worker.name} was sent {order}")
+
+    def _execute(
+        self, task: Task, order: link.Execute
+    ) -> Generator[float | link.FromSlot, Any, link.FromSlot]:
+        habits, world = task.habits, self._worker.world
+        task.runs += 1
+        run, read, tainted = task.runs, [0] * len(task.deps), False
+        if habits.forks:
+            yield from self._ask(link.NeedMemory(self._usage(), 0, False, unguarded=True))
+        for step in range(habits.steps):
+            positions, carried = task.positions(step), task.size if step else 0
+            if order.inputs is not None:
+                placed = [order.inputs[position] for position in positions]
+            elif positions:
+                need = link.NeedInputs(self._usage(carried), list(positions))
+                placed = (yield from self._ask(need)).inputs
+            else:
+                placed = []
+            self._verify(placed)
+            shared = [each for each in placed if each.shared]
+            if shared and habits.writes_inputs:
+                raise _Exit(-SIGSEGV)
+            tainted |= habits.taints and bool(shared)
+            copied = sum(each.size for each in placed if not each.shared)
+            wanted = copied + habits.scratch + habits.leak + task.size
+            if not (yield from self._find_memory(task, wanted, carried)):
+                return link.Raised(self._usage(), Failure(Cause.MEMORY, "MemoryError"), tainted)
+            self._hold(self._allowance if habits.greedy else self._kept + wanted)
+            yield task.seconds / habits.steps + 0.0
+            self._verify(placed)
+            for position, each in zip(positions, placed, strict=True):
+                read[position] = each.checksum
+            self._hold(self._kept + task.size + habits.leak)
+        if run <= habits.crashes:
+            task.excuse(Cause.CRASHED)
+            raise _Exit(1)
+        self._kept += habits.leak
+        if run <= habits.raises:
+            return link.Raised(self._usage(), Failure(Cause.RAISED, "ValueError"), tainted)
+        checksum = world.work.compute(task, read)
+        if (data := tiny_bytes(task, checksum)) is None:
+            yield from self._store(task, order, checksum)
+        self._hold(self._kept + min(task.size, 4 * MIB))
+        return link.Result(self._usage(), task.size, checksum, task.seconds, data, tainted)
+
+    def _find_memory(
+        self, task: Task, wanted: int, carried: int
+    ) -> Generator[float | link.FromSlot, Any, bool]:
+        while self._kept + wanted > (before := self._allowance):
+            self._hold(before)
+            yield task.seconds / 16
+            if task.habits.native:
+                raise _Exit(1)
+            self._hold(self._kept + carried)
+            known = wanted - carried if task.key % 2 else 0  # only some libraries say how much
+            yield from self._ask(link.NeedMemory(self._usage(carried), known, True))
+            if self._allowance <= before:
+                self._hold(self._kept)
+                return False
+        return True
+
+    def _store(self, task: Task, order: link.Execute, checksum: int) -> Steps:
+        worker, offset, to_disk = self._worker, order.output_offset, False
+        if task.size > order.output_size:
+            granted = yield from self._ask(link.NeedOutput(self._usage(task.size), task.size))
+            offset, to_disk = granted.offset, granted.to_disk
+        if to_disk and worker.disk_full:
+            raise _Exit(link.DISK_FAILED_EXIT)
+        space = worker.spill_file if to_disk else worker.arena
+        content = space.write(offset, Content(task.key, 0, task.size))
+        worker.watch.check_memory()
+        yield worker.host.disk.carry(task.size) if to_disk else task.size / MEMORY_RATE
+        worker.complete(space, offset, content, checksum)
+
+    def _ask(self, need: link.FromSlot) -> Generator[float | link.FromSlot, Any, link.Granted]:
+        granted = yield need
+        if not isinstance(granted, link.Granted):
+            raise Violation(f"a task process of {self._worker.name} got {granted} for {need}")
+        self._allowance = granted.allowance
+        return granted
+
+    def _verify(self, inputs: Iterable[link.Placed]) -> None:
+        for each in inputs:
+            if each.data is not None:
+                intact = checksum_of(each.data) == each.checksum
+            else:
+                intact = self._worker.arena.holds(each.offset, each.key, each.checksum)
+            if not intact:
+                raise Violation(f"promise 2: {self.task} read other bytes than those of {each}")
+
+    def _hold(self, size: int) -> None:
+        self.resident = size
+        self._worker.watch.check_memory()
+
+    def _usage(self, in_use: int = 0) -> link.Usage:
+        return link.Usage(self.resident, max(self.resident - self._kept - in_use, 0))

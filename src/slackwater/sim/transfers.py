@@ -1,0 +1,64 @@
+"""Data connections: moving one result from a worker or the scheduler to whoever asks."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from slackwater.limits import STALL_SECONDS
+from slackwater.sim.clock import Process
+
+if TYPE_CHECKING:
+    from slackwater.sim.world import Host, World
+
+
+@dataclass(slots=True, eq=False)
+class Transfer:
+    """`done` is called once, in the receiver, with whether the right bytes arrived."""
+
+    world: World
+    receiver: Process
+    host: Host
+    key: int
+    checksum: int
+    done: Callable[[bool], None]
+    over: bool = False
+
+    def start(self, address: str) -> None:
+        world = self.world
+        sender = world.addresses.get(address) if address else world.scheduler
+        if sender is None:
+            self.end(False, world.network.delay())
+            return
+        sender.after(world.network.delay(), self._request, sender.serve, sender)
+        self.receiver.after(STALL_SECONDS, self._watch, sender)
+
+    def seconds(self, source: Host, size: int) -> float:
+        """Books the links for the bytes."""
+        if source is self.host:
+            return source.loopback.carry(size)
+        return max(source.outward.carry(size), self.host.inward.carry(size))
+
+    def sent(self, sender: Process, intact: bool) -> None:
+        if self.world.network.can_talk(sender, self.receiver):
+            self.end(intact, self.world.network.delay())
+        else:
+            self.end(False, STALL_SECONDS)
+
+    def end(self, intact: bool, delay: float) -> None:
+        if not self.over:
+            self.over = True
+            self.receiver.after(delay, self.done, intact)
+
+    def _request(self, serve: Callable[[Transfer], None], sender: Process) -> None:
+        if not self.over and self.world.network.can_talk(sender, self.receiver):
+            serve(self)
+        else:
+            self.end(False, STALL_SECONDS)
+
+    def _watch(self, sender: Process) -> None:
+        if not self.world.network.can_talk(sender, self.receiver):
+            self.end(False, 0.0)
+        elif not self.over:
+            self.receiver.after(STALL_SECONDS, self._watch, sender)

@@ -1,0 +1,118 @@
+"""What simulated tasks do, and the record of what each result was really made from."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+
+from msgspec import Struct
+
+from slackwater.limits import INLINE_BYTES
+from slackwater.protocol.base import Cause, as_checksum
+from slackwater.protocol.clients import Options
+from slackwater.sim.clock import Violation
+
+LEAST_SIZE = 16  # of a result: its checksum and its key
+
+
+class Habits(Struct, frozen=True, gc=False):
+    """How a task behaves, apart from its time and the size of its result."""
+
+    scratch: int = 0  # memory that it needs besides its inputs and result
+    steps: int = 1  # fused; its inputs are dealt out among them
+    leak: int = 0  # left behind in its process
+    greedy: bool = False  # it touches all that it is allowed
+    writes_inputs: bool = False
+    taints: bool = False  # it keeps a reference to a shared input
+    forks: bool = False
+    native: bool = False  # it exits when an allocation fails
+    unstable: bool = False  # every run gives a different result
+    raises: int = 0  # in this many of its first runs
+    crashes: int = 0  # likewise
+
+
+class Task(Struct, gc=False, eq=False):
+    key: int
+    group: str
+    deps: tuple[Task, ...]
+    size: int
+    seconds: float
+    habits: Habits
+    options: Options | None
+    literal: bool
+    expected: int = 0  # a single machine's result, or 0 if that differs from run to run
+    excuses: int = 0  # a bit for each Cause with which it may fail in its own right
+    runs: int = 0
+    finishes: int = 0
+
+    def excuse(self, cause: Cause) -> None:
+        self.excuses |= 1 << cause
+
+    def positions(self, step: int) -> range:
+        return range(step, len(self.deps), self.habits.steps)
+
+    def __repr__(self) -> str:
+        return f"{self.group}-{self.key & 0xFFFFFFFF} (key {self.key})"
+
+
+def tiny_bytes(task: Task, checksum: int) -> bytes | None:
+    """The stand-in for a result that travels inside messages."""
+    if task.size > INLINE_BYTES:
+        return None
+    return (checksum.to_bytes(8) + task.key.to_bytes(8)).ljust(task.size)
+
+
+def checksum_of(data: bytes) -> int:
+    return int.from_bytes(data[:8])
+
+
+def key_of(data: bytes) -> int:
+    return int.from_bytes(data[8:LEAST_SIZE])
+
+
+class Work:
+    def __init__(self) -> None:
+        self.tasks: dict[int, Task] = {}
+        self.finishes = 0
+        self._made_from: dict[int, Sequence[int]] = {}  # for results that can differ
+
+    def add(self, task: Task) -> Task:
+        inputs = [dep.expected for dep in task.deps]
+        if not task.habits.unstable and 0 not in inputs:
+            task.expected = as_checksum(hash((task.key, 0, *inputs)))
+        if task.habits.raises > (task.options.retries if task.options else 0):
+            task.excuse(Cause.RAISED)
+        self.tasks[task.key] = task
+        return task
+
+    def compute(self, task: Task, inputs: Sequence[int]) -> int:
+        """The checksum of a run's result, given those of the bytes that it really read."""
+        checksum = as_checksum(hash((task.key, task.runs * task.habits.unstable, *inputs)))
+        if not task.expected:
+            self._made_from[checksum] = inputs
+        return checksum
+
+    def check_answer(self, task: Task, checksum: int, seen: dict[int, int]) -> None:
+        """Promise 2: all that a user has `seen` could have come from one run on one machine."""
+        stack = [(task, checksum)]
+        while stack:
+            each, value = stack.pop()
+            if each.expected:
+                if value != each.expected:
+                    raise Violation(f"promise 2: {each} has the wrong value in an answer")
+            elif each.key not in seen:
+                seen[each.key] = value
+                stack.extend(zip(each.deps, self._made_from[value], strict=True))
+            elif seen[each.key] != value:
+                raise Violation(f"promise 2: delivering {task} mixed two generations of {each}")
+
+    @staticmethod
+    def may_fail(tasks: Iterable[Task], cause: Cause) -> bool:
+        stack = list(tasks)
+        reached = set(stack)
+        while stack:
+            task = stack.pop()
+            if task.excuses >> cause & 1 or (cause is Cause.DIVERGED and task.habits.unstable):
+                return True
+            stack += [dep for dep in task.deps if dep not in reached]
+            reached.update(task.deps)
+        return False
