@@ -174,7 +174,7 @@ def test_an_operator_finds_explains_cancels_and_reports(say, cluster, client, mo
         with pytest.raises(CancelledError):
             stuck.result(60)
     assert "cancelled" in say("report", job)
-    for mistake in (["explain", "nothing"], ["report", "1-1"], ["cancel", "x"]):
+    for mistake in (["explain", "nothing"], ["report", "1-1"], ["cancel", job]):
         assert main(mistake) == 1
 
 

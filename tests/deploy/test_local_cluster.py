@@ -86,6 +86,15 @@ def test_a_failed_start_says_why_and_leaves_nothing(tmp_path):
     assert set(descendants(os.getpid())) <= before
 
 
+def test_a_worker_that_cannot_start_is_reported(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, sys\n'worker' in sys.argv and os._exit(9)"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    with pytest.raises(StartError, match="worker 0 died as it started"):
+        LocalCluster(n_workers=1, restart=False)
+
+
 @pytest.mark.parametrize(
     "arguments",
     [

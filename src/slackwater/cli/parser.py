@@ -13,6 +13,7 @@ from slackwater.deploy.sources import ROLES, Settings, flag_of, unknown
 from slackwater.settings import SchedulerSettings, SettingError, WorkerSettings
 
 ADDRESS_HELP = "the scheduler, as tcp://HOST:PORT (default: SLACKWATER_ADDRESS, else this machine)"
+METAVARS: dict[type, str] = {int: "N", float: "NUMBER", str: "TEXT"}
 UP_HELP = {"state_dir": "folder where accepted jobs are kept (default: a temporary one)"}
 MANY_HELP = {
     "name": "start of the workers' names",
@@ -106,6 +107,6 @@ def _add_settings(
             default = f" (default: {setting.default})" if setting.default else ""
             group.add_argument(
                 flag_of(setting.name),
-                metavar="SIZE" if setting.metadata["size"] else setting.name.split("_")[-1].upper(),
+                metavar="SIZE" if setting.metadata["size"] else METAVARS[type(setting.default)],
                 help=(meanings or {}).get(setting.name, setting.metadata["help"] + default),
             )

@@ -48,7 +48,8 @@ def show_explanations(explanations: list[Explanation]) -> None:
     for index, each in enumerate(explanations):
         if index:
             print()
-        _say(f"{each.name}: {each.state}, {size_text(each.size)}, job {each.job} of {each.user}")
+        whose = f", {size_text(each.size)}, job {each.job} of {each.user}" if each.job else ""
+        _say(f"{each.name}: {each.state}{whose}")
         holders = [f"{held.worker}{' (on disk)' if held.on_disk else ''}" for held in each.holders]
         _say(f"Held by {len(holders)}: {', '.join(holders)}" if holders else "Held by no worker")
         waiters = ", ".join(each.waiters) + (", ..." * (each.waiter_count > len(each.waiters)))
@@ -60,7 +61,8 @@ def show_report(report: Report) -> None:
     job, groups = report.job, sorted(report.groups, key=lambda group: -group.seconds)
     _say(f"Job {job.id} ({job.name}) of {job.user}: {job.state}, {_progress(job)} tasks")
     _say(
-        f"{seconds_text(job.seconds)}, peak memory {size_text(report.peak_bytes)}, "
+        f"{seconds_text(job.seconds)}, a peak of {size_text(report.peak_bytes)} in memory and on "
+        "disk, "
         f"{size_text(sum(group.bytes_copied for group in groups))} copied, "
         f"{size_text(sum(group.bytes_spilled for group in groups))} spilled, "
         f"{count_text(sum(group.recomputed for group in groups), 'task')} recomputed"

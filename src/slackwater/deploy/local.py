@@ -127,8 +127,15 @@ class LocalCluster:
             self.worker_settings.drain_timeout + nodes.EXIT_SECONDS,
         )
         added = {self._start_worker() for _ in range(n - len(present))}
+
+        def have_joined(names: set[str]) -> bool:
+            if failing := [name for name in added - names if self._supervisor.is_failing(name)]:
+                self._supervisor.check()
+                raise StartError(f"worker {min(failing)} died as it started; see its output above")
+            return added <= names
+
         if added:
-            self._wait_for(lambda names: added <= names, START_SECONDS + len(added))
+            self._wait_for(have_joined, START_SECONDS + len(added))
 
     def wait_for_workers(self, n_workers: int, timeout: float | None = None) -> None:
         self._wait_for(lambda names: len(names) >= n_workers, timeout)

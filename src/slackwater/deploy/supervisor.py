@@ -67,7 +67,7 @@ class Supervisor:
                     start_new_session=True,
                 )
             )
-            stack.callback(self._janitor.kill)
+            stack.push(self._dismiss_janitor)
             self.folder = stack.enter_context(scratch_folder(parent_folder))
             self._tell_janitor(json.dumps([str(self.folder), None]))
             self._cleanup = stack.pop_all()
@@ -94,6 +94,11 @@ class Supervisor:
         """The children that are running, or will be started again."""
         with self._lock:
             return list(self._children)
+
+    def is_failing(self, name: str) -> bool:
+        """Whether a child has stopped for good, or keeps dying young."""
+        child = self._children.get(name)
+        return child is None or child.backoff > 4 * FIRST_BACKOFF_SECONDS
 
     def check(self) -> None:
         """Raises StartError, once, if a child was refused when it first started."""
@@ -144,6 +149,10 @@ class Supervisor:
         assert self._janitor.stdin
         with contextlib.suppress(BrokenPipeError):
             self._janitor.stdin.write(f"{line}\n".encode())
+
+    def _dismiss_janitor(self, error: type[BaseException] | None, *_: object) -> None:
+        if error is not KeyboardInterrupt:  # or a second Ctrl-C has left it work to finish
+            self._janitor.kill()
 
     def _watch(self) -> None:
         while not self._closed.wait(POLL_SECONDS):

@@ -28,8 +28,8 @@ export class MemoryMap {
     this.workers = [...workers].sort(ORDERS[order]);
     const width = this.canvas.clientWidth;
     const fitting = Math.sqrt((width * AREA_HEIGHT) / Math.max(workers.length, 1));
-    this.step = Math.floor(Math.max(SMALLEST_TILE, Math.min(LARGEST_TILE, fitting)));
-    this.columns = Math.max(1, Math.floor(width / this.step));
+    this.columns = Math.ceil(width / Math.max(SMALLEST_TILE, Math.min(LARGEST_TILE, fitting)));
+    this.step = Math.floor(width / this.columns);
     this.rowHeight = this.step + (this.step >= 56 ? LABEL_HEIGHT : 0);
     this.canvas.style.height = `${Math.ceil(workers.length / this.columns) * this.rowHeight}px`;
 
