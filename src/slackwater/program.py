@@ -1,7 +1,7 @@
 """What a task's payload means, and how a task process runs it. Nothing here imports Dask.
 
 A payload is a pickled list of steps: (name, input positions, expression). An expression is a
-number, string or None, which stands for itself, or a tuple that starts with an operation.
+number, string, slice or None, which stands for itself, or a tuple that starts with an operation.
 Expressions are immutable, so running a step again starts from the same arguments.
 """
 
@@ -26,7 +26,8 @@ FRESH = 3  # serialised bytes: anything else, loaded for each use
 CALL = 4  # keyword names, function, positional arguments..., keyword values...
 LIST = 5  # items...
 SUBGRAPH = 6  # body, arguments...; a body is a list of (position, expression, positions to free)
-INDIRECT = 7  # an expression that gives the expression, when that is too large for a payload
+CONSTANT = 7  # a tuple of immutable values
+INDIRECT = 8  # an expression that gives the expression, when that is too large for a payload
 
 CACHED_PICKLES = 256
 
@@ -89,6 +90,8 @@ def _evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -
         return function(*arguments)
     if operation == CARRIED:
         return carried
+    if operation == CONSTANT:
+        return expression[1]
     if operation == FRESH:
         return _load_fresh(expression[1])
     parts = [_evaluate(part, carried, values) for part in expression[1:]]

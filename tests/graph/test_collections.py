@@ -134,6 +134,7 @@ class Wrapper:
         lambda path: Wrapper(),
         lambda path: dask.delayed(np.zeros(4)),
         lambda path: dask.delayed(np.zeros)(4),
+        lambda path: dask.delayed(zarr.zeros)(4),
     ],
 )
 @pytest.mark.parametrize("chunks", [2, 4])
@@ -235,3 +236,26 @@ def test_unsupported_annotations_are_refused_by_name(annotation):
         array = noise(4) + 1
     with pytest.raises(GraphError, match=next(iter(annotation))):
         array.sum().compute()
+
+
+def test_handles_as_arguments_of_collections(machine):
+    ten, rows = machine.handle("ten", 10), machine.handle("rows", frame().compute())
+    known = {"ten": ten, "rows": rows}
+    array = da.arange(4, chunks=2)
+    cases = [
+        (array.map_blocks(np.add, ten, dtype=int).sum(), 46),
+        (array.map_blocks(lambda block, by: block + by, by=ten, dtype=int).sum(), 46),
+        (frame().v.map_partitions(np.minimum, ten, meta=("v", float)).max(), 10),
+        (dd.from_delayed([rows], meta=frame()._meta).k.max(), 6),
+        (db.range(2, npartitions=2).map(max, ten).sum(), 20),
+        (dask.delayed(sum)([ten, dask.delayed(ten)]), 20),
+    ]
+    for collection, expected in cases:
+        assert collection.compute(known=known) == expected
+
+
+def test_a_layered_graph_keeps_its_annotations(machine):
+    with dask.annotate(retries=4):
+        array = noise(2)
+    machine.get(array.dask, array.__dask_keys__(), annotations={"workers": None})
+    assert [task.options for task in machine.tasks] == [Options(retries=4)]

@@ -1,10 +1,7 @@
 """Turns users' work into batches of TaskSpecs. No I/O.
 
-compile_graph(graph, keys, reserve, options=None, annotations=None, known=None) -> Compiled
-    `annotations` is dask.get_annotations() at the time of the call. `known` maps user keys to
-    live handles, because Dask often replaces a future in an argument by its bare key.
-compile_calls(function, calls, reserve, options=None) -> Iterator[Batch]
-compile_literal(name, value, reserve) -> Batch
+A graph passes through `topology` (numbering), `hazards`, `fusion`, `ordering` and `encoding`,
+in that order, driven by `compiler`. Single calls need only the last.
 """
 
 from slackwater.graph.batch import Batch, GraphError, Handle

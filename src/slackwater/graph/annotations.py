@@ -29,7 +29,8 @@ def assign_options(
             raise GraphError(
                 f"the annotation {name!r} is not supported; these are: {', '.join(SUPPORTED)}"
             )
-    if fixed := {name: _clean(name, v) for name, v in everywhere.items() if not callable(v)}:
+    given = {name: value for name, value in everywhere.items() if value is not None}
+    if fixed := {name: _clean(name, v) for name, v in given.items() if not callable(v)}:
         base = msgspec.structs.replace(base or Options(), **fixed)
     varying = [
         (name, {key: value(key) for key in topology.keys})

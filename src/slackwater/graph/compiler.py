@@ -8,7 +8,10 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
+from dask._expr import HLGExpr
+from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import DataNode
+from dask.utils import ensure_dict
 
 from slackwater.graph import hazards
 from slackwater.graph.annotations import assign_options
@@ -45,14 +48,14 @@ def compile_graph(
     lacks, since Dask often replaces a future by its bare key. Raises GraphError.
     """
     with _collector_paused():
+        if isinstance(graph, HighLevelGraph):
+            graph = HLGExpr(dsk=graph, output_keys=list(keys))
         by_key: Annotations = {}
-        known = {} if known is None else known
+        persisted: dict[Hashable, Handle] = {}
         if not isinstance(graph, Mapping):
-            handles = persisted_handles(graph)
+            persisted = persisted_handles(graph)
             graph, by_key = materialise(graph)
-        else:
-            graph, handles = graph if type(graph) is dict else dict(graph), {}
-        topology = Topology(graph, keys, handles, known)
+        topology = Topology(ensure_dict(graph), keys, persisted, {} if known is None else known)
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
         return Compiled(topology, keys, choices, kinds, reserve)
 

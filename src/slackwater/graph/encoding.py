@@ -14,16 +14,28 @@ from slackwater.graph import hazards
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.nodes import ATOMS, MEMO_ENTRIES, TRANSPARENT, Layout, Reader, is_fused
 from slackwater.limits import EMBEDDED_LITERAL_BYTES, KIB, MAX_BATCH_TASKS, MAX_PAYLOAD_BYTES, MIB
-from slackwater.program import CACHED, CALL, FRESH, INDIRECT, INPUT, LIST, SUBGRAPH, Expression
+from slackwater.program import (
+    CACHED,
+    CALL,
+    CONSTANT,
+    FRESH,
+    INDIRECT,
+    INPUT,
+    LIST,
+    SUBGRAPH,
+    Expression,
+)
 from slackwater.protocol.clients import Literal, Options, TaskSpec
 from slackwater.serialization import Serialized, serialize
 
 EMBEDDED_ARGUMENT_BYTES = 4 * KIB  # a larger argument or function becomes a literal
 SHORT_TEXT = 256
+FEW_ITEMS = 8
 FIRST_BATCH_TASKS = 128  # batches double from here, so that the cluster starts at once
 BATCH_BYTES = 2 * MIB
 BATCH_UPLOAD_BYTES = 64 * MIB
 KEY_BYTES = 9
+MAX_INPUTS = 1_000_000  # their keys, and what is said about each, must fit in one frame
 LITERAL_GROUP = "literal"
 
 EncodedStep = tuple[str, Sequence[int], Expression]
@@ -109,6 +121,11 @@ class Encoder:
         uses: int,
         options: Options | None,
     ) -> None:
+        if len(scope.positions) > MAX_INPUTS:
+            raise GraphError(
+                f"task {steps[-1][0]} has {len(scope.positions):,} inputs; the limit is "
+                f"{MAX_INPUTS:,}, so combine them in stages"
+            )
         payload = pickle.dumps(steps, 5)
         if len(payload) > MAX_PAYLOAD_BYTES:
             lifted = [self._literal(serialize(step[2]), f"{step[0]}-arguments") for step in steps]
@@ -184,8 +201,12 @@ class Encoder:
         if entry := self._small.get(id(value)):
             return entry[0]
         kind = type(value)
-        if kind in ATOMS or (kind is str and len(value) <= SHORT_TEXT):
-            return value
+        if _is_plain(value):
+            return (CONSTANT, value) if kind is tuple else value
+        if kind is list and len(value) <= FEW_ITEMS and ATOMS.issuperset(map(type, value)):
+            return LIST, *value
+        if kind is dict and not value:
+            return CALL, (), self.value(dict, scope)
         if isinstance(value, Handle):
             return scope.take(value.id)
         if entry := self._large.get(id(value)):
@@ -213,7 +234,8 @@ class Encoder:
         hazards.check_pickle(expression[1])
         if len(self._small) >= MEMO_ENTRIES:
             self._small.clear()
-        self._small[id(value)] = expression, value
+        if not isinstance(value, GraphNode | TaskRef):  # elsewhere, these mean their results
+            self._small[id(value)] = expression, value
         return expression
 
     def _literal(self, data: Serialized, name: str, uses: int = 0) -> int:
@@ -270,6 +292,18 @@ class Encoder:
 
 
 _REBUILDABLE = frozenset({list, tuple, set, frozenset, dict, OrderedDict})
+
+
+def _is_plain(value: Any, nested: bool = False) -> bool:
+    """Small and immutable, like most indexes, shapes and names: it can be written as it is."""
+    kind = type(value)
+    if kind is str:
+        return len(value) <= SHORT_TEXT
+    if kind is slice:
+        return ATOMS.issuperset(map(type, (value.start, value.stop, value.step)))
+    if kind is tuple and not nested and len(value) <= FEW_ITEMS:
+        return all(type(item) in ATOMS or _is_plain(item, nested=True) for item in value)
+    return kind in ATOMS
 
 
 def _is_function(value: Any) -> bool:

@@ -8,6 +8,7 @@ from typing import Any
 from dask._expr import Expr, HLGExpr
 from dask.core import flatten
 from dask.highlevelgraph import MaterializedLayer
+from dask.utils import ensure_dict
 
 from slackwater.graph.batch import Handle
 
@@ -16,13 +17,13 @@ Annotations = dict[str, dict[Hashable, Any]]
 
 def materialise(expr: Any) -> tuple[dict[Hashable, Any], Annotations]:
     """Optimising loses annotations, so annotated collections are run as they were written."""
-    graph = dict(expr.__dask_graph__())
+    graph = ensure_dict(expr.__dask_graph__(), copy=True)
     annotations: Annotations = {}
     for part in _layered_parts(expr):
         written = part.hlg
         if not any(layer.annotations for layer in written.layers.values()):
             continue
-        needed = dict(written.cull(set(flatten(part.__dask_keys__()))))
+        needed = ensure_dict(written.cull(set(flatten(part.__dask_keys__()))))
         graph.update(needed)
         for layer in written.layers.values():
             for name, value in (layer.annotations or {}).items():

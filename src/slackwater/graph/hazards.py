@@ -50,7 +50,8 @@ def is_notable(value: Any) -> bool:
     if type(value) is FunctionType:
         if value.__name__ == "load_store_chunk" or _is_peer_to_peer(value):
             return True
-        return value.__closure__ is not None and any(_locks_in(value))
+        carries_values = value.__closure__ or value.__module__ == "__main__"
+        return bool(carries_values) and any(_locks_in(value))
     if type(value) is partial:
         return any(map(is_notable, (value.func, *value.args, *value.keywords.values())))
     return type(value).__name__ in _LOCKS
@@ -105,8 +106,7 @@ def guarded(value: Any) -> Any:
 def _store_chunk(x: Any, out: Any, *args: Any, **kwargs: Any) -> Any:
     from dask.array.core import load_store_chunk
 
-    if isinstance(out, np.ndarray):  # a task made this target, and each store has its own copy
-        _check_target(out)
+    _check_target(out)  # a task may have made it, and then each store has a copy of its own
     return load_store_chunk(x, out, *args, **kwargs)
 
 
@@ -158,7 +158,7 @@ def _claims(
         if (chunks := _zarr_chunks(target, given["index"], given["region"])) is not None:
             yield from chunks
         elif given["lock"]:
-            yield getattr(given["lock"], "token", _STORE)
+            yield from [*_locks_in(given["lock"])] or [_STORE]
     elif name not in _READERS:
         for value in (function, *args, *kwargs.values()):
             yield from _locks_in(value)
@@ -169,7 +169,9 @@ def _name(function: Any) -> str:
 
 
 def _is_peer_to_peer(function: Any) -> bool:
-    return type(function) is FunctionType and _name(function).startswith("distributed.shuffle")
+    return type(function) is FunctionType and str(function.__module__).startswith(
+        "distributed.shuffle"
+    )
 
 
 def _locks_in(value: Any) -> Iterator[Hashable]:
@@ -178,6 +180,8 @@ def _locks_in(value: Any) -> Iterator[Hashable]:
         for cell in value.__closure__ or ():
             with suppress(ValueError):  # an empty cell
                 held.append(cell.cell_contents)
+        if value.__module__ == "__main__":  # a library's own locks guard only its own process
+            held += map(value.__globals__.get, value.__code__.co_names)
     for lock in held:
         if type(lock).__name__ in _LOCKS:
             for part in getattr(lock, "locks", [lock]):

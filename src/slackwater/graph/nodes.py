@@ -14,7 +14,7 @@ from slackwater.graph.batch import GraphError, Handle
 ATOMS = frozenset({int, float, bool, complex, type(None)})
 TRANSPARENT = frozenset({Task, List, Tuple, Set, Dict})  # these only call `func` on `args`
 SUBGRAPH_ARGUMENTS = 3  # a fused task's graph, output key and input keys precede its inputs
-MEMO_ENTRIES = 20_000  # a memo keyed by identity starts afresh at this size
+MEMO_ENTRIES = 4_096  # a memo keyed by identity starts afresh at this size
 MAX_NAME_LENGTH = 1_000
 
 
@@ -35,9 +35,14 @@ def modernise(value: Any, keys: Container[Hashable]) -> Any:
     if kind is tuple and value and callable(value[0]):
         arguments = [_argument(argument, keys) for argument in value[1:]]
         return Task(None, value[0], *arguments)
+    if kind is tuple or kind is str or kind is int:
+        if _is_key(value, keys):
+            return TaskRef(value)
+        if kind is not tuple:
+            return value
     if isinstance(value, TaskRef):
         return value
-    if kind is list or (kind is tuple and not _is_key(value, keys)):
+    if kind is list or kind is tuple:
         items = [modernise(item, keys) for item in value]
         if not any(isinstance(item, GraphNode | TaskRef) for item in items):
             return value
@@ -52,7 +57,7 @@ def _argument(value: Any, keys: Container[Hashable]) -> Any:
     return Dict(value) if nodes or type(value) is not dict else value
 
 
-def _is_key(value: tuple[Any, ...], keys: Container[Hashable]) -> bool:
+def _is_key(value: Any, keys: Container[Hashable]) -> bool:
     try:
         return value in keys
     except TypeError:
