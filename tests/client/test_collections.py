@@ -64,6 +64,15 @@ def test_mixed_collections_come_back_in_order(default):
         assert [np.asarray(result).tolist() for result in results] == [[1] * 4, 5, [0] * 3]
 
 
+def test_keywords_of_compute_are_never_silently_ignored(default):
+    five = dask.delayed(abs)(-5)
+    assert five.compute(retries=1, num_workers=2) == 5
+    with pytest.warns(UserWarning, match="retrys"):
+        assert five.compute(retrys=1) == 5
+    with pytest.raises(TypeError, match="resources"):
+        five.compute(resources={"GPU": 1})
+
+
 def test_compute_takes_every_kind_of_value(client):
     frame = dd.from_pandas(table(), npartitions=3)
     items = [frame.v.sum(), 7, db.range(4, npartitions=2), {"a": dask.delayed(neg)(1)}, frame]

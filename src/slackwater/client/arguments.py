@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import operator
+import warnings
 from collections.abc import Collection, Iterable, Mapping
 from datetime import timedelta
 from typing import Any
@@ -25,6 +26,9 @@ _HARMLESS: dict[str, tuple[object, ...]] = {
     "resources": ({},),
 }
 CALL_ARGUMENTS = ("actor", "actors", "fifo_timeout", "resources")
+# Dask hands every scheduler these too, though they are meant for its optimisers and local
+# pools, or left over from xarray's writers. They can't change a result.
+_NOT_FOR_US = frozenset({"chunksize", "flush", "fuse", "num_workers", "optimize_graph", "traverse"})
 MAX_PRIORITY = (1 << 31) - 1
 
 
@@ -34,6 +38,14 @@ def refuse(method: str, arguments: dict[str, Any], only: Collection[str] | None 
         value = arguments.pop(name)
         if value is not None and value not in _HARMLESS.get(name, ()):
             raise TypeError(f"Slackwater's {method} does not support the argument {name!r}")
+
+
+def refuse_forwarded(method: str, arguments: dict[str, Any], through_dask: bool) -> None:
+    """Dask's interface requires a scheduler to take any keyword, so strange ones only warn."""
+    arguments = {name: value for name, value in arguments.items() if name not in _NOT_FOR_US}
+    refuse(method, arguments, [*_HARMLESS, *CALL_ARGUMENTS] if through_dask else None)
+    for name in arguments:
+        warnings.warn(f"Slackwater does not support the argument {name!r}", stacklevel=3)
 
 
 def seconds(timeout: Timeout) -> float | None:

@@ -19,6 +19,7 @@ from slackwater.client.arguments import (
     Timeout,
     Workers,
     refuse,
+    refuse_forwarded,
     task_options,
     whole_number,
 )
@@ -32,14 +33,12 @@ from slackwater.client.naming import call_token, token_of, unique_token
 from slackwater.client.operations import Operations
 from slackwater.client.results import collect
 from slackwater.client.waiting import await_ends
+from slackwater.graph.compiler import _collector_paused
 from slackwater.net.links import format_address, parse_address
 
 T = TypeVar("T")
 
 DURABLE_COPIES = 2
-# Dask hands every scheduler these too, though they are meant for its optimisers and local
-# pools, or left over from xarray's writers. They can't change a result.
-_NOT_FOR_US = frozenset({"chunksize", "flush", "fuse", "num_workers", "optimize_graph", "traverse"})
 
 
 class Client(Operations, Sharing):
@@ -105,8 +104,9 @@ class Client(Operations, Sharing):
         calls = list(zip(keys, rows, itertools.repeat(kwargs)))
         step = whole_number("batch_size", batch_size or len(calls) or 1, 1)
         futures = []
-        for start in range(0, len(calls), step):
-            futures += work.submit_calls(self, func, calls[start : start + step], options)
+        with _collector_paused():
+            for start in range(0, len(calls), step):
+                futures += work.submit_calls(self, func, calls[start : start + step], options)
         return futures
 
     def gather(self, futures: Any, errors: str = "raise", **unsupported: Any) -> Any:
@@ -150,7 +150,7 @@ class Client(Operations, Sharing):
         **unsupported: Any,
     ) -> Any:
         """Computes a key, or nested lists of keys, of a Dask graph. Without `sync`, as futures."""
-        refuse("get", {k: v for k, v in unsupported.items() if k not in _NOT_FOR_US})
+        refuse_forwarded("get", unsupported, through_dask=not isinstance(dsk, Mapping))
         options = task_options(workers, allow_other_workers, retries, priority)
         flat = list(dict.fromkeys(flatten([keys])))
         results = (work.run_graph if sync else work.submit_graph)(self, dsk, flat, options)
@@ -192,7 +192,7 @@ class Client(Operations, Sharing):
         **unsupported: Any,
     ) -> Any:
         """Starts computing collections, and returns equal ones whose parts stay on the cluster."""
-        refuse("persist", {k: v for k, v in unsupported.items() if k not in _NOT_FOR_US})
+        refuse_forwarded("persist", unsupported, through_dask=False)
         options = task_options(workers, allow_other_workers, retries, priority)
         many = isinstance(collections, list | tuple | set | frozenset)
         items = list(collections) if many else [collections]
