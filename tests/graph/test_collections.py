@@ -95,9 +95,17 @@ def test_shuffles_keep_every_row():
     assert sum(len(members) for _, members in groups) == 100
 
 
-def test_disk_shuffles_are_refused():
+@pytest.mark.parametrize("partitions", [2, 5, 40])
+def test_a_dataframe_disk_shuffle_goes_through_tasks(partitions):
+    shuffled = frame().shuffle("k", npartitions=partitions, shuffle_method="disk")
+    for part in (shuffled, shuffled.partitions[[1]]):
+        members = part.map_partitions(lambda rows: pd.Series([sorted(rows.v)]), meta=(None, object))
+        assert members.compute().tolist() == members.compute(scheduler="sync").tolist()
+
+
+def test_other_disk_shuffles_are_refused():
     bag = db.range(10, npartitions=1).groupby(abs, shuffle="disk")
-    for collection in (bag, frame().shuffle("k", shuffle_method="disk")):
+    for collection in (bag, frame().shuffle("k", shuffle_method="disk").to_delayed()[0]):
         with pytest.raises(GraphError, match="one machine's disk"):
             collection.compute()
 

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Hashable, Iterator
 from typing import Any
 
 from dask._expr import Expr, HLGExpr
 from dask.core import flatten
 from dask.highlevelgraph import MaterializedLayer
+from dask.task_spec import Alias
 from dask.utils import ensure_dict
 
 from slackwater.graph.batch import Handle
@@ -18,6 +20,7 @@ Annotations = dict[str, dict[Hashable, Any]]
 def materialise(expr: Any) -> tuple[dict[Hashable, Any], Annotations]:
     """Optimising loses annotations, so annotated collections are run as they were written."""
     graph = ensure_dict(expr.__dask_graph__(), copy=True)
+    _reroute_disk_shuffles(expr, graph)
     annotations: Annotations = {}
     for part in _layered_parts(expr):
         written = part.hlg
@@ -42,6 +45,18 @@ def persisted_handles(expr: Any) -> dict[Hashable, Handle]:
         for value in layer.mapping.values()
         if isinstance(value, Handle)
     }
+
+
+def _reroute_disk_shuffles(expr: Any, graph: dict[Hashable, Any]) -> None:
+    """Workers share no disk, so a dataframe's rows reach the same partitions through tasks."""
+    shuffles = sys.modules.get("dask.dataframe.dask_expr._shuffle")
+    if shuffles is None or not isinstance(expr, Expr):
+        return
+    for on_disk in expr.find_operations(shuffles.DiskShuffle):
+        by_tasks = shuffles.TaskShuffle(*on_disk.operands)
+        graph.update(by_tasks._layer())
+        for old, new in zip(on_disk.__dask_keys__(), by_tasks.__dask_keys__(), strict=True):
+            graph[old] = Alias(old, new)
 
 
 def _layered_parts(expr: Any) -> Iterator[Any]:

@@ -19,6 +19,7 @@ import cloudpickle
 import numpy as np
 from dask._task_spec import Dict, List, Tuple
 from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
+from dask.utils import SerializableLock
 
 from slackwater.graph.batch import GraphError, Handle
 from slackwater.graph.nodes import TRANSPARENT, Reader, is_fused
@@ -38,7 +39,7 @@ _READERS = frozenset(
     {f"dask.array.core.{name}" for name in ("getter", "getter_nofancy", "getter_inline")}
     | {"dask.array.core.load_chunk", "dask.dataframe.io.hdf._read_single_hdf"}
 )
-_LOCKS = frozenset({"SerializableLock", "CombinedLock"})  # Dask's, and xarray's own
+_XARRAY_LOCKS = frozenset({"SerializableLock", "CombinedLock"})
 _MEMORY_STORES = frozenset({"MemoryStore", "GpuMemoryStore", "KVStore", "MemoryFileSystem"})
 _COMPUTED = object()  # an argument that only the cluster will know
 
@@ -54,7 +55,7 @@ def is_notable(value: Any) -> bool:
         return bool(carries_values) and any(_locks_in(value))
     if type(value) is partial:
         return any(map(is_notable, (value.func, *value.args, *value.keywords.values())))
-    return type(value).__name__ in _LOCKS
+    return _is_lock(value)
 
 
 def inspect(topology: Topology) -> dict[int, set[Hashable]]:
@@ -174,6 +175,11 @@ def _is_peer_to_peer(function: Any) -> bool:
     )
 
 
+def _is_lock(value: Any) -> bool:
+    kind = type(value)
+    return issubclass(kind, SerializableLock) or kind.__name__ in _XARRAY_LOCKS
+
+
 def _locks_in(value: Any) -> Iterator[Hashable]:
     held = [value]
     if type(value) is FunctionType:
@@ -183,7 +189,7 @@ def _locks_in(value: Any) -> Iterator[Hashable]:
         if value.__module__ == "__main__":  # a library's own locks guard only its own process
             held += map(value.__globals__.get, value.__code__.co_names)
     for lock in held:
-        if type(lock).__name__ in _LOCKS:
+        if _is_lock(lock):
             for part in getattr(lock, "locks", [lock]):
                 yield "lock", getattr(part, "token", id(part))
 
