@@ -104,7 +104,8 @@ class Admission:
         base = slot.usage.resident - slot.usage.reusable
         growth = max(base + scratch - slot.allowance, 0)
         hint = run.size_hint
-        output = whole_pages(hint) if INLINE_BYTES < hint <= ledger.usable // (8 * count) else 0
+        modest = INLINE_BYTES < hint <= ledger.usable // (8 * count) and not job.had_everything
+        output = whole_pages(hint) if modest else 0
         if (short := growth + output - ledger.available) > 0:
             if not first:
                 self._store.evict(short)
@@ -159,8 +160,6 @@ class Admission:
             growth = max(scratch // 2, need.wanted) if need.wanted else scratch
         else:
             growth = max(need.wanted, LEAST_GRANT)
-        if growth > max(ledger.available, 0):
-            self._slots.drop_output(slot)
         if growth > max(ledger.available, 0):
             if self._reclaim(growth - ledger.available, job, slot):
                 return

@@ -350,9 +350,12 @@ class WorkerMachine:
         failure = raised.failure
         short_of_memory = failure.cause is Cause.MEMORY
         leaked = short_of_memory and slot.base > slot.fresh_size + self.ledger.usable // 8
+        hampered = short_of_memory and slot.output is not None
         self._leave(slot, raised.usage, raised.tainted or short_of_memory)
         if short_of_memory and job.had_everything and self._lacks_room():
             self._end(job, Cause.NO_ROOM)
+        elif hampered and job.had_everything:
+            self._retry(job)  # with no space set aside for its result
         elif leaked and job.had_everything and not job.crashes:
             job.crashes += 1  # what earlier tasks left behind may be all that was in its way
             self._retry(job)
