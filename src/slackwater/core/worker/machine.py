@@ -49,6 +49,7 @@ class WorkerMachine:
         self, address: str, process_id: int, versions: dict[str, str], superseded: list[int]
     ) -> link.Register:
         """Begins an incarnation: the first message of a new connection."""
+        self.store.refuse_incoming()  # a Locate made while disconnected was never heard
         self.outbox.clear()
         self.store.connected = True
         settings = self.settings

@@ -271,10 +271,7 @@ class Store:
         self._outbox.append(link.Fetched(copy.key, copy.number, copy.checksum))
 
     def _give_up(self, copy: Copy) -> None:
-        if self.copies.get(copy.key) is copy:
-            self._outbox.append(link.Declined(copy.key))
-        self.in_flight -= 1
-        copy.busy = Busy.NO
+        copy.busy = Busy.LOCATING  # nothing is writing to it any more
         self._delete(copy)
 
     def _rest(self, copy: Copy) -> None:
@@ -301,6 +298,8 @@ class Store:
             self.eviction.discard(copy)
             self.ledger.heap -= COPY_BOOKKEEPING + len(copy.data or b"")
             self.losses += copy.key in self.uses
+            if copy.busy >= Busy.LOCATING:
+                self._outbox.append(link.Declined(copy.key))
         if copy.busy is Busy.OFFERED:
             self._end_offer(copy)
         elif copy.busy is Busy.LOCATING:
