@@ -137,7 +137,7 @@ class WorkerMachine:
             last_try = job.crashes + 1 == MOST_CRASHES
             job.scratch = self.ledger.usable if last_try else 2 * scratch + 32 * MIB
             self._retry(job)
-        elif overran:
+        elif overran or self._lacks_room():
             self._end(job, Cause.MEMORY)
         else:
             how = f"signal {-code}" if code < 0 else f"exit code {code}"
@@ -178,6 +178,8 @@ class WorkerMachine:
                 self.slots.shrink(slot)
         if store.disk.warm > store.disk.used and (not self.jobs or store.disk_error):
             store.trim_disk()
+        if store.disk_error and not self.jobs and self._excess(self.settings.spill_at) <= 0:
+            store.disk_error = ""  # no write is coming that could clear it
         self._pause_or_resume()
         self._ticked_at = now
 
