@@ -28,8 +28,9 @@ export class MemoryMap {
     this.workers = [...workers].sort(ORDERS[order]);
     const width = this.canvas.clientWidth;
     const fitting = Math.sqrt((width * AREA_HEIGHT) / Math.max(workers.length, 1));
-    this.columns = Math.ceil(width / Math.max(SMALLEST_TILE, Math.min(LARGEST_TILE, fitting)));
-    this.step = Math.floor(width / this.columns);
+    const ideal = Math.max(SMALLEST_TILE, Math.min(LARGEST_TILE, fitting));
+    this.step = Math.floor(width / Math.ceil(width / ideal));
+    this.columns = Math.floor(width / this.step);
     this.rowHeight = this.step + (this.step >= 56 ? LABEL_HEIGHT : 0);
     this.canvas.style.height = `${Math.ceil(workers.length / this.columns) * this.rowHeight}px`;
 
