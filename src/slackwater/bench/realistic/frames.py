@@ -46,7 +46,7 @@ class GroupBy(FrameJob):
         visitors = (
             views[views.milliseconds > 50]
             .groupby(["country", "visitor"])
-            .agg({"milliseconds": "sum", "depth": "max"}, split_out=max(2, parts // 6))
+            .agg({"milliseconds": "sum", "depth": "max"}, split_out=max(2, parts // 2))
             .reset_index()
         )
         by_country = visitors.groupby("country").agg(
