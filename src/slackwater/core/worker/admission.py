@@ -193,14 +193,22 @@ class Admission:
         inputs = [job.run.inputs[position] for position in need.positions]
         stored = [each for each in inputs if each.data is None]
         short = self._stage(job, stored, early=False)
+        least = need.usage.resident + LEAST_GRANT
         if short is None:
             self._abort(slot, job, None)
+        elif short > 0 and slot.allowance > max(slot.standing, least):
+            self._slots.allow(slot, max(slot.standing, least))  # the rest was only lent
         elif short > 0:
-            if not self._reclaim(short, job, slot, stored):
+            if self._reclaim(short, job, slot, stored):
+                return True
+            if slot.allowance - short >= least:
+                self._slots.allow(slot, slot.allowance - short)
+            else:
                 self._abort(slot, job, Cause.MEMORY)
         elif self._arrived(job):
             placed = self._slots.pin(slot, job, inputs, crowded=True)
-            self._grant(slot, process.Granted(slot.allowance, placed))
+            regained = min(slot.standing, slot.allowance + self._ledger.available)
+            self._grant(slot, process.Granted(max(slot.allowance, regained), placed))
         else:
             return False
         return True
