@@ -237,7 +237,8 @@ class WorkerMachine:
         stored = [each for each in run.inputs if each.data is None]
         size, usable = sum(each.size for each in stored), self.ledger.usable
         stepwise = run.steps > 1 and size > usable // 2
-        job = self.jobs[run.key] = Job(run, stored, stepwise, run.scratch, run.writes_inputs)
+        copies = run.writes_inputs and size <= usable // 3  # past that, only once it has written
+        job = self.jobs[run.key] = Job(run, stored, stepwise, run.scratch, copies)
         if not all([self.store.use(each) for each in stored]):
             self._end(job, None)
         elif size > usable and not stepwise:
