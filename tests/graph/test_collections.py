@@ -97,9 +97,13 @@ def test_shuffles_keep_every_row():
 
 @pytest.mark.parametrize("partitions", [2, 5, 40])
 def test_a_dataframe_disk_shuffle_goes_through_tasks(partitions):
-    shuffled = frame().shuffle("k", npartitions=partitions, shuffle_method="disk")
+    shuffled = frame().shuffle(
+        "k", npartitions=partitions, shuffle_method="disk", ignore_index=True
+    )
     for part in (shuffled, shuffled.partitions[[1]]):
-        members = part.map_partitions(lambda rows: pd.Series([sorted(rows.v)]), meta=(None, object))
+        members = part.map_partitions(
+            lambda rows: pd.Series([sorted(rows.v.items())]), meta=(None, object)
+        )
         assert members.compute().tolist() == members.compute(scheduler="sync").tolist()
 
 

@@ -53,7 +53,9 @@ def _reroute_disk_shuffles(expr: Any, graph: dict[Hashable, Any]) -> None:
     if shuffles is None or not isinstance(expr, Expr):
         return
     for on_disk in expr.find_operations(shuffles.DiskShuffle):
-        by_tasks = shuffles.TaskShuffle(*on_disk.operands)
+        # The disk method keeps the index even when told to ignore it.
+        twin = shuffles.TaskShuffle(*on_disk.operands)
+        by_tasks = twin.substitute_parameters({"ignore_index": False})
         graph.update(by_tasks._layer())
         for old, new in zip(on_disk.__dask_keys__(), by_tasks.__dask_keys__(), strict=True):
             graph[old] = Alias(old, new)
