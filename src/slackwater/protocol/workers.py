@@ -133,7 +133,7 @@ class Input(Record):
 
 class Run(Message):
     key: int
-    order: int  # lower starts first
+    priority: int  # higher starts first, and then the lower key
     payload: bytes
     inputs: list[Input]
     steps: int

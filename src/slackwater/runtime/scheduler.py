@@ -228,7 +228,9 @@ class Scheduler:
                 channel.send(mail)
             else:
                 channel.abort()
-        if machine.history.awaited and self._recording is None:
+        if machine.history.urgent:
+            self._record()
+        elif machine.history.awaited and self._recording is None:
             self._recording = self._loop.call_later(ACK_SECONDS, self._record)
         if machine.busy:
             self._wake()
@@ -259,7 +261,7 @@ class Scheduler:
             history.dead_literals = []
             self._journal.delete_blobs(dead)
 
-    def _acknowledge(self, acks: list[tuple[Session, int]]) -> None:
+    def _acknowledge(self, acks: list[tuple[Session, clients.ToClient]]) -> None:
         if acks:
             self._wake()
             self._machine.durable(acks)

@@ -102,7 +102,7 @@ class Orders:
                 and task.state <= DONE
                 and not (pool and self._top_up(task, wanted, targets, "a user asked", among))
             ]
-            moving = any(t.key in self._arbiter.coming or t.state < DONE for t in unfinished)
+            moving = any(task.state < DONE or self._is_moving(task) for task in unfinished)
             if len(unfinished) < len(left[:AT_ONCE]) or moving or not pool:
                 deadline = cluster.now + PATIENCE_SECONDS
             elif cluster.now > deadline:
@@ -150,6 +150,9 @@ class Orders:
                 raise OrderFailed(f"no other worker has room for what {alive[0].name} holds")
             yield
         return None
+
+    def _is_moving(self, task: Task) -> bool:
+        return any(task.key in each.incoming for each in self._arbiter.coming.get(task.key, ()))
 
     def _top_up(
         self,

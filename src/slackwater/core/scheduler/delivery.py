@@ -5,6 +5,7 @@ from __future__ import annotations
 from dataclasses import dataclass
 
 from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.history import History
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.records import DONE, Session, Task, Watcher
 from slackwater.protocol import clients as link
@@ -55,8 +56,9 @@ class _Collection:
 
 
 class Delivery:
-    def __init__(self, cluster: Cluster, lifecycle: Lifecycle) -> None:
+    def __init__(self, cluster: Cluster, history: History, lifecycle: Lifecycle) -> None:
         self._cluster = cluster
+        self._history = history
         self._lifecycle = lifecycle
         self._reporters: dict[Session, _Reporter] = {}
         self._open: dict[Session, dict[int, _Collection]] = {}
@@ -111,10 +113,13 @@ class Delivery:
             failure = ended.failure or _RELEASED
             self._cluster.reply(session, link.Collected(request, [], failure=failure))
             return
+        # After a crash, a client can vouch only for what it saw, not for what that was made from.
+        entangled = len(session.held) > len(tasks) and any(task.deps for task in tasks)
+        reply = self._history.reply_when_durable if entangled else self._cluster.reply
         for start in range(0, len(tasks), VALUES_AT_ONCE):
             values = [self._value(task) for task in tasks[start : start + VALUES_AT_ONCE]]
             more = start + VALUES_AT_ONCE < len(tasks)
-            self._cluster.reply(session, link.Collected(request, values, more))
+            reply(session, link.Collected(request, values, more))
 
     def _value(self, task: Task) -> link.Value:
         self._lifecycle.deliver(task)

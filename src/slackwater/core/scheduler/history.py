@@ -12,7 +12,7 @@ import msgspec
 
 from slackwater.core.scheduler.records import Batch, Session, Task
 from slackwater.protocol.base import Failure
-from slackwater.protocol.clients import Submit
+from slackwater.protocol.clients import Ack, Submit, ToClient
 
 Row = tuple[int, int, bytes | None]
 encode = msgspec.msgpack.Encoder().encode
@@ -46,6 +46,12 @@ class History:
         self._submits: dict[int, Submit] = {}
         self._changed: list[Batch] = []
         self._sessions: dict[Session, None] = {}
+        self._withheld: list[tuple[Session, ToClient]] = []
+
+    @property
+    def urgent(self) -> bool:
+        """A result is being withheld until these rows are on disk."""
+        return bool(self._withheld)
 
     def submitted(self, batch: Batch, submit: Submit) -> None:
         self._submits[batch.key] = submit
@@ -64,6 +70,10 @@ class History:
         self._sessions[session] = None
         self.awaited = True
 
+    def reply_when_durable(self, session: Session, message: ToClient) -> None:
+        self._withheld.append((session, message))
+        self.advanced(session)
+
     def left(self, session: Session) -> None:
         self._sessions.pop(session, None)
         self.replace(Shelf.SESSION, session.number, None)
@@ -73,11 +83,12 @@ class History:
         if value is not None:
             self._rows.append((shelf, name, encode(value)))
 
-    def take(self) -> tuple[list[Row], list[tuple[Session, int]]]:
-        """The rows to write, and the changes to acknowledge once they are on disk."""
-        acks = [(session, session.seq) for session in self._sessions]
-        for session, seq in acks:
-            self.replace(Shelf.SESSION, session.number, (session.user, seq))
+    def take(self) -> tuple[list[Row], list[tuple[Session, ToClient]]]:
+        """The rows to write, and the replies to send once they are on disk."""
+        acks, self._withheld = self._withheld, []
+        for session in self._sessions:
+            acks.append((session, Ack(session.seq)))
+            self.replace(Shelf.SESSION, session.number, (session.user, session.seq))
         rows, self._rows = self._rows, []
         rows += [(Shelf.BATCH, key, encode(submit)) for key, submit in self._submits.items()]
         for batch in self._changed:

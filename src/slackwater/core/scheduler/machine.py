@@ -56,7 +56,7 @@ class SchedulerMachine:
         self.placement = placement = Placement(cluster, by_memory=bool(policies))
         self.stealing = Stealing(cluster, placement)
         self.lifecycle = lifecycle = Lifecycle(cluster, history, placement, transfers.gone)
-        self.delivery = Delivery(cluster, lifecycle)
+        self.delivery = Delivery(cluster, history, lifecycle)
         self.intake = Intake(cluster, history, lifecycle, self.delivery)
         self.membership = members = Membership(
             cluster, history, lifecycle, placement, transfers, arbiter
@@ -90,6 +90,8 @@ class SchedulerMachine:
         outcomes = self.outcomes
         worker.heard = self.membership.listening
         self.membership.heard_any = True
+        if self.cluster.recovering:
+            self.membership.overhear(worker, messages)
         for message in messages:
             match message:
                 case workers.Done():
@@ -163,9 +165,9 @@ class SchedulerMachine:
         answer = getattr(self.questions, verb)(**arguments)
         return (yield from answer) if isinstance(answer, Generator) else answer
 
-    def durable(self, acks: list[tuple[Session, int]]) -> None:
-        for session, seq in acks:
-            self.cluster.reply(session, clients.Ack(seq))
+    def durable(self, acks: list[tuple[Session, clients.ToClient]]) -> None:
+        for session, message in acks:
+            self.cluster.reply(session, message)
 
     def advance(self) -> None:
         if self.cluster.recovering:

@@ -48,6 +48,12 @@ class Membership:
     def unclaim(self, worker: Worker, key: int) -> None:
         self._claims = [(w, held) for w, held in self._claims if w is not worker or held.key != key]
 
+    def overhear(self, worker: Worker, messages: list[link.FromWorker]) -> None:
+        """A task that ends during recovery must not be adopted as running afterwards."""
+        ended = {each.key for each in messages if isinstance(each, link.Done | link.Erred)}
+        ended.update(*(each.keys for each in messages if isinstance(each, link.Returned)))
+        self._running[worker] = [key for key in self._running[worker] if key not in ended]
+
     def join(self, hello: link.Register) -> Worker:
         cluster = self._cluster
         rivals = cluster.workers.get(hello.name), cluster.addresses.get(hello.address)

@@ -387,7 +387,7 @@ class Placement:
         group = task.group
         run = Run(
             task.key,
-            order_of(task),
+            task.options.priority if task.options else 0,
             task.payload,
             inputs,
             task.steps,

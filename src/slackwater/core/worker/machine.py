@@ -257,7 +257,8 @@ class WorkerMachine:
                 if ahead.overtaken >= MOST_OVERTAKEN:
                     break
                 ahead.overtaken += 1
-            sooner = session_of(other.key) == session_of(run.key) and run.order < other.order
+            earlier = (other.priority, run.key) < (run.priority, other.key)
+            sooner = earlier and session_of(other.key) == session_of(run.key)
             if not (run.urgent > other.urgent or (sooner and run.urgent == other.urgent)):
                 break
             place -= 1
