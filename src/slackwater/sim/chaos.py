@@ -56,7 +56,7 @@ def build(seed: int) -> World:
     world = World(
         seed,
         SchedulerSettings(),
-        Pace(scheduler_tick=0.125, worker_tick=0.2),
+        Pace(scheduler_tick=0.125, turn=between(random, 0.0001, 0.02), worker_tick=0.2),
         policies,
         disk_rate=between(random, 100e6, 3e9),
         link_rate=between(random, 100e6, 3e9),

@@ -98,8 +98,8 @@ class Client(Peer):
     def release(self, tasks: Iterable[Task]) -> None:
         keys = _keys(tasks)
         for key in keys:
-            for record in (self.held, self.ended, self._delivered):
-                record.pop(key, None)
+            self.held.pop(key, None)
+            self.ended.pop(key, None)
         self.change(link.Release(0, keys))
 
     def cancel(self, tasks: Sequence[Task]) -> None:
@@ -216,16 +216,17 @@ class Client(Peer):
         self._welcomed = True
         for request in self._requests:
             self._replies.pop(request, None)
-        while self._unacknowledged and self._unacknowledged[0].seq <= seq:
-            self._unacknowledged.popleft()
-        self._acknowledged = seq
+        self._acknowledge(seq)
         delivered = link.Delivered(list(self._delivered.items()))
-        self._send([delivered, *self._unacknowledged, *self._requests.values()])
+        self._send([*self._unacknowledged, delivered, *self._requests.values()])
 
     def _acknowledge(self, seq: int) -> None:
         self._acknowledged = max(seq, self._acknowledged)
         while self._unacknowledged and self._unacknowledged[0].seq <= seq:
-            self._unacknowledged.popleft()
+            change = self._unacknowledged.popleft()
+            for key in change.keys if isinstance(change, link.Release) else ():
+                if key not in self.held:
+                    self._delivered.pop(key, None)
 
     def _leave(self) -> None:
         self._send([link.Goodbye()])

@@ -54,7 +54,7 @@ class Faults:
     def terminate(self, name: str) -> None:
         """SIGTERM, on which a worker drains."""
         worker = self._world.workers[name]
-        worker.after(0.0, worker.machine.drain)
+        worker.after(0.0, worker.drain)
         self._begin(f"{name} is told to stop")
 
     def kill_task_process(self, name: str) -> None:

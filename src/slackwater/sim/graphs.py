@@ -28,7 +28,7 @@ def surely_fits(task: Task, worker: WorkerSettings) -> bool:
         inputs = max(
             sum(task.deps[at].size for at in task.positions(s)) for s in range(habits.steps)
         )
-    copied = inputs if habits.writes_inputs else min(inputs, usable // 8)
+    copied = inputs if habits.writes_inputs else min(inputs, usable // (3 if habits.taints else 8))
     needed = inputs + copied + habits.scratch + habits.leak + task.size
     return needed + worker.slots * FRESH_BYTES + usable // 8 + MIB < usable
 

@@ -154,13 +154,15 @@ class SchedulerWatch:
                 del heard[key]
             self._touched.append((record, key))
 
-    def check(self) -> None:
+    def check_drops(self) -> None:
         for task, checksum, worker in self._orphaned:
-            if task.checksum == checksum and task.state < records.FAILED:
+            if checksum and task.checksum == checksum and task.state < records.FAILED:
                 raise Violation(f"promise 1: {worker.name} dropped the last copy of {task.name}")
         self._orphaned.clear()
         self._vouched.clear()
         self.excused = None
+
+    def check_record(self) -> None:
         if self._cluster.recovering:
             return
         for record, key in self._touched:

@@ -21,7 +21,7 @@ from slackwater.sim.worker import Worker
 if TYPE_CHECKING:
     from slackwater.sim.world import World
 
-MOST_ADVANCES = 100_000  # in answer to one event
+MOST_BUSY_TURNS = 100_000
 _FROM_WORKER = msgspec.msgpack.Decoder(list[workers.FromWorker])
 _FROM_CLIENT = msgspec.msgpack.Decoder(list[clients.FromClient])
 
@@ -59,7 +59,8 @@ class Scheduler(Process):
         self._instance = world.random.getrandbits(62)
         self._peers: dict[Socket, records.Worker | records.Session | None] = {}
         self._sockets: dict[records.Worker | records.Session, Socket] = {}
-        self._syncing = False
+        self._syncing = self._awake = False
+        self._busy_turns = 0
         self.after(0.0, self._tick)
         self.after(0.0, self._beat)
 
@@ -75,35 +76,43 @@ class Scheduler(Process):
         self._peers[socket] = None
 
     def perform(self, action: Action, arguments: tuple[Any, ...]) -> None:
-        machine = self.machine
-        machine.cluster.now = self.clock.now
+        """All that arrives in one turn is decided on, and answered, together."""
+        self.machine.cluster.now = self.clock.now
+        if not self._awake:
+            self._awake = True
+            self.after(self.world.pace.turn, self._step)
         action(*arguments)
-        for _ in range(MOST_ADVANCES):
-            machine.advance()
-            if not machine.busy:
-                break
-        else:
-            raise Violation("hang: the scheduler is busy for ever")
-        for peer, mail in machine.take_mail():
-            self._post(peer, mail)
-        if machine.history.awaited:
-            self._sync()
-        self.watch.check()
+        self.watch.check_drops()
 
     def serve(self, transfer: Transfer) -> None:
         """Sends a literal or a tiny result, or relays one from a holder."""
         task = self.machine.cluster.tasks.get(transfer.key)
-        if task is None or task.checksum != transfer.checksum:
+        if task is None or task.state != records.DONE or task.checksum != transfer.checksum:
             transfer.sent(self, False)
         elif task.literal or task.data is not None:
             self._send(transfer, task.size)
         elif task.holders:
-            holder = max(task.holders, key=lambda each: each.heard)
+            holder = self.world.random.choice(list(task.holders))
             done = partial(self._relayed, transfer, holder, task.size)
             relay = Transfer(self.world, self, self.host, task.key, task.checksum, done)
             relay.start(holder.address)
         else:
             transfer.sent(self, False)
+
+    def _step(self) -> None:
+        machine = self.machine
+        machine.advance()
+        for peer, mail in machine.take_mail():
+            self._post(peer, mail)
+        if machine.history.awaited:
+            self._sync()
+        self.watch.check_record()
+        self._awake = machine.busy
+        self._busy_turns = self._busy_turns + 1 if self._awake else 0
+        if self._busy_turns > MOST_BUSY_TURNS:
+            raise Violation("hang: the scheduler is busy for ever")
+        if self._awake:
+            self.after(self.world.pace.turn, self._step)
 
     def _send(self, transfer: Transfer, size: int) -> None:
         self.after(transfer.seconds(self.host, size), transfer.sent, self, True)
@@ -192,7 +201,7 @@ class Scheduler(Process):
                 self._syncing = True
                 self.after(self.world.journal.sync_seconds, self._synced, rows, acks)
 
-    def _synced(self, rows: list[Row], acks: list[tuple[records.Session, int]]) -> None:
+    def _synced(self, rows: list[Row], acks: list[Any]) -> None:
         self._syncing = False
         self.world.journal.commit(rows)
         self.machine.durable(acks)

@@ -72,6 +72,12 @@ class Worker(Peer):
 
     def disconnected(self) -> None:
         self.machine.disconnected()
+        self.retired |= self.machine.health.draining
+
+    def drain(self) -> None:
+        self.retired |= self.socket is None
+        self.machine.drain()
+        self.after(self.settings.drain_timeout, self._carry_out, effects.Exit())
 
     def receive(self, messages: list[link.ToWorker]) -> None:
         for message in messages:

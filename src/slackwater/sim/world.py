@@ -46,6 +46,7 @@ class Pace:
     """Seconds between periodic events. A fleet coarsens them, and its timeouts to match."""
 
     scheduler_tick: float = TICK_SECONDS
+    turn: float = 0.0002  # of the scheduler's loop
     worker_tick: float = 0.1
     heartbeat: float = HEARTBEAT_SECONDS
     silence: float = 10.0  # after which a connection is given up
@@ -145,7 +146,7 @@ class World:
         deadline = self.clock.now + within
         for client in self.clients:
             if not self.run_until(lambda c=client: not c.alive, deadline - self.clock.now):  # type: ignore[misc]
-                raise Violation(f"hang: {client.name} is still waiting; {self._remains()}")
+                raise Violation(f"hang: {client.name} is still waiting, with\n  {self._remains()}")
 
     def settle(self, within: float = 120.0) -> None:
         """Runs until nothing is left of the departed clients' work."""
@@ -174,4 +175,4 @@ class World:
             self.after(self.rehire_after, self.restart, worker.name)
 
     def _remains(self) -> str:
-        return "\n  ".join(["what remains:", *islice(leaks(self), 40)])
+        return "\n  ".join(islice(leaks(self), 40))
