@@ -199,10 +199,11 @@ class Admission:
         elif short > 0 and slot.allowance > max(slot.standing, least):
             self._slots.allow(slot, max(slot.standing, least))  # the rest was only lent
         elif short > 0:
+            target = self._ledger.available + short
             if self._reclaim(short, job, slot, stored):
                 return True
-            if slot.allowance - short >= least:
-                self._slots.allow(slot, slot.allowance - short)
+            if (rest := slot.allowance - (target - self._ledger.available)) >= least:
+                self._slots.allow(slot, rest)
             else:
                 self._abort(slot, job, Cause.MEMORY)
         elif self._arrived(job):
