@@ -131,7 +131,7 @@ def test_bad_input_is_refused_before_any_run(outcomes, arguments, message):
 
 
 def test_figures_show_their_median_and_range():
-    assert report.spread([2.5, 1.0, 1200.4]) == "2.5 (1 to 1,200)"
+    assert report.spread([2.5, 1.0, 1200.4]) == "2.5\n(1 to 1,200)"
     assert report.spread([3.0, 3.0]) == "3"
 
 

@@ -49,7 +49,7 @@ def spread(values: Sequence[float]) -> str:
     if not values:
         return "-"
     low, middle, high = map(_number, (min(values), median(values), max(values)))
-    return middle if low == high else f"{middle} ({low} to {high})"
+    return middle if low == high else f"{middle}\n({low} to {high})"
 
 
 def write_json(runs: Sequence[Run], path: Path) -> None:
