@@ -5,13 +5,15 @@ from __future__ import annotations
 import mmap
 import os
 
+from slackwater.runtime.measures import ARENA_NAME
+
 
 class Arena:
     """One sparse file. Only pages that have been written and not punched take memory."""
 
     def __init__(self, span: int) -> None:
         self.span = span
-        self.descriptor = os.memfd_create("slackwater-arena")
+        self.descriptor = os.memfd_create(ARENA_NAME)
         os.ftruncate(self.descriptor, span)
         self._map = mmap.mmap(self.descriptor, span)
         self._view = memoryview(self._map)

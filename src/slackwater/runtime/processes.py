@@ -1,4 +1,4 @@
-"""Starts, measures and ends task processes."""
+"""Starts and ends task processes."""
 
 from __future__ import annotations
 
@@ -9,41 +9,15 @@ import signal
 import socket
 import subprocess
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from msgspec.msgpack import Decoder
 
-from slackwater.limits import PAGE
 from slackwater.net.channel import Channel, wrap
 from slackwater.protocol.slots import FromSlot, ToSlot
+from slackwater.runtime.measures import process_tree
 
 _FROM_SLOT: Decoder[FromSlot] = Decoder(FromSlot)
-
-
-def _read(path: str) -> bytes:
-    try:
-        with open(path, "rb", buffering=0) as file:
-            return file.read(1 << 16)
-    except OSError:  # the process has ended
-        return b""
-
-
-def anonymous_memory(pid: int) -> int:
-    pages = _read(f"/proc/{pid}/statm").split()
-    return (int(pages[1]) - int(pages[2])) * PAGE if pages else 0
-
-
-def shared_memory(pid: int) -> int:
-    found = _read(f"/proc/{pid}/status").partition(b"RssShmem:")[2].split(None, 1)
-    return int(found[0]) << 10 if found else 0
-
-
-def process_tree(pid: int) -> Iterator[int]:
-    yield pid
-    with contextlib.suppress(OSError):
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            for child in _read(f"/proc/{pid}/task/{thread}/children").split():
-                yield from process_tree(int(child))
 
 
 class TaskProcess:

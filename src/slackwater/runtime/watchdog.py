@@ -6,10 +6,17 @@ import os
 
 from slackwater.core.worker.slots import Slot
 from slackwater.limits import MIB
-from slackwater.runtime.processes import anonymous_memory, process_tree, shared_memory
+from slackwater.runtime.measures import (
+    REACTION_BYTES,
+    anonymous_memory,
+    process_tree,
+    shared_files,
+    shared_maps,
+    shared_memory,
+)
 
 CLOSE_WATCH_SECONDS = 0.001
-REACTION_BYTES = 24 * MIB  # what a task may fill between two looks and the kill
+HARMLESS_BYTES = MIB  # of shared memory that a task leaves behind, such as semaphores
 
 
 class Watchdog:
@@ -30,8 +37,13 @@ class Watchdog:
         shared = shared_memory(pid)
         arena = sum(copy.size for copy in (*slot.pinned, slot.output) if copy)
         before = self._shared_before.setdefault(slot.index, shared)
-        mapped = max(shared - before - arena, 0, *map(shared_memory, tree[1:]))
-        return sum(map(anonymous_memory, tree)) + mapped
+        mapped = max(shared - before, 0, *map(shared_memory, tree[1:])) - arena
+        return sum(map(anonymous_memory, tree)) + max(mapped, shared_files(tree))
+
+    def has_leftovers(self, pid: int) -> bool:
+        """Whether a finished task left processes or shared memory, which nothing would watch."""
+        children = list(process_tree(pid))[1:]
+        return bool(children) or shared_maps(pid) + shared_files([pid]) > HARMLESS_BYTES
 
     def has_overrun(self, slot: Slot, held: int) -> bool:
         if slot.unguarded and slot.need is None:

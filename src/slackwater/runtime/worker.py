@@ -29,7 +29,7 @@ from slackwater.net import links
 from slackwater.net.channel import Channel
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Output, Rejected
-from slackwater.protocol.slots import FromSlot
+from slackwater.protocol.slots import FromSlot, Raised, Result, Usage
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.peers import Peers
@@ -226,6 +226,11 @@ class Worker:
         if isinstance(message, Output) and self._channel and self._channel.unsent > MOST_UNSENT:
             return
         self._machine.store.now = time.monotonic()
+        slot = self._machine.slots.all[index]
+        ended = slot.unguarded and isinstance(message, Result | Raised)
+        if ended and self._watchdog.has_leftovers(self._processes[index].pid):
+            assert isinstance(message, Result | Raised)
+            slot.outdated, message.usage = True, Usage(slot.allowance, 0)
         self._machine.slot_said(index, message)
         self._step()
 

@@ -7,6 +7,7 @@ numpy, and cloudpickle is imported only once a value needs it.
 
 from __future__ import annotations
 
+import ctypes
 import functools
 import io
 import pickle
@@ -29,6 +30,7 @@ _HEADER = struct.Struct("<BBIQ")
 _SORTED_SETS = 1  # a flag: the pickle holds sets as persistent ids
 _ZEROS = memoryview(bytes(ALIGNMENT))
 _IN_BAND_BYTES = 256  # a smaller array isn't worth its padding
+_LONG_TEXT = 1024 * KIB
 _WRITABLE = bytearray()
 _SCALARS = frozenset({NoneType, bool, int, float, str, bytes})
 _SET_OPCODES = (pickle.EMPTY_SET + pickle.MEMOIZE + pickle.MARK, pickle.FROZENSET + pickle.MEMOIZE)
@@ -59,6 +61,8 @@ def serialize(value: Any) -> Serialized:
         stream = pickle.dumps(value, 5)
         whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
         return Serialized([memoryview(whole)], len(whole))
+    if kind is str and len(value) >= _LONG_TEXT and value.isascii():
+        return _assemble(0, _pickled_in_place(value), [])
     if _is_array(kind) and value.nbytes > _IN_BAND_BYTES and value.flags.c_contiguous:
         code = _dtype_code(value.dtype)
         if code is not None:
@@ -129,6 +133,17 @@ def _assemble(flags: int, chunks: list[Any], buffers: list[memoryview]) -> Seria
         parts.append(buffer)
         size += padding + len(buffer)
     return Serialized(parts, size)
+
+
+def _pickled_in_place(text: str) -> list[Any]:
+    """Pickle would copy it. An ASCII string's own memory is already its UTF-8."""
+    find = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.py_object)(
+        ("PyUnicode_AsUTF8", ctypes.pythonapi)
+    )
+    characters: Any = (ctypes.c_ubyte * len(text)).from_address(find(text))
+    characters.owner = text
+    head = pickle.PROTO + b"\5" + pickle.BINUNICODE8 + struct.pack("<Q", len(text))
+    return [head, memoryview(characters).toreadonly(), pickle.STOP]
 
 
 def _is_array(kind: type) -> bool:

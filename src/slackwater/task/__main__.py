@@ -53,6 +53,7 @@ def main(link: str, arena: str, arena_bytes: str, spill_path: str, files: str, w
     libc.die_with_parent()
     if os.getppid() != int(worker):
         return
+    libc.adopt_orphans()  # so that all that a task starts stays in the watchdog's sight
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     _keep_from_children(int(link), int(arena))
     _add_uploads_to_path(files)

@@ -35,7 +35,7 @@ class Allowance:
         reserved, touched = self._measure()
         self._gap = reserved - touched
         self.bytes = touched
-        os.register_at_fork(after_in_child=self._open_statistics)
+        os.register_at_fork(after_in_child=self._leave_to_the_watchdog)
 
     @property
     def is_lifted(self) -> bool:
@@ -116,6 +116,12 @@ class Allowance:
                 self.resident()
                 self._lifts -= 1
                 self.enforce()
+
+    def _leave_to_the_watchdog(self) -> None:
+        """A child can't ask for more, so a limit would only make it fail where it need not."""
+        self._open_statistics()
+        self._lifts += 1
+        self.enforce()
 
     def _open_statistics(self) -> None:
         self._statistics = os.open("/proc/self/statm", os.O_RDONLY)

@@ -6,15 +6,24 @@ import _posixsubprocess
 import ctypes
 import importlib._bootstrap
 import os
+import posix
 import signal
 import sys
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
+from itertools import product
 from typing import Any
 
 from slackwater.limits import MIB
+from slackwater.runtime.measures import (
+    REACTION_BYTES,
+    SHARED_MEMORY_FILES,
+    anonymous_memory,
+    process_tree,
+)
 from slackwater.task import libc
 from slackwater.task.allowance import Allowance
 from slackwater.task.shortage import ShortageWatch
@@ -27,8 +36,11 @@ RESTORED_SCRATCH = 16 * MIB  # most of a task's headroom that is asked for again
 
 _STANDARD_LIBRARY = os.path.dirname(os.__file__)
 _THREAD_STARVED = signal.SIGRTMIN + 3
-_SPAWN_EVENTS = frozenset({"os.fork", "os.forkpty", "os.posix_spawn", "os.system"})
-_EVENTS = _SPAWN_EVENTS | {"mmap.__new__"}
+_EVENTS = frozenset({"os.fork", "os.forkpty", "mmap.__new__", "open"})
+_SPAWNERS = (
+    (_posixsubprocess, "fork_exec"),
+    *product((os, posix), ("posix_spawn", "posix_spawnp", "system")),
+)
 
 
 class Hooks:
@@ -49,15 +61,19 @@ class Hooks:
     def install(self) -> None:
         libc.set_thread_stack_size(THREAD_STACK_BYTES)
         bootstrap: Any = importlib._bootstrap
-        load, fork_exec = bootstrap._load_unlocked, _posixsubprocess.fork_exec
+        load, memfd_create = bootstrap._load_unlocked, os.memfd_create
         start_thread = threading.Thread.start
 
-        def spawn(*args: Any) -> int:  # multiprocessing calls this with no audit event
+        def create_file_in_memory(*args: Any, **kwargs: Any) -> int:
             self._announce_unguarded()
-            return fork_exec(*args)
+            return memfd_create(*args, **kwargs)
 
         def audit(event: str, args: tuple[Any, ...]) -> None:
-            if event in _EVENTS and (event in _SPAWN_EVENTS or _is_memory(descriptor=args[0])):
+            if event not in _EVENTS:
+                return
+            if event.startswith("os.fork"):
+                self._make_room_for_a_fork()
+            elif _is_memory_path(args[0]) if event == "open" else _is_memory(descriptor=args[0]):
                 self._announce_unguarded()
 
         def start(thread: threading.Thread) -> None:
@@ -66,7 +82,9 @@ class Hooks:
             start_thread(thread)
 
         bootstrap._load_unlocked = lambda spec: self._import(load, spec)
-        _posixsubprocess.fork_exec = spawn
+        os.memfd_create = create_file_in_memory
+        for module, name in _SPAWNERS:
+            setattr(module, name, partial(self._spawn, getattr(module, name)))
         threading.Thread.start = start  # type: ignore[method-assign, assignment]
         sys.addaudithook(audit)
         threading.excepthook = self._on_thread_error
@@ -97,6 +115,26 @@ class Hooks:
         if not self._unguarded:
             self._unguarded = True
             self._allowance.grow(0, unguarded=True)
+
+    def _spawn(self, start: Callable[..., int], /, *args: Any, **kwargs: Any) -> int:
+        """A program can't ask for more, so it inherits no limit: the watchdog answers for it."""
+        self._announce_unguarded()
+        with self._allowance.lifted():
+            return start(*args, **kwargs)
+
+    def _make_room_for_a_fork(self) -> None:
+        """A fork's memory counts in full at once, which is too fast for the watchdog."""
+        self._announce_unguarded()
+        allowance = self._allowance
+        if not allowance.is_answered:
+            return
+        tree = [anonymous_memory(pid) for pid in process_tree(os.getpid())]
+        needed = sum(tree) + tree[0]
+        if (short := needed + REACTION_BYTES - allowance.bytes) > 0:
+            allowance.grow(short)
+        if needed > allowance.bytes:
+            self._watch.record(0)
+            raise MemoryError(f"there is no room to fork a process of {tree[0] // MIB} MiB")
 
     def _import(self, load: Callable[[ModuleSpec], Any], spec: ModuleSpec) -> Any:
         allowance = self._allowance
@@ -159,8 +197,12 @@ def _is_user_code(spec: ModuleSpec) -> bool:
     return isinstance(spec.loader, SourceFileLoader) and not installed
 
 
+def _is_memory_path(path: object) -> bool:
+    return isinstance(path, str | os.PathLike) and str(path).startswith(SHARED_MEMORY_FILES)
+
+
 def _is_memory(descriptor: int) -> bool:
     try:
-        return os.readlink(f"/proc/self/fd/{descriptor}").startswith(("/dev/shm/", "/memfd:"))
+        return os.readlink(f"/proc/self/fd/{descriptor}").startswith(SHARED_MEMORY_FILES)
     except OSError:
         return descriptor == -1
