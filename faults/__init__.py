@@ -1,0 +1,1 @@
+"""Runs real clusters under seeded faults, and checks the record against PROMISES.md."""

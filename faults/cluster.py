@@ -1,0 +1,108 @@
+"""A real cluster behind the proxies, with its observer and memory audit."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Coroutine, Iterator
+from pathlib import Path
+from typing import Any
+
+from faults.network import Network
+from faults.observer import Observer
+from faults.plan import SCHEDULER
+from faults.processes import Launcher, Process
+from faults.record import Record, Said
+from slackwater.bench.audit import Audit
+from slackwater.protocol.workers import Register
+
+SHORT_GRACE = "--client-grace=3"
+
+
+class Cluster:
+    observer: Observer
+
+    def __init__(self, record: Record, folder: Path) -> None:
+        self.record = record
+        self.launcher = Launcher(folder)
+        self.network = Network(record, self.launcher.token)
+        self.network.on_passed = self._notice
+        self.state = folder / "state"
+        self.nodes = {node.name: node for node in record.plan.nodes}
+        self.processes: dict[str, Process] = {}
+        self._audit = Audit([])
+        self._auditing = asyncio.Lock()
+        self._audited: dict[int, str] = {}
+        self._registered: set[int] = set()
+        self._duties: list[asyncio.Task[None]] = []
+
+    async def start(self) -> None:
+        await asyncio.gather(self.start_scheduler(), *map(self.start_worker, self.nodes))
+
+    async def start_scheduler(self) -> None:
+        flags = [SHORT_GRACE] if self.record.plan.profile == "dead-client" else []
+        process = self.processes[SCHEDULER] = await self.launcher.scheduler(self.state, *flags)
+        self.spawn(self._await_exit(process))
+        if not process.address:
+            raise RuntimeError("the scheduler did not start")
+        self.observer = await Observer.of(self.record, process, self.launcher.token)
+        self.spawn(self.observer.keep_alive())
+        self.network.addresses[SCHEDULER] = process.address
+
+    async def start_worker(self, name: str) -> None:
+        process = await self.launcher.worker(self.nodes[name], await self.network.gate(name))
+        self.processes[name] = process
+        self.spawn(self._await_exit(process))
+        self._audited[process.child.pid] = name
+        async with self._auditing:
+            await asyncio.to_thread(self._audit.watch, [process.child.pid])
+
+    async def kill(self, name: str) -> None:
+        self.network.addresses.pop(name, None)
+        await self.processes[name].kill()
+
+    @contextlib.contextmanager
+    def stalled(self) -> Iterator[None]:
+        process, stalls, began = self.processes[SCHEDULER], self.record.stalls, time.monotonic()
+        stalls.append((began, math.inf))
+        process.freeze()
+        try:
+            yield
+        finally:
+            process.thaw()
+            stalls[-1] = began, time.monotonic()
+
+    def spawn(self, duty: Coroutine[Any, Any, None]) -> None:
+        self._duties.append(asyncio.create_task(duty))
+
+    async def close(self) -> None:
+        for duty in self._duties:
+            duty.cancel()
+        ends = await asyncio.gather(*self._duties, return_exceptions=True)
+        self.network.close()
+        await self.launcher.close()
+        with self._audit:
+            for pid, peak in self._audit.usage().peaks.items():
+                node = self.nodes[self._audited[pid]]
+                self.record.peaks.append((node.name, peak, node.memory_limit))
+        for end in ends:
+            if isinstance(end, Exception):
+                raise end
+
+    async def _await_exit(self, process: Process) -> None:
+        status = await process.child.wait()
+        if self.processes[process.name] is process:
+            self.network.addresses.pop(process.name, None)
+        if not process.may_exit:
+            when = self.record.when(time.monotonic())
+            self.record.violate("crash", f"{process.name} exited with status {status} at {when}")
+
+    def _notice(self, said: Said) -> None:
+        if not isinstance(hello := said.message, Register):
+            return
+        known = hello.process in self._registered
+        self._registered.add(hello.process)
+        if said.link.scheduler == self.network.addresses.get(SCHEDULER):
+            self.spawn(self.observer.time_view(said, known))

@@ -1,0 +1,247 @@
+"""Carries out faults. Each public method is a kind of fault, and returns when it is over."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import resource
+import shutil
+import signal
+import time
+from collections import defaultdict
+from pathlib import Path
+from random import Random
+
+import msgspec
+
+from faults.cluster import Cluster
+from faults.load import Load
+from faults.network import Way
+from faults.plan import CLIENTS, SCHEDULER, Fault
+from faults.record import Injected, Link
+from slackwater.limits import KIB, MIB
+from slackwater.net.links import parse_address
+from slackwater.protocol import workers
+from slackwater.protocol.base import Ping, Rejected
+from slackwater.settings import WorkerSettings
+
+EXIT_SECONDS = 30.0
+IDLE_CONNECTIONS = 150
+# These take turns on one victim. All others overlap freely.
+_EXCLUSIVE = (
+    "kill",
+    "freeze",
+    "terminate",
+    "restart",
+    "restart-stale",
+    "stall",
+    "supersede",
+    "twin",
+)
+
+
+class Injector:
+    def __init__(self, cluster: Cluster) -> None:
+        self.lasting = contextlib.ExitStack()  # faults that stay until the jobs have ended
+        self._cluster = cluster
+        self._network = cluster.network
+        self._record = cluster.record
+        self._random = Random(cluster.record.plan.seed)
+        self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    async def inject(self, fault: Fault) -> None:
+        await asyncio.sleep(fault.at)
+        async with self._turns[fault.victim] if fault.kind in _EXCLUSIVE else asyncio.Lock():
+            self._record.injected.append(injected := Injected(fault, time.monotonic()))
+            await getattr(self, fault.kind.replace("-", "_"))(fault)
+            injected.ended = time.monotonic()
+
+    async def kill(self, fault: Fault) -> None:
+        await self._cluster.kill(fault.victim)
+        await asyncio.sleep(fault.seconds)
+        folder = self._cluster.launcher.spill_dir(fault.victim)
+        if fault.manner == "empty":
+            await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
+        elif fault.manner == "damaged":
+            await asyncio.to_thread(_damage, folder, "overwrite", self._random)
+        await self._cluster.start_worker(fault.victim)
+
+    async def freeze(self, fault: Fault) -> None:
+        process = self._cluster.processes[fault.victim]
+        process.freeze()
+        await asyncio.sleep(fault.seconds)
+        process.thaw()
+
+    async def terminate(self, fault: Fault) -> None:
+        process = self._cluster.processes[fault.victim]
+        if not process.alive:
+            return
+        started = fault.victim in self._network.addresses  # until then it has no handler
+        process.may_exit = True
+        process.child.terminate()
+        status = await process.exit_status(WorkerSettings().drain_timeout + 5)
+        if status is None or (started and status):
+            self._record.violate("drain", f"{fault.victim}'s exit status is {status}")
+        await self.kill(fault)
+
+    async def kill_task(self, fault: Fault) -> None:
+        if children := self._cluster.processes[fault.victim].tree()[1:]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self._random.choice(children), signal.SIGKILL)
+
+    async def damage_spill(self, fault: Fault) -> None:
+        folder = self._cluster.launcher.spill_dir(fault.victim)
+        for _ in range(2):
+            await asyncio.to_thread(_damage, folder, fault.manner, self._random)
+            await asyncio.sleep(fault.seconds)
+
+    async def fail_disk(self, fault: Fault) -> None:
+        """Writes past the first MiB of any file fail."""
+        process = self._cluster.processes[fault.victim]
+        if fault.victim not in self._network.addresses:
+            return  # it could not even size its shared memory
+        usual, hard = resource.getrlimit(resource.RLIMIT_FSIZE)
+        for limit, seconds in ((MIB, fault.seconds), (usual, 0)):
+            for pid in process.tree():
+                with contextlib.suppress(ProcessLookupError):
+                    resource.prlimit(pid, resource.RLIMIT_FSIZE, (limit, hard))
+            await asyncio.sleep(seconds)
+
+    async def cut_worker(self, fault: Fault) -> None:
+        await self._cut(fault, [SCHEDULER])
+
+    async def cut_client(self, fault: Fault) -> None:
+        await self._cut(fault, [SCHEDULER])
+
+    async def cut_peers(self, fault: Fault) -> None:
+        await self._cut(fault, list(self._cluster.nodes))
+
+    async def isolate(self, fault: Fault) -> None:
+        await self._cut(fault, [SCHEDULER, *CLIENTS, *self._cluster.nodes])
+
+    async def part_peers(self, fault: Fault) -> None:
+        ways = [(fault.victim, other) for other in self._cluster.nodes]
+        self.lasting.enter_context(self._network.cut(ways))
+
+    async def corrupt_wire(self, fault: Fault) -> None:
+        self._network.corrupting[fault.victim] += 1
+        await asyncio.sleep(fault.seconds)
+        self._network.corrupting[fault.victim] -= 1
+
+    async def stall(self, fault: Fault) -> None:
+        with self._cluster.stalled():
+            await asyncio.sleep(fault.seconds)
+
+    async def restart(self, fault: Fault) -> None:
+        await self._cluster.kill(SCHEDULER)
+        await asyncio.sleep(fault.seconds)
+        await self._cluster.start_scheduler()
+
+    async def restart_stale(self, fault: Fault) -> None:
+        state = self._new_state()
+        if fault.manner == "old":
+            with self._cluster.stalled():
+                await self._copy_state(state)
+            await asyncio.sleep(fault.seconds)
+        self._cluster.state = state
+        await self.restart(fault)
+
+    async def twin(self, fault: Fault) -> None:
+        twin = await self._cluster.launcher.scheduler(self._cluster.state)
+        if twin.address or await twin.exit_status(EXIT_SECONDS) != 2:
+            self._record.violate("twin", "a second scheduler was not refused with status 2")
+        await twin.kill()
+
+    async def supersede(self, fault: Fault) -> None:
+        """Replaces a stalled scheduler from a copy of its state, then leads a worker back to it."""
+        cluster, network = self._cluster, self._network
+        old, state = cluster.processes[SCHEDULER], self._new_state()
+        old.may_exit = True
+        with cluster.stalled():
+            await self._copy_state(state)
+            cluster.state = state
+            await cluster.start_scheduler()
+            network.reset(_both_ways(SCHEDULER, [*CLIENTS, *cluster.nodes]))
+        await asyncio.sleep(fault.seconds)
+        seen = len(self._record.links)
+        network.detours[stray := self._random.choice(list(cluster.nodes))] = old.address
+        network.reset(_both_ways(stray, [SCHEDULER]))
+        status = await old.exit_status(1)
+        del network.detours[stray]
+        for link in self._record.links[seen:]:
+            if link.scheduler == old.address and self._knew_of_successor(link):
+                self._record.exercised["fencings"] += 1
+                replies = [said.message for said in link.said if not said.up]
+                status = await old.exit_status(EXIT_SECONDS)
+                if status is None or not all(isinstance(m, Rejected | Ping) for m in replies):
+                    self._record.violate("unfenced", f"{link} was told {replies[:3]}")
+        await old.kill()
+
+    async def kill_client(self, fault: Fault) -> None:
+        plan, launcher = self._record.plan, self._cluster.launcher
+        load = Load([await self._network.gate(CLIENTS[0])], plan.seed + 1, 1)
+        client = await launcher.start("doomed", "faults.load", msgspec.json.encode(load).decode())
+        assert client.child.stdout
+        await client.child.stdout.readline()
+        await asyncio.sleep(fault.seconds)
+        await client.kill()
+
+    async def garbage(self, fault: Fault) -> None:
+        """Idle connections and random bytes, to this run's own scheduler and worker."""
+        with contextlib.ExitStack() as stack:
+            for name in (SCHEDULER, fault.victim) * IDLE_CONNECTIONS:
+                if address := self._network.addresses.get(name):
+                    with contextlib.suppress(OSError):
+                        _, writer = await asyncio.open_connection(*parse_address(address))
+                        stack.callback(writer.transport.abort)
+                        if not writer.is_closing():
+                            writer.write(self._random.randbytes(self._random.choice((0, 9, 9999))))
+            await asyncio.sleep(fault.seconds)
+
+    async def _cut(self, fault: Fault, others: list[str]) -> None:
+        ways = _both_ways(fault.victim, others)
+        if fault.manner in ("out", "in"):
+            ways = [way for way in ways if (way[0] == fault.victim) == (fault.manner == "out")]
+        with self._network.cut(ways, reset=fault.manner == "reset"):
+            await asyncio.sleep(fault.seconds)
+
+    def _new_state(self) -> Path:
+        return self._cluster.state.with_name(f"state-{len(self._cluster.launcher.started)}")
+
+    async def _copy_state(self, target: Path) -> None:
+        await asyncio.sleep(0.05)  # for a write that was under way
+        await asyncio.to_thread(shutil.copytree, self._cluster.state, target)
+
+    def _knew_of_successor(self, link: Link) -> bool:
+        """Whether this worker's process had been welcomed by the old scheduler and the new."""
+        hellos = {
+            each: each.said[0].message.process
+            for each in self._record.links
+            if each.said and isinstance(each.said[0].message, workers.Register)
+        }
+        welcomers = {
+            each.scheduler
+            for each, process in hellos.items()
+            if process == hellos.get(link) and each.number < link.number
+            if any(isinstance(s.message, workers.Health) for s in each.said[1:])
+            if any(isinstance(s.message, workers.WorkerWelcome) and s.passed < each.ended
+                   for s in each.said)
+        }  # fmt: skip
+        current = self._cluster.processes[SCHEDULER].address
+        return {link.scheduler, current} <= welcomers and link.said[0].passed < time.monotonic()
+
+
+def _both_ways(name: str, others: list[str]) -> list[Way]:
+    return [way for other in others for way in ((name, other), (other, name))]
+
+
+def _damage(folder: Path, manner: str, random: Random) -> None:
+    for path in folder.glob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError), open(path, "r+b") as file:
+            size = os.fstat(file.fileno()).st_size
+            if manner == "truncate":
+                file.truncate(random.randint(0, size))
+            for _ in range(20 if manner == "overwrite" and size > KIB else 0):
+                os.pwrite(file.fileno(), random.randbytes(8), random.randrange(size - 8))
+            os.fsync(file.fileno())

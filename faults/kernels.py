@@ -1,0 +1,64 @@
+"""What the jobs' tasks do. They are pickled by value, so workers need not have this package."""
+
+from __future__ import annotations
+
+import os
+import time
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from slackwater.bench import kernels
+from slackwater.bench.kernels import Words
+
+T = TypeVar("T")
+
+TRACE_VARIABLE = "FAULTS_TRACE"  # a file, in which a node's tasks note that they ran
+
+
+def traced(name: str, pace: float, function: Callable[..., T], *arguments: Any) -> T:
+    result = kernels.at_pace(pace, function, *arguments)
+    if path := os.environ.get(TRACE_VARIABLE):
+        with open(path, "ab", buffering=0) as trace:
+            trace.write(f"{name} {time.monotonic():.3f}\n".encode())
+    return result
+
+
+def mix(part: Words, other: Words) -> Words:
+    return kernels.scramble(part + other)
+
+
+def text(seed: int, index: int) -> str:
+    return " ".join(f"wörd{number % 5000}" for number in kernels.noise(40_000, seed, index))
+
+
+def vocabulary(text: str) -> set[str]:
+    return set(text.split())
+
+
+def common(*vocabularies: set[str]) -> frozenset[str]:
+    return frozenset(vocabularies[0].intersection(*vocabularies[1:]))
+
+
+def counts(text: str, ignored: frozenset[str]) -> dict[str, int]:
+    found: dict[str, int] = {}
+    for word in text.split():
+        if word not in ignored:
+            found[word] = found.get(word, 0) + 1
+    return found
+
+
+def merge(*tallies: dict[str, int]) -> dict[str, int]:
+    merged: dict[str, int] = {}
+    for tally in tallies:
+        for word, count in tally.items():
+            merged[word] = merged.get(word, 0) + count
+    return merged
+
+
+def unseeded_fit(size: int, *_: Words) -> Words:
+    return kernels.noise(size, int.from_bytes(os.urandom(8)))
+
+
+def predict(part: Words, model: Words) -> Words:
+    """Starts with the model's first word, which names its version."""
+    return kernels.concatenate(model[:1], kernels.summary(part, model), part[:512])

@@ -1,0 +1,144 @@
+"""Several clients, each running jobs until told to stop, and checking their answers.
+
+As a program it takes a Load as JSON, prints each Outcome as it begins and ends, and stops when
+its input closes.
+"""
+
+from __future__ import annotations
+
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import count
+from random import Random
+from typing import Any
+
+import msgspec
+
+from faults import jobs
+from faults.jobs import Answer, Job, Kind
+from faults.record import Outcome
+from slackwater import Client, Future
+from slackwater.bench.kernels import noise, scramble
+from slackwater.bench.workload import digest
+from slackwater.limits import MIB
+from slackwater.net.links import parse_address
+
+RESTORE_SECONDS = 30.0
+
+
+class Load(msgspec.Struct):
+    addresses: list[str]  # one for each client
+    seed: int
+    nodes: int
+    oversized: bool = False  # start with a job that can't fit, then run only light ones
+
+
+class TooFewCopies(Exception):
+    pass
+
+
+class Loader:
+    def __init__(self, load: Load, tell: Callable[[Outcome], None]) -> None:
+        self.stopping = threading.Event()
+        self._load = load
+        self._tell = tell
+        self._checker = ThreadPoolExecutor(1)
+        self._kept: list[Future[Any]] = []
+
+    def run(self) -> None:
+        load = self._load
+        clients = [
+            Client(address, set_as_default=False, name=f"user{index}", timeout=120)
+            for index, address in enumerate(load.addresses)
+        ]
+        clients[0].wait_for_workers(load.nodes, 120)
+        self._attempt(self.keep, Job(clients[-1], "keep", load.seed, load.nodes))
+        if load.oversized:
+            self._attempt(jobs.oversized, Job(clients[0], "oversized", load.seed, load.nodes))
+        with ThreadPoolExecutor(len(clients)) as pool:
+            list(pool.map(self._work, count(), clients))
+        self._attempt(self.kept, Job(clients[-1], "kept", load.seed, load.nodes))
+        self._checker.shutdown()
+        for client in clients:
+            client.close()
+
+    def keep(self, job: Job) -> Answer:
+        """Leaves a scattered value and a replicated result on the cluster for the whole run."""
+        sent = job.client.scatter(noise(MIB, job.seed))
+        _require_two_machines(job.client, sent, 0)
+        self._kept = [sent, job.submit(scramble, sent)]
+        job.client.replicate(self._kept[1:], n=2)
+        _require_two_machines(job.client, self._kept[1], 0)
+        return "", str
+
+    def kept(self, job: Job) -> Answer:
+        for future in self._kept:
+            future.exception()  # a lost session is reported as such, not as missing copies
+            if future.status == "finished":
+                _require_two_machines(job.client, future, RESTORE_SECONDS)
+        value = noise(MIB, job.seed)
+        found = digest(*(future.result().tobytes() for future in self._kept))
+        return found, lambda: digest(value.tobytes(), scramble(value).tobytes())
+
+    def _work(self, index: int, client: Client) -> None:
+        load = self._load
+        random = Random(f"{load.seed}-{index}")
+        kinds = jobs.HEAVY if index == 0 and not load.oversized else jobs.LIGHT
+        for number in count():
+            job = Job(client, f"c{index}j{number}", random.getrandbits(31), load.nodes)
+            self._attempt(random.choice(kinds), job)
+            if self.stopping.is_set():
+                return
+
+    def _attempt(self, kind: Kind, job: Job) -> None:
+        outcome = Outcome(job.name, kind.__name__, job.seed, time.monotonic())
+        self._tell(outcome)
+        reference: Callable[[], str] = str
+        try:
+            outcome.got, reference = kind(job)
+        except Exception as error:
+            outcome.error, outcome.text = type(error).__name__, traceback.format_exc()
+        outcome.ended = time.monotonic()
+        self._checker.submit(self._check, outcome, reference)
+
+    def _check(self, outcome: Outcome, reference: Callable[[], str]) -> None:
+        outcome.expected = reference()
+        self._tell(outcome)
+
+
+def _require_two_machines(client: Client, future: Future[Any], patience: float) -> None:
+    deadline = time.monotonic() + patience
+    while True:
+        machines = {worker["host"] for worker in client.scheduler_info()["workers"].values()}
+        holders = client.who_has([future])[future.key]
+        hosts = {parse_address(holder)[0] for holder in holders}
+        if len(holders) >= 2 and len(hosts) >= min(2, len(machines)):
+            return
+        if time.monotonic() > deadline:
+            raise TooFewCopies(f"{future.key} is only on {holders}, of machines {machines}")
+        time.sleep(0.1)
+
+
+def _print(lock: threading.Lock, outcome: Outcome) -> None:
+    with lock:
+        print(msgspec.json.encode(outcome).decode(), flush=True)
+
+
+def _main() -> None:
+    loader = Loader(msgspec.json.decode(sys.argv[1], type=Load), partial(_print, threading.Lock()))
+
+    def await_end_of_input() -> None:
+        sys.stdin.read()
+        loader.stopping.set()
+
+    threading.Thread(target=await_end_of_input, daemon=True).start()
+    loader.run()
+
+
+if __name__ == "__main__":
+    _main()

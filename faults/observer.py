@@ -1,0 +1,115 @@
+"""Questions the scheduler on a link that no fault touches, and times how its view comes right."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import secrets
+import time
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+from msgspec.msgpack import Decoder
+
+from faults.processes import Process
+from faults.record import Record, Said
+from slackwater.net.channel import Channel
+from slackwater.net.links import Purpose, connect
+from slackwater.protocol import clients, workers
+from slackwater.protocol.base import SESSION_BITS
+from slackwater.settings import SchedulerSettings
+
+DEFAULTS = SchedulerSettings()
+POLL_SECONDS = 0.01
+MARGIN_SECONDS = 2.0  # on top of a timeout that the scheduler counts in policy cycles
+_FRAMES = Decoder(list[clients.ToClient])
+
+
+class Observer:
+    """Of one scheduler process. Its methods raise OSError once that has gone."""
+
+    def __init__(self, record: Record, scheduler: Process, channel: Channel) -> None:
+        self._record = record
+        self._scheduler = scheduler
+        self._channel = channel
+        self._turn = asyncio.Lock()
+        self._requests = count(1)
+        self._started = time.monotonic()
+
+    @classmethod
+    async def of(cls, record: Record, scheduler: Process, token: str) -> Observer:
+        channel = await connect(scheduler.address, token, Purpose.CONTROL, 30)
+        channel.send([clients.ClientHello(1 + secrets.randbits(SESSION_BITS - 1), "observer")])
+        return cls(record, scheduler, channel)
+
+    async def ask(self, verb: str, **arguments: Any) -> Any:
+        async with self._turn:
+            self._channel.send([clients.Ask(request := next(self._requests), verb, arguments)])
+            while True:
+                for message in await self._channel.receive(_FRAMES):
+                    if isinstance(message, clients.Answer) and message.request == request:
+                        return message.value
+
+    async def keep_alive(self) -> None:
+        with contextlib.suppress(OSError):
+            while (await self.ask("status"))["recovering"]:
+                await asyncio.sleep(0.1)
+            if (waited := self._running_since(self._started)) > (
+                DEFAULTS.recovery_wait + MARGIN_SECONDS
+            ):
+                self._record.violate("slow-recovery", f"it took {waited:.1f} s")
+            while await self.ask("status"):
+                await asyncio.sleep(5)
+
+    async def time_view(self, hello: Said, known_process: bool) -> None:
+        record, link = self._record, hello.link
+        with contextlib.suppress(OSError):
+            start, queued, wrong = hello.passed, self._queued(), "it was never welcomed"
+            while not link.ended_by:
+                welcomed = any(isinstance(s.message, workers.WorkerWelcome) for s in link.said)
+                waiting = (await self.ask("status"))["recovering"]
+                if waiting or not (welcomed or known_process):
+                    start, queued = time.monotonic(), self._queued()
+                elif welcomed:
+                    wrong = _difference(hello, await self.ask("has_what")) or ""
+                seconds = self._running_since(start) - (self._queued() - queued)
+                if seconds > DEFAULTS.policy_interval and not link.ended_by:
+                    text = f"{link} at {record.when(start)}, after {seconds:.3f} s"
+                    record.violate("stale-view", f"{text}: {wrong or 'right, but late'}")
+                    wrong = ""
+                if not wrong:
+                    record.view_seconds.append(self._running_since(start))
+                    return
+                await asyncio.sleep(POLL_SECONDS)
+
+    def _running_since(self, start: float) -> float:
+        now = time.monotonic()
+        return now - start - self._record.stalled(start, now)
+
+    def _queued(self) -> float:
+        """Seconds that the scheduler and this process have spent waiting for a core."""
+        files = (Path(f"/proc/{pid}/schedstat") for pid in (self._scheduler.child.pid, os.getpid()))
+        return sum(int(file.read_text().split()[1]) for file in files) / 1e9
+
+
+def _difference(hello: Said, view: dict[str, list[tuple[int, str]]]) -> str | None:
+    register = hello.message
+    assert isinstance(register, workers.Register)
+    if register.address not in view:
+        return "the worker is not in the view"
+    shown = {key for key, _ in view[register.address]}
+    certain = {held.key for held in register.inventory}
+    possible = set(certain)
+    for said in hello.link.said:
+        match said.message:
+            case workers.Done(key) | workers.Fetched(key):
+                possible.add(key)
+            case workers.Damaged(key):
+                certain.discard(key)
+            case workers.Free(copies):
+                certain.difference_update(key for key, _ in copies)
+    if certain <= shown <= possible:
+        return None
+    return f"missing {sorted(certain - shown)[:3]}, invented {sorted(shown - possible)[:3]}"

@@ -1,0 +1,114 @@
+"""Starts, signals and ends the scheduler and workers, through the public commands."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import secrets
+import signal
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from faults.kernels import TRACE_VARIABLE
+from faults.plan import SCHEDULER, NodePlan
+from slackwater.bench.audit import process_tree
+
+ROOT = Path(__file__).parent.parent
+
+
+@dataclass(eq=False)
+class Process:
+    name: str
+    child: asyncio.subprocess.Process
+    address: str = ""  # of a scheduler
+    may_exit: bool = False
+
+    @property
+    def alive(self) -> bool:
+        return self.child.returncode is None
+
+    def tree(self) -> list[int]:
+        return process_tree(self.child.pid) if self.alive else []
+
+    def send(self, number: signal.Signals) -> None:
+        """To its whole tree, parents first, since task processes have groups of their own."""
+        for pid in self.tree():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def freeze(self) -> None:
+        self.send(signal.SIGSTOP)
+        self.send(signal.SIGSTOP)  # for a child that was being started
+
+    def thaw(self) -> None:
+        self.send(signal.SIGCONT)
+
+    async def kill(self) -> None:
+        self.may_exit = True
+        self.freeze()
+        self.send(signal.SIGKILL)
+        await self.child.wait()
+
+    async def exit_status(self, seconds: float) -> int | None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.child.wait(), seconds)
+        return self.child.returncode
+
+
+class Launcher:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.token = secrets.token_hex(16)
+        self.started: list[Process] = []
+        for name in ("logs", "trace"):
+            (folder / name).mkdir(parents=True)
+
+    def spill_dir(self, name: str) -> Path:
+        return self.folder / "spill" / name
+
+    async def scheduler(self, state: Path, *flags: str) -> Process:
+        """Returns once it listens, or has exited."""
+        arguments = ["scheduler", "--host=127.0.0.1", "--port=0", f"--state-dir={state}", *flags]
+        process = await self.start(SCHEDULER, "slackwater", *arguments)
+        assert process.child.stdout
+        line = await process.child.stdout.readline()
+        process.address = line.decode().partition("tcp://")[2].strip()
+        return process
+
+    async def worker(self, node: NodePlan, scheduler: str) -> Process:
+        return await self.start(
+            node.name,
+            *("slackwater", "worker", f"tcp://{scheduler}", f"--host={node.host}"),
+            *(f"--name={node.name}", f"--slots={node.slots}"),
+            *(f"--memory-limit={node.memory_limit}", f"--spill-limit={node.spill_limit}"),
+            f"--spill-dir={self.spill_dir(node.name)}",
+        )
+
+    async def start(self, name: str, module: str, *arguments: str) -> Process:
+        environment = {k: v for k, v in os.environ.items() if not k.startswith("SLACKWATER_")} | {
+            "SLACKWATER_TOKEN": self.token,
+            "PYTHONPATH": os.pathsep.join(filter(None, [str(ROOT), os.getenv("PYTHONPATH")])),
+            "OPENBLAS_NUM_THREADS": "1",
+        }
+        if module == "slackwater":
+            environment[TRACE_VARIABLE] = str(self.folder / "trace" / name)
+        with open(self.folder / "logs" / name, "ab") as log:
+            child = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-m", module, *arguments),
+                stdin=asyncio.subprocess.PIPE,
+                stdout=asyncio.subprocess.PIPE,
+                stderr=log,
+                env=environment,
+                start_new_session=True,
+                limit=1 << 24,
+            )
+        self.started.append(process := Process(name, child))
+        return process
+
+    async def close(self) -> None:
+        for process in self.started:
+            process.freeze()
+        for process in self.started:
+            await process.kill()

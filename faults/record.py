@@ -1,0 +1,106 @@
+"""Everything that was seen of one run. Times are `time.monotonic()`, which processes share."""
+
+from __future__ import annotations
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from faults.plan import Fault, Plan
+from slackwater.protocol.base import Message
+
+
+class Violation(NamedTuple):
+    check: str
+    text: str
+
+
+@dataclass(eq=False)
+class Link:
+    """One control connection, and so one incarnation of a worker."""
+
+    number: int
+    peer: str
+    scheduler: str  # the address of the process at the other end
+    said: list[Said] = field(default_factory=list, repr=False)
+    ended: float = math.inf
+    ended_by: str = ""  # "peer", "scheduler" or "reset"
+
+    def __str__(self) -> str:
+        return f"{self.peer}#{self.number}"
+
+
+@dataclass(slots=True, eq=False)
+class Said:
+    at: float
+    link: Link
+    up: bool  # towards the scheduler
+    message: Message
+    passed: float = math.inf  # when the proxy handed it on
+
+
+@dataclass
+class Injected:
+    fault: Fault
+    began: float
+    ended: float = math.inf
+
+
+class Outcome(msgspec.Struct):
+    """A job as its client saw it."""
+
+    job: str
+    kind: str
+    seed: int
+    began: float
+    ended: float | None = None  # None: it never did
+    got: str = ""
+    expected: str = ""
+    error: str = ""  # the exception's class
+    text: str = ""
+
+
+@dataclass
+class Record:
+    plan: Plan
+    began: float = 0.0  # when the faults' clock started
+    links: list[Link] = field(default_factory=list)
+    said: list[Said] = field(default_factory=list)
+    injected: list[Injected] = field(default_factory=list)
+    stalls: list[tuple[float, float]] = field(default_factory=list)  # of the scheduler
+    outcomes: list[Outcome] = field(default_factory=list)
+    executions: dict[str, list[str]] = field(default_factory=dict)  # "node time", by task
+    peaks: list[tuple[str, int, int]] = field(default_factory=list)  # node, peak and cap
+    logs: dict[str, str] = field(default_factory=dict)
+    view_seconds: list[float] = field(default_factory=list)
+    exercised: Counter[str] = field(default_factory=Counter)  # how often each check had a case
+    violations: list[Violation] = field(default_factory=list)
+
+    def violate(self, check: str, text: str) -> None:
+        self.violations.append(Violation(check, text))
+
+    def stalled(self, start: float, end: float) -> float:
+        return sum(max(0.0, min(end, until) - max(start, since)) for since, until in self.stalls)
+
+    def when(self, moment: float) -> str:
+        return f"{moment - self.began:.3f}"
+
+    def write(self, folder: Path) -> None:
+        when = self.when
+        summary = [
+            *(f"{check}: {text}" for check, text in self.violations),
+            *map(str, self.plan.nodes),
+            *(f"{when(i.began)} to {when(i.ended)}: {i.fault}" for i in self.injected),
+            *(f"{when(o.began)} to {when(o.ended or math.inf)}: {o}" for o in self.outcomes),
+            *(f"{link} to {link.scheduler}: {link.ended_by} ended it at {when(link.ended)}"
+              for link in self.links),
+        ]  # fmt: skip
+        (folder / "summary.txt").write_text("\n".join(summary) + "\n")
+        with open(folder / "wire.txt", "w") as file:
+            for said in self.said:
+                way = f"{said.link} {'>' if said.up else '<'}"
+                print(when(said.at), when(said.passed), way, said.message, file=file)

@@ -1,0 +1,177 @@
+"""One seeded run, from an empty folder to a verdict."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import json
+import shutil
+import signal
+import time
+import traceback
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from faults.checks import check
+from faults.cluster import Cluster
+from faults.inject import Injector
+from faults.load import Load
+from faults.plan import CLIENTS, FAULT_SECONDS, Plan, make_plan
+from faults.processes import Process
+from faults.record import Outcome, Record, Violation
+from slackwater.deploy.machine import raise_file_limit
+
+HANG_SECONDS = 60.0
+TIDY_SECONDS = 15.0
+
+
+@dataclass
+class Verdict:
+    seed: int
+    profile: str
+    seconds: float
+    violations: list[Violation]
+    exercised: Counter[str]
+    view_seconds: list[float]
+    fullest: float  # the highest share of its cap that any node held
+    folder: Path
+
+    def __str__(self) -> str:
+        counts = self.exercised
+        line = (
+            f"seed {self.seed:>3} {'FAIL' if self.violations else 'ok  '} {self.profile:<11} "
+            f"{self.seconds:4.0f} s, {counts['faults']} faults, {counts['right answers']} answers, "
+            f"{counts['tasks redone']} of {counts['tasks']} tasks redone, {counts['drops']} drops, "
+            f"view {max(self.view_seconds, default=0) * 1000:.0f} ms, memory {self.fullest:.0%}"
+        )
+        if not self.violations:
+            return line
+        tally = dict(Counter(each.check for each in self.violations))
+        return f"{line}; {tally}: {self.violations[0].text[:200]} ({self.folder})"
+
+
+def run_seed(seed: int, parent: Path) -> Verdict:
+    """Keeps the run's folder only if it fails."""
+    began, folder = time.monotonic(), parent / f"seed-{seed}"
+    record = record_run(make_plan(seed), folder)
+    check(record)
+    shutil.rmtree(folder / "spill", ignore_errors=True)
+    record.write(folder) if record.violations else shutil.rmtree(folder)
+    return Verdict(
+        seed,
+        record.plan.profile,
+        time.monotonic() - began,
+        record.violations,
+        record.exercised,
+        record.view_seconds,
+        max((peak / cap for _, peak, cap in record.peaks), default=0),
+        folder,
+    )
+
+
+def record_run(plan: Plan, folder: Path) -> Record:
+    raise_file_limit()
+    record = Record(plan)
+    try:
+        uvloop.run(_run(record, folder))
+    except Exception:
+        record.violate("harness", traceback.format_exc())
+    record.exercised["faults"] = len(record.injected)
+    for trace in (folder / "trace").iterdir():
+        for line in trace.read_text().splitlines():
+            task, _, when = line.partition(" ")
+            run = f"{trace.name} at {record.when(float(when))}"
+            record.executions.setdefault(task, []).append(run)
+    return record
+
+
+async def _run(record: Record, folder: Path) -> None:
+    if task := asyncio.current_task():
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    cluster = Cluster(record, folder)
+    try:
+        await cluster.start()
+        if await _load_and_inject(cluster):
+            await _await_tidy(cluster)
+        else:
+            await _describe_hang(cluster)
+        _search_listings(cluster)
+    finally:
+        await cluster.close()
+        for log in (folder / "logs").iterdir():
+            record.logs[log.name] = log.read_text(errors="replace")
+            if cluster.launcher.token in record.logs[log.name]:
+                record.violate("token", f"it is in {log.name}'s log")
+
+
+async def _load_and_inject(cluster: Cluster) -> bool:
+    """False if the clients did not finish."""
+    record, plan = cluster.record, cluster.record.plan
+    addresses = [await cluster.network.gate(name) for name in CLIENTS]
+    load = Load(addresses, plan.seed, len(plan.nodes), oversized=plan.profile == "full")
+    clients = await cluster.launcher.start(
+        "clients", "faults.load", msgspec.json.encode(load).decode()
+    )
+    working = asyncio.Event()
+    cluster.spawn(_read_outcomes(record, clients, working))
+    await asyncio.wait_for(working.wait(), HANG_SECONDS)
+    record.began, injector = time.monotonic(), Injector(cluster)
+    with injector.lasting:
+        await asyncio.gather(asyncio.sleep(FAULT_SECONDS), *map(injector.inject, plan.faults))
+        assert clients.child.stdin
+        clients.child.stdin.close()
+        status = await clients.exit_status(HANG_SECONDS)
+    if status != 0:
+        record.violate("crash" if status else "hang", f"the clients' exit status is {status}")
+    return status == 0
+
+
+async def _read_outcomes(record: Record, clients: Process, working: asyncio.Event) -> None:
+    assert clients.child.stdout
+    outcomes: dict[str, Outcome] = {}
+    async for line in clients.child.stdout:
+        outcome = msgspec.json.decode(line, type=Outcome)
+        outcomes[outcome.job] = outcome
+        record.outcomes = list(outcomes.values())
+        if outcome.job != "keep":
+            working.set()
+
+
+async def _await_tidy(cluster: Cluster) -> None:
+    """With the clients gone, nothing of theirs may remain."""
+    record, deadline = cluster.record, time.monotonic() + TIDY_SECONDS
+    # A session that an old state folder brought back has no client left to say goodbye.
+    revived = any(i.fault.manner == "old" and i.fault.kind != "kill" for i in record.injected)
+    while True:
+        status = await cluster.observer.ask("status")
+        left = {
+            "tasks": 0 if revived else status["tasks"],
+            "results": 0 if revived else sum(w["results"] for w in status["workers"]),
+            "bytes on disk": 0 if revived else sum(w["on_disk"] for w in status["workers"]),
+            "absent workers": len(cluster.nodes) - len(status["workers"]),
+            "paused workers": sum(w["state"] != "running" for w in status["workers"]),
+        }
+        if not any(left.values()):
+            return
+        if time.monotonic() > deadline:
+            record.violate("leftovers", str(left))
+            return await _describe_hang(cluster)
+        await asyncio.sleep(0.1)
+
+
+async def _describe_hang(cluster: Cluster) -> None:
+    with contextlib.suppress(OSError):
+        status = await asyncio.wait_for(cluster.observer.ask("status"), 5)
+        (cluster.launcher.folder / "status.json").write_text(json.dumps(status, indent=1))
+
+
+def _search_listings(cluster: Cluster) -> None:
+    for process in cluster.launcher.started:
+        for pid in process.tree():
+            with contextlib.suppress(OSError):
+                if cluster.launcher.token.encode() in Path(f"/proc/{pid}/cmdline").read_bytes():
+                    cluster.record.violate("token", f"it is in a command line of {process.name}")
