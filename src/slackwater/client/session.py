@@ -23,7 +23,7 @@ import msgspec
 
 from slackwater.client.errors import ClusterError, LimitExceeded, as_exception
 from slackwater.client.holds import Hold, Holds, Lease
-from slackwater.limits import MAX_FRAME_BYTES, MIB
+from slackwater.limits import KIB, MAX_FRAME_BYTES, MIB
 from slackwater.protocol.base import COUNTER_BITS, SESSION_BITS, Failure, Message
 from slackwater.protocol.clients import (
     Ack,
@@ -43,8 +43,8 @@ from slackwater.protocol.clients import (
 from slackwater.serialization import Serialized
 
 WINDOW_BYTES = 32 * MIB  # a thread that would leave more than this unacknowledged waits
-FRAME_BYTES = 4 * MIB  # a frame takes no further message past this
-MAX_MESSAGE_BYTES = MAX_FRAME_BYTES - 2 * FRAME_BYTES
+FRAME_BYTES = 512 * KIB  # a frame takes no further message past this
+MAX_MESSAGE_BYTES = MAX_FRAME_BYTES - 8 * MIB
 KEYS_PER_MESSAGE = 100_000
 KEY_BYTES = 9
 UNNUMBERED = 0
@@ -61,6 +61,7 @@ class Outgoing:
     uploads: Uploads = ()
     uploaded: bool = False  # on the present connection
     values: list[Value] = field(default_factory=list)
+    seen: list[tuple[int, int]] = field(default_factory=list)  # delivered, and being released
 
 
 def pieces(keys: list[T]) -> Iterator[list[T]]:
@@ -202,7 +203,8 @@ class Session:
         if not self._acknowledged <= seq <= self._seq:
             return False
         self._acknowledge(seq)
-        seen = [Delivered(piece) for piece in pieces(self.holds.delivered())]
+        releasing = [each for item in self._unacknowledged for each in item.seen]
+        seen = [Delivered(piece) for piece in pieces(self.holds.delivered() + releasing)]
         reminders = [Outgoing(message, _size_of(message)) for message in seen]
         self._unsent = deque([*self._unacknowledged, *reminders, *self._requests.values()])
         for item in self._unsent:
@@ -279,8 +281,10 @@ class Session:
 
     def _admit_dropped(self, dropped: list[Hold]) -> None:
         if dropped:
+            checksums = {hold.id: hold.checksum for hold in dropped if hold.checksum}
             for piece in pieces(self.holds.forget(dropped)):
-                self._enqueue(Outgoing(Release(UNNUMBERED, piece), 0))
+                seen = [(id, checksums[id]) for id in piece if id in checksums]
+                self._enqueue(Outgoing(Release(UNNUMBERED, piece), 0, seen=seen))
             dropped.clear()
 
     def _enqueue(self, item: Outgoing) -> None:

@@ -9,13 +9,12 @@ from collections import defaultdict
 
 import msgspec
 import numpy as np
-import xxhash
 
 from slackwater.client.session import Uploads
+from slackwater.net.blobs import receive_result
 from slackwater.net.links import Pool
-from slackwater.protocol.base import as_checksum
 from slackwater.protocol.clients import Value
-from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone
+from slackwater.protocol.transfers import Get, Put, PutDone
 
 PEERS_AT_ONCE = 8
 VALUES_PER_GET = 256
@@ -23,7 +22,6 @@ AVOID_SECONDS = 10.0  # a worker that could not be reached is relayed to for thi
 
 Fetched = dict[tuple[int, int], memoryview]  # by key and checksum
 
-_BLOB = msgspec.msgpack.Decoder(Blob)
 _PUT_DONE = msgspec.msgpack.Decoder(PutDone)
 
 
@@ -80,12 +78,6 @@ class Transfers:
             async with self._pool.channel(address) as channel:
                 channel.send(Get([(value.key, value.checksum) for value in wanted]))
                 for value in wanted:
-                    size = (await channel.receive(_BLOB)).size
-                    if size == ABSENT:
-                        continue
-                    if size != value.size:
-                        raise ConnectionError(f"{address} sent {size} bytes, not {value.size}")
-                    view = np.empty(size, np.uint8).data  # unlike a bytearray, it isn't zeroed
-                    await channel.receive_into(view)
-                    if as_checksum(xxhash.xxh3_64_intdigest(view)) == value.checksum:
+                    view = np.empty(value.size, np.uint8).data  # unlike a bytearray, not zeroed
+                    if await receive_result(channel, view, value.checksum):
                         fetched[value.key, value.checksum] = view

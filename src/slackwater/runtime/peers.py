@@ -38,7 +38,7 @@ class Peers:
         token: str,
         changed: Callable[[], None],
     ) -> None:
-        self.rate = Rate()
+        self._rates = {False: Rate(), True: Rate()}  # by whether the link leaves the machine
         self._store = store
         self._arena = arena
         self._spill = spill
@@ -47,6 +47,11 @@ class Peers:
         self._pool = Pool(token, IDLE_LINKS)
         self._turns = asyncio.Semaphore(PEERS_AT_ONCE)
         self._queues: dict[str, tuple[deque[Copy], asyncio.Task[None]]] = {}
+
+    @property
+    def rate(self) -> float:
+        """Between machines, once that has been measured."""
+        return self._rates[True].value or self._rates[False].value
 
     def fetch(self, copy: Copy, address: str) -> None:
         if address not in self._queues:
@@ -109,6 +114,6 @@ class Peers:
             began, view = time.monotonic(), self._arena.view(copy.offset, copy.size)
             intact = await receive_result(channel, view, copy.checksum)
             if intact:
-                self.rate.add(copy.size, time.monotonic() - began)
+                self._rates[channel.encrypted].add(copy.size, time.monotonic() - began)
             self._store.fetched(queue.popleft(), address, intact)
             self._changed()

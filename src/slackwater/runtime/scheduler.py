@@ -41,6 +41,8 @@ PING_SECONDS = 2.0
 CLIENT_SILENCE_PINGS = 15
 ACK_SECONDS = 0.005  # for which changes are gathered into one write
 RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
+HEAVY_SECONDS = 0.001
+INTAKE_REST = 1.0  # after a heavy frame, as a multiple of the time that it took
 MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
 LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error"})
 
@@ -198,15 +200,20 @@ class Scheduler:
         )
         self._wake()
 
-        def hear(messages: list[clients.FromClient]) -> None:
-            self._wake()
-            self._silence[session] = 0
-            machine.client_said(session, messages)
-
-        await channel.pump(_FROM_CLIENT, hear)
-        if self._channels.get(session) is channel:
-            del self._channels[session], self._silence[session]
-            machine.client_left(session)
+        try:
+            while True:
+                messages = await channel.receive(_FROM_CLIENT)
+                self._wake()
+                self._silence[session] = 0
+                began = time.monotonic()
+                machine.client_said(session, messages)
+                # However fast a client submits, workers and other clients get most of the time.
+                if (spent := time.monotonic() - began) > HEAVY_SECONDS:
+                    await asyncio.sleep(spent * INTAKE_REST)
+        finally:
+            if self._channels.get(session) is channel:
+                del self._channels[session], self._silence[session]
+                machine.client_left(session)
 
     def _wake(self) -> None:
         """All that arrives in one turn of the loop is decided on, and answered, together."""

@@ -87,6 +87,7 @@ class Worker:
         self._channel: Channel | None = None
         self._lingering: asyncio.TimerHandle | None = None
         self._watching = False
+        self._measured_heap = 0
         self._silent_ticks = 0
         self._instances: list[int] = []  # of the schedulers that it has worked for, in order
 
@@ -187,8 +188,7 @@ class Worker:
         while True:
             await asyncio.sleep(TICK_SECONDS)
             machine.store.now = now = time.monotonic()
-            overhead = self._watchdog.overhead(machine.ledger.heap)
-            machine.measured(overhead)
+            overhead = self._measure()
             held = self._inspect() + overhead - self._watchdog.slack + machine.ledger.heap
             health = machine.health
             health.peak = max(health.peak, held + self._arena.resident)
@@ -199,11 +199,16 @@ class Worker:
             if now - beat > HEARTBEAT_SECONDS - TICK_SECONDS / 2:
                 health.disk_rate, health.network_rate = (
                     self._spill.rate.value,
-                    self._peers.rate.value,
+                    self._peers.rate,
                 )
                 machine.outbox.append(machine.measure())
                 beat = now
             self._step()
+
+    def _measure(self) -> int:
+        self._measured_heap = self._machine.ledger.heap
+        self._machine.measured(overhead := self._watchdog.overhead(self._measured_heap))
+        return overhead
 
     def _inspect(self) -> int:
         """Ends any task that is over its allowance. Returns what the task processes hold."""
@@ -242,6 +247,8 @@ class Worker:
 
     def _step(self) -> None:
         machine = self._machine
+        if machine.ledger.heap < self._measured_heap - MIB:
+            self._measure()  # heap that the ledger has freed may still be resident
         machine.advance()
         for effect in machine.effects:
             self._perform(effect)

@@ -14,7 +14,7 @@ from slackwater.settings import SchedulerSettings
 
 REMEMBERED_DECISIONS = 20_000
 TRACKED_LARGEST = 64
-ASSUMED_NETWORK_RATE = 500e6
+ASSUMED_NETWORK_RATE = 250e6
 
 
 class Cluster:

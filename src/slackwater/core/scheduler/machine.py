@@ -174,13 +174,13 @@ class SchedulerMachine:
             return
         self.lifecycle.advance()
         self.placement.dispatch()
+        self.stealing.balance()
         self.delivery.advance()
         self.arbiter.advance()
 
     def tick(self) -> None:
         cluster = self.cluster
         if not cluster.recovering:
-            self.stealing.balance()
             self.orders.tick(cluster.weakened.values())
             self.manager.changed.extend(cluster.weakened.values())
             cluster.weakened.clear()
