@@ -33,7 +33,7 @@ from slackwater.client.naming import call_token, token_of, unique_token
 from slackwater.client.operations import Operations
 from slackwater.client.results import collect
 from slackwater.client.waiting import await_ends
-from slackwater.graph.compiler import _collector_paused
+from slackwater.graph.compiler import collector_paused
 from slackwater.net.links import format_address, parse_address
 
 T = TypeVar("T")
@@ -104,7 +104,7 @@ class Client(Operations, Sharing):
         calls = list(zip(keys, rows, itertools.repeat(kwargs)))
         step = whole_number("batch_size", batch_size or len(calls) or 1, 1)
         futures = []
-        with _collector_paused():
+        with collector_paused():
             for start in range(0, len(calls), step):
                 futures += work.submit_calls(self, func, calls[start : start + step], options)
         return futures

@@ -47,7 +47,7 @@ def compile_graph(
     `annotations` apply to every task. `known` has the handles for keys that the graph uses but
     lacks, since Dask often replaces a future by its bare key. Raises GraphError.
     """
-    with _collector_paused():
+    with collector_paused():
         if isinstance(graph, HighLevelGraph):
             graph = HLGExpr(dsk=graph, output_keys=list(keys))
         by_key: Annotations = {}
@@ -61,7 +61,7 @@ def compile_graph(
 
 
 @contextmanager
-def _collector_paused() -> Iterator[None]:
+def collector_paused() -> Iterator[None]:
     """A full collection of a large graph holds the GIL for seconds, and frees nothing."""
     was_enabled = gc.isenabled()
     gc.disable()
@@ -137,7 +137,7 @@ class Compiled:
         last_users = self._last_user[by_last_user]
         start = 0
         while start < total:
-            with _collector_paused():
+            with collector_paused():
                 stop = start
                 while stop < total and not encoder.full:
                     self._encode(stop, encoder, resolve)
