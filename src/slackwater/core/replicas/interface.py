@@ -57,6 +57,11 @@ class Node:
         worker, key = self._worker, result._task.key
         return key in worker.held or key in worker.asked or key in worker.incoming
 
+    def needs(self, result: Result) -> bool:
+        """Whether a task that it has been sent takes this result."""
+        wanted = result._task
+        return any(wanted in task.deps for task in self._worker.assigned.values())
+
     def results(self) -> Iterator[Result]:
         """Those in its memory, newest first."""
         worker = self._worker
