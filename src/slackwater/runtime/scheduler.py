@@ -43,6 +43,7 @@ ACK_SECONDS = 0.005  # for which changes are gathered into one write
 RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
 HEAVY_SECONDS = 0.001
 INTAKE_REST = 1.0  # after a heavy frame, as a multiple of the time that it took
+FEW_TASKS = 20_000  # with which a full garbage collection is quick
 MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
 LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error"})
 
@@ -55,7 +56,7 @@ def run_scheduler(
     settings: SchedulerSettings, token: str, ready: Callable[[int, int], None]
 ) -> None:
     # Tasks are untracked, but their lists are not: a full collection would walk millions.
-    gc.set_threshold(20_000, 10, 1 << 30)
+    gc.set_threshold(5_000, 2, 1 << 30)
     journal = Journal(settings.state_dir)
 
     async def main() -> None:
@@ -105,6 +106,7 @@ class Scheduler:
         except OSError as error:
             raise cannot_listen(host, settings.dashboard_port, error) from None
         self._dashboard_port = dashboard.port
+        gc.freeze()
         ready(listener.port, dashboard.port)
         self._loop.call_soon(self._tick, self._now(), 0)
         try:
@@ -285,6 +287,8 @@ class Scheduler:
         self._ping(number % round(PING_SECONDS / TICK_SECONDS))
         if number % round(60 / TICK_SECONDS) == 0:
             self._relay.sweep()
+            if len(cluster.tasks) < FEW_TASKS:
+                gc.collect()
         self._loop.call_later(TICK_SECONDS, self._tick, self._now() + TICK_SECONDS, number + 1)
 
     def _ping(self, turn: int) -> None:

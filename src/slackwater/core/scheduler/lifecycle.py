@@ -27,6 +27,7 @@ from slackwater.protocol.base import Cause, Failure, basis_of
 from slackwater.protocol.clients import JobFailed
 
 STEPS_AT_ONCE = 2_000
+CROWD = 4_000
 _CHECKSUM = int(Fact.CHECKSUM)
 
 
@@ -44,13 +45,17 @@ class Lifecycle:
         self._placement = placement
         self._gone = gone
         self.unchecked = placement.unchecked  # waiting tasks whose inputs may all be finished
+        # New tasks, and the crowd that a hot result wakes. What follows on from running work
+        # must not wait behind them, or the graph would run breadth first and fill memory.
+        self._crowd: deque[Task] = deque()
         self.unneeded: deque[Task] = deque()
         self._childless: deque[Task] = deque()
         self._failing: deque[tuple[Task, Failure]] = deque()
 
     @property
     def busy(self) -> bool:
-        return bool(self.unchecked or self.unneeded or self._childless or self._failing)
+        queues = self.unchecked, self._crowd, self.unneeded, self._childless, self._failing
+        return any(queues)
 
     def advance(self) -> None:
         for _ in range(min(len(self.unneeded), STEPS_AT_ONCE)):
@@ -64,7 +69,9 @@ class Lifecycle:
         while self._childless and (steps := steps - 1):
             self._forget(self._childless.popleft())
         if self.unchecked:
-            self._check()
+            self._check(self.unchecked, STEPS_AT_ONCE)
+        if self._crowd:
+            self._check(self._crowd, 3 * STEPS_AT_ONCE)
 
     def hold(self, task: Task) -> None:
         task.refs += 1
@@ -81,12 +88,12 @@ class Lifecycle:
         if task.state != IDLE or self._cluster.recovering:
             return
         task.state = WAITING
-        stack = [task]
+        stack, queue = [task], self._crowd if len(self.unchecked) > CROWD else self.unchecked
         while stack:
             task = stack.pop()
             task.unchecked = len(task.deps)
             task.group.job.active += 1
-            self.unchecked.append(task)
+            queue.append(task)
             for dep in task.deps:
                 dep.refs += 1
                 if dep.state == IDLE:
@@ -111,7 +118,7 @@ class Lifecycle:
         task.state, task.size = DONE, size
         self._cluster.record(task, worker, copy)
         if task.waiters:
-            self.unchecked.extend(task.waiters)
+            (self._crowd if len(task.waiters) > CROWD else self.unchecked).extend(task.waiters)
             task.waiters = None
         if task.watchers:
             self._notify(task)
@@ -151,9 +158,9 @@ class Lifecycle:
             task.delivered = True
             self._history.fact(task, Fact.DELIVERED, 1)
 
-    def _check(self) -> None:
-        unchecked, ready = self.unchecked, []
-        for _ in range(min(len(unchecked), STEPS_AT_ONCE)):
+    def _check(self, unchecked: deque[Task], steps: int) -> None:
+        ready = []
+        for _ in range(min(len(unchecked), steps)):
             task = unchecked.popleft()
             if task.state != WAITING:
                 continue
