@@ -58,5 +58,5 @@ def as_exception(failure: Failure | Exception) -> BaseException:
         return copy.copy(failure)
     if failure.cause is Cause.RAISED:
         return unpack_exception(failure.exception, failure.text)
-    named = not failure.task or failure.task in failure.text
+    named = not failure.task or failure.text.startswith(f"{failure.task}:")
     return _EXCEPTIONS[failure.cause](failure.text if named else f"{failure.task}: {failure.text}")

@@ -77,6 +77,7 @@ class Locate(Message):
     """Asks where to fetch a key from, now that there is room for it."""
 
     key: int
+    checksum: int
     failed: str | None = None  # the source that was just tried in vain
 
 

@@ -65,11 +65,11 @@ class Transfers:
         self._trees: dict[int, _Tree] = {}
         self._tried: dict[tuple[Worker, int], set[str]] = {}
 
-    def locate(self, worker: Worker, key: int, failed: str | None) -> None:
+    def locate(self, worker: Worker, key: int, checksum: int, failed: str | None) -> None:
         tried = self._tried.get((worker, key), set())
         self.end(worker, key)
         task = self._cluster.tasks.get(key)
-        if task is None or task.state != DONE:
+        if task is None or task.state != DONE or task.checksum != checksum:
             self._cluster.tell(worker, Source(key, None))
         elif failed is not None:
             self._tried[worker, key] = tried = set() if failed == SCHEDULER else tried | {failed}

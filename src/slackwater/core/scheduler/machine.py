@@ -99,7 +99,7 @@ class SchedulerMachine:
                 case workers.Health():
                     self.membership.health(worker, message)
                 case workers.Locate():
-                    self.transfers.locate(worker, message.key, message.failed)
+                    self.transfers.locate(worker, message.key, message.checksum, message.failed)
                 case workers.Fetched():
                     outcomes.fetched(worker, message)
                 case workers.Spilled():

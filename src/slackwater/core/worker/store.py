@@ -100,7 +100,7 @@ class Store:
             copy = self.copies[key] = Copy(key, size, checksum, hot=hot, elsewhere=True)
             self.ledger.heap += COPY_BOOKKEEPING
             copy.busy = Busy.LOCATING
-            self._outbox.append(link.Locate(key))
+            self._outbox.append(link.Locate(key, checksum))
         else:
             copy.busy = Busy.READING
         copy.offset = self.ledger.allocate(copy.size)
@@ -128,7 +128,7 @@ class Store:
             self._rest(copy)
         elif current and self.connected and (copy.key in self.uses or copy.asked_for):
             copy.busy = Busy.LOCATING
-            self._outbox.append(link.Locate(copy.key, address))
+            self._outbox.append(link.Locate(copy.key, copy.checksum, address))
         else:
             self._give_up(copy)
 
