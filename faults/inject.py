@@ -97,16 +97,17 @@ class Injector:
             await asyncio.sleep(fault.seconds)
 
     async def fail_disk(self, fault: Fault) -> None:
-        """Writes past the first MiB of any file fail."""
+        """The worker's writes past the first MiB of its spill file fail."""
         process = self._cluster.processes[fault.victim]
         if fault.victim not in self._network.addresses:
             return  # it could not even size its shared memory
-        usual, hard = resource.getrlimit(resource.RLIMIT_FSIZE)
-        for limit, seconds in ((MIB, fault.seconds), (usual, 0)):
-            for pid in process.tree():
-                with contextlib.suppress(ProcessLookupError):
-                    resource.prlimit(pid, resource.RLIMIT_FSIZE, (limit, hard))
-            await asyncio.sleep(seconds)
+        deadline = time.monotonic() + fault.seconds
+        _limit_files(process.tree()[:1], MIB)
+        while time.monotonic() < deadline:
+            # A new task process inherits the limit, which would stop its writes to shared memory.
+            _limit_files(process.tree()[1:], resource.RLIM_INFINITY)
+            await asyncio.sleep(0.005)
+        _limit_files(process.tree(), resource.RLIM_INFINITY)
 
     async def cut_worker(self, fault: Fault) -> None:
         await self._cut(fault, [SCHEDULER])
@@ -234,6 +235,12 @@ class Injector:
 
 def _both_ways(name: str, others: list[str]) -> list[Way]:
     return [way for other in others for way in ((name, other), (other, name))]
+
+
+def _limit_files(pids: list[int], size: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
 
 def _damage(folder: Path, manner: str, random: Random) -> None:

@@ -1,0 +1,139 @@
+"""Each check must fire on a record that breaks its promise, and only then."""
+
+import pytest
+
+from faults.checks import check
+from faults.plan import Fault, Plan
+from faults.record import Injected, Link, Outcome, Record, Said
+from slackwater.protocol import clients, workers
+
+SOURCE, ANSWER = (1 << 32) + 1, (1 << 32) + 2
+
+
+class Story:
+    """A client submits two tasks, and worker `a` finishes the first."""
+
+    def __init__(self, profile="mixed"):
+        self.record = Record(Plan(0, profile, [], []))
+        self.now = 0.0
+        self.record.links = [Link(i, peer, "s") for i, peer in enumerate(("c0", "a", "b"))]
+        self.client, self.a, self.b = self.record.links
+        tasks = [
+            clients.TaskSpec(SOURCE, "source", 0, [], b""),
+            clients.TaskSpec(ANSWER, "answer", 0, [SOURCE], b""),
+        ]
+        self.say(self.client, clients.Submit(1, 1, "job", 2, ["group"], tasks, [ANSWER]))
+        self.say(self.a, workers.Done(SOURCE, 1, 10, 77, 0, 0.1))
+
+    def say(self, link, *messages, up=True):
+        for message in messages:
+            self.now += 0.2
+            link.said.append(Said(self.now, link, up, message, self.now))
+            self.record.said.append(link.said[-1])
+
+    def tell(self, link, *messages):
+        self.say(link, *messages, up=False)
+
+    def vouch(self, link, copy):
+        self.tell(link, workers.Vouch(copy, [SOURCE]))
+        self.say(link, workers.Vouched(copy, [(SOURCE, copy)]))
+
+    def broken(self):
+        self.say(self.a, workers.Done(ANSWER, 9, 10, 78, 77, 0.1))
+        self.tell(self.a, workers.Free([(SOURCE, 1)]))
+        self.tell(self.client, clients.Collected(1, [clients.Value(ANSWER, 10, 78, b"", "")]))
+        check(self.record)
+        return [violation.check for violation in self.record.violations]
+
+
+def test_freeing_what_is_no_longer_needed_is_fine():
+    assert Story().broken() == []
+
+
+def test_dropping_the_only_copy():
+    story = Story()
+    story.tell(story.a, workers.Free([(SOURCE, 1)]))
+    assert story.broken() == ["last-copy"]
+
+
+@pytest.mark.parametrize("vouched", [True, False])
+def test_a_drop_needs_a_voucher(vouched):
+    story = Story()
+    story.say(story.b, workers.Fetched(SOURCE, 2, 77))
+    if vouched:
+        story.vouch(story.b, 2)
+    story.tell(story.a, workers.Free([(SOURCE, 1)]))
+    assert story.broken() == ([] if vouched else ["unvouched-drop"])
+
+
+def test_two_holders_that_vouch_for_each_other():
+    story = Story()
+    story.say(story.b, workers.Fetched(SOURCE, 2, 77))
+    story.vouch(story.a, 1)
+    story.vouch(story.b, 2)
+    story.tell(story.a, workers.Free([(SOURCE, 1)]))
+    story.tell(story.b, workers.Free([(SOURCE, 2)]))
+    assert story.broken() == ["last-copy"]
+
+
+def test_running_what_a_worker_holds():
+    story = Story()
+    story.now += 2
+    story.tell(story.b, workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0))
+    assert story.broken() == ["needless-run"]
+
+
+@pytest.mark.parametrize(
+    ("reply", "expected"),
+    [
+        ([workers.Declined(5)], []),
+        ([workers.Locate(5, 1), workers.Declined(5)], ["paused-accepts"]),
+        ([], ["paused-accepts"]),
+    ],
+)
+def test_a_paused_worker_must_refuse(reply, expected):
+    story, paused = Story(), workers.Health(paused="its disk is full")
+    story.say(story.a, paused)
+    story.tell(story.a, workers.Acquire(5, 10, 1, False, True))
+    story.say(story.a, *reply, *[paused] * 10)
+    assert story.broken() == expected
+
+
+def test_evicting_a_worker_that_speaks():
+    story = Story()
+    story.say(story.b, *[workers.Health()] * 10)
+    story.b.ended, story.b.ended_by = story.now + 0.1, "scheduler"
+    assert story.broken() == ["evicted"]
+
+
+def test_keeping_a_silent_worker():
+    story = Story()
+    story.say(story.b, workers.Health())
+    story.say(story.a, *[workers.Health()] * 40)
+    assert story.broken() == ["not-evicted"]
+
+
+@pytest.mark.parametrize(
+    ("outcome", "expected"),
+    [
+        (Outcome("j", "chain", 0, 0, 1, "x", "x"), []),
+        (Outcome("j", "chain", 0, 0, 1, "x", "y"), ["wrong-answer"]),
+        (Outcome("j", "chain", 0, 0), ["hang"]),
+        (Outcome("j", "chain", 0, 0, 1, error="SessionLost"), ["error"]),
+        (Outcome("j", "fit", 0, 0, 1, error="ResultDiverged", text="unseeded_fit"), ["error"]),
+        (Outcome("j", "seen_fit", 0, 0, 1, error="ResultDiverged", text="unseeded_fit"), []),
+    ],
+)
+def test_answers_after_a_kill(outcome, expected):
+    story = Story()
+    story.record.injected.append(Injected(Fault(0, "kill", "a", "old", 1), 0.5))
+    story.record.outcomes.append(outcome)
+    assert story.broken() == expected
+
+
+def test_memory_repeats_and_logs_in_a_calm_run():
+    story = Story("calm")
+    story.record.peaks.append(("a", 101, 100))
+    story.record.executions["source"] = ["a at 1", "b at 2"]
+    story.record.logs["a"] = "something happened"
+    assert story.broken() == ["over-cap", "redone", "noisy"]

@@ -1,0 +1,31 @@
+import subprocess
+import sys
+
+import pytest
+
+from faults.plan import MIXED, make_plan
+from faults.processes import ROOT
+from faults.run import run_seed
+
+
+@pytest.mark.parametrize("seed", [0, 2, 3, 7])
+def test_a_seeded_run_keeps_every_promise(seed, tmp_path):
+    verdict = run_seed(seed, tmp_path)
+    assert not verdict.violations, verdict
+    assert verdict.exercised["faults"] == len(make_plan(seed).faults)
+    assert verdict.exercised["right answers"] >= 4
+    assert verdict.view_seconds
+
+
+def test_the_load_alone_runs_on_any_cluster(cluster, monkeypatch):
+    monkeypatch.setenv("SLACKWATER_TOKEN", cluster.token)
+    command = [sys.executable, "-m", "faults", "load", cluster.scheduler_address, "--seconds=2"]
+    done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert done.stdout.splitlines()[-1].startswith("ok:")
+
+
+def test_seeds_repeat_and_cover_every_fault():
+    plans = [make_plan(seed) for seed in range(200)]
+    assert plans == [make_plan(seed) for seed in range(200)]
+    assert set(MIXED) <= {fault.kind for plan in plans for fault in plan.faults}
