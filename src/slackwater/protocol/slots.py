@@ -19,6 +19,7 @@ class Placed(Record):
     data: bytes | None = None
     shared: bool = False  # map it write-protected; otherwise copy it, within the allowance
     hot: bool = False  # it will be used again soon, so keep it mapped or deserialised
+    on_disk: bool = False  # `offset` is in the spill file, from which it must be copied
 
 
 class Execute(Message):

@@ -8,6 +8,8 @@ from __future__ import annotations
 
 from slackwater.protocol.base import Failure, Message, Output, Ping, Record, Rejected
 
+Made = tuple[int, int, int]  # a result's key, checksum and basis
+
 
 class Held(Record):
     key: int
@@ -29,6 +31,7 @@ class Register(Message):
     inventory: list[Held]
     running: list[int]
     health: Health
+    recent: list[Made] = []  # its latest results, held or not, which a restart may have missed
 
 
 class Health(Message):
@@ -71,6 +74,12 @@ class Returned(Message):
     """Tasks that this worker gives back, unfinished and blameless."""
 
     keys: list[int]
+
+
+class Describe(Message):
+    """Asks for the whole of a Run that came in outline, now that there is room for it."""
+
+    key: int
 
 
 class Locate(Message):
@@ -143,6 +152,8 @@ class Run(Message):
     writes_inputs: bool
     next_use: int  # the last task known to want the result, or 0, as a hint for eviction
     urgent: bool = False
+    bulk: int = 0  # the memory that this message takes to handle, if that must be reserved
+    outline: bool = False  # payload and inputs are left out, until the worker sends Describe
 
 
 class Recall(Message):
@@ -194,7 +205,7 @@ class Stop(Message):
 
 
 FromWorker = (Register | Health | Done | Erred | Returned | Locate | Fetched | Declined) | (
-    Offer | Vouched | Spilled | Damaged | Output
+    Offer | Vouched | Spilled | Damaged | Describe | Output
 )
 ToWorker = (WorkerWelcome | Rejected | Run | Recall | Source | Acquire | Vouch | Free) | (
     Keep | File | Stop | Ping

@@ -28,6 +28,7 @@ from slackwater.protocol.base import Output, Ping, Rejected
 from slackwater.runtime import StartError
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.policies import TimeLimit, load_policies
+from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
 from slackwater.runtime.serving import cannot_listen, listen_or_refuse, stop_on_error
 from slackwater.settings import SchedulerSettings
@@ -83,6 +84,8 @@ class Scheduler:
         self._machine = SchedulerMachine(
             settings, self._now(), journal.load(), policies, TimeLimit()
         )
+        self._recent = Recent(settings.state_dir)
+        self._machine.membership.hints = self._recent.read() if self._machine.cluster.tasks else []
         self._machine.cluster.on_decision = self._log
         self._relay = Relay(self._machine, journal, token, self._wake)
         self._channels: dict[Worker | Session, Channel] = {}
@@ -228,6 +231,8 @@ class Scheduler:
         machine, channels = self._machine, self._channels
         self._awake = False
         machine.advance()
+        self._recent.add(machine.history.recent)
+        machine.history.recent.clear()
         for peer, mail in machine.take_mail():
             if (channel := channels.get(peer)) is None:
                 continue

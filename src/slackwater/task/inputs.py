@@ -20,6 +20,7 @@ from slackwater.limits import KIB
 from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, pickle_bytes
 from slackwater.task import libc
+from slackwater.task.outputs import SpillFile
 from slackwater.task.snapshot import Snapshot
 
 COSTLY_PICKLE_BYTES = 32 * KIB
@@ -42,7 +43,8 @@ def insist_on_copies() -> NoReturn:
 
 
 class Inputs:
-    def __init__(self, arena: int, arena_bytes: int) -> None:
+    def __init__(self, arena: int, arena_bytes: int, spill_file: SpillFile) -> None:
+        self._spill_file = spill_file
         self.may_keep = True
         self._address = libc.map_read_only(arena, arena_bytes)
         self._window_type = ctypes.c_ubyte * arena_bytes
@@ -62,6 +64,8 @@ class Inputs:
     def load(self, placed: Placed) -> Any:
         if placed.data is not None:
             return deserialize(memoryview(placed.data), copy=True)
+        if placed.on_disk:
+            return self._spill_file.load(placed)
         span = slice(placed.offset, placed.offset + placed.size)
         if (placed.hot or self._kept) and self.may_keep:
             parsed = pickle_bytes(self._arena[span])

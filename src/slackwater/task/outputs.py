@@ -1,14 +1,18 @@
-"""Writes a result where the worker has made room for it."""
+"""Writes a result where the worker has made room for it, and reads an input from disk."""
 
 from __future__ import annotations
 
 import mmap
 import os
 import sys
+from typing import Any, NoReturn
+
+from xxhash import xxh3_64_intdigest
 
 from slackwater.limits import MIB, PAGE
-from slackwater.protocol.slots import DISK_FAILED_EXIT
-from slackwater.serialization import Serialized
+from slackwater.protocol.base import as_checksum
+from slackwater.protocol.slots import DISK_FAILED_EXIT, Placed
+from slackwater.serialization import Serialized, deserialize
 
 _MAX_PARTS = 1024  # IOV_MAX
 _BOUNCE_BYTES = MIB
@@ -42,6 +46,23 @@ class SpillFile:
             os._exit(DISK_FAILED_EXIT)
         self._bounce.madvise(mmap.MADV_DONTNEED)
 
+    def load(self, placed: Placed) -> Any:
+        """Copies a value from the file, through page cache that is given back at once."""
+        with open(self._path, "rb", buffering=0) as file:
+            try:
+                mapped = mmap.mmap(
+                    file.fileno(), placed.size, prot=mmap.PROT_READ, offset=placed.offset
+                )
+            except ValueError:
+                _leave_damage_to_the_worker()
+            try:
+                if as_checksum(xxh3_64_intdigest(mapped)) != placed.checksum:
+                    _leave_damage_to_the_worker()
+                return deserialize(memoryview(mapped), copy=True)
+            finally:
+                mapped.madvise(mmap.MADV_DONTNEED)
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
     def _stream(self, descriptor: int, offset: int, result: Serialized) -> None:
         bounce, filled = memoryview(self._bounce), 0
         for part in (*result.parts, memoryview(bytes(-result.size % PAGE))):
@@ -53,6 +74,11 @@ class SpillFile:
                     _write_all(descriptor, bounce, offset)
                     offset, filled = offset + filled, 0
         _write_all(descriptor, bounce[:filled], offset)
+
+
+def _leave_damage_to_the_worker() -> NoReturn:
+    """After a crash it loads the input itself, and so finds out and reports what is wrong."""
+    os._exit(1)
 
 
 def _write_all(descriptor: int, view: memoryview, offset: int) -> None:

@@ -24,7 +24,8 @@ class Slot:
     def __init__(self, link: int, arena: int, arena_bytes: int, spill_path: str) -> None:
         self._link = Link(link)
         self._console = Console(self._link)
-        inputs, spill_file = Inputs(arena, arena_bytes), SpillFile(spill_path)
+        spill_file = SpillFile(spill_path)
+        inputs = Inputs(arena, arena_bytes, spill_file)
         allowance, watch = Allowance(self._link), ShortageWatch()
         self._kit = Equipment(allowance, watch, Hooks(allowance, watch), inputs, arena, spill_file)
 

@@ -29,6 +29,11 @@ class _Drop:
     reason: str
 
 
+def _is_alone_on_second_machine(task: Task, worker: Worker) -> bool:
+    others = {holder.host for holder in task.holders or () if holder is not worker}
+    return len(others) == 1 and worker.host not in others
+
+
 class Arbiter:
     def __init__(self, cluster: Cluster, transfers: Transfers) -> None:
         self._cluster = cluster
@@ -152,6 +157,8 @@ class Arbiter:
         required = self._cluster.requested_copies.get(task.key, 1)
         if leaving.retiring:
             required = min(required, max(self._cluster.staying, 1))
+        elif required > 1 and _is_alone_on_second_machine(task, leaving):
+            return -1
         return len(task.holders or ()) - 1 - required
 
     def _close(self, drop: _Drop) -> None:

@@ -14,6 +14,7 @@ from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.history import Fact, History
 from slackwater.core.scheduler.records import DONE, Task, Worker
+from slackwater.limits import MIB
 from slackwater.protocol.workers import Stop
 
 AT_ONCE = 256  # results that one order works on in one tick
@@ -23,6 +24,15 @@ Order = Generator[None, None, object]
 
 class OrderFailed(Exception):
     pass
+
+
+def _check_fit(tasks: list[Task], pool: list[Worker]) -> None:
+    if roomiest := max(pool, key=lambda w: w.memory_limit - w.health.overhead, default=None):
+        cap = roomiest.memory_limit
+        for task in tasks:
+            if task.size > cap - roomiest.health.overhead:
+                size = f"{task.name} has {task.size / MIB:.0f} MiB"
+                raise OrderFailed(f"{size}, and does not fit a worker's cap of {cap / MIB:g} MiB")
 
 
 class _Targets:
@@ -77,6 +87,8 @@ class Orders:
             if task.refs and len(task.holders or ()) < wanted:
                 self._short[task.key] = task
                 self._top_up(task, wanted, targets, "a copy that a user asked for was lost")
+            elif task.refs and wanted > 1 and len(cluster.hosts) > 1:
+                self._spread(task, targets)
         self._stopped &= cluster.retiring.keys()
         for worker in cluster.retiring:
             self._drain(worker, targets)
@@ -93,6 +105,7 @@ class Orders:
         while left:
             pool = cluster.find_workers(names) if names else list(cluster.workers.values())
             pool = [worker for worker in pool if not worker.retiring]
+            _check_fit(left[:AT_ONCE], pool)
             wanted, targets = min(copies or len(pool), len(pool)), _Targets(pool)
             among = set(pool) if names else None
             unfinished = [
@@ -150,6 +163,15 @@ class Orders:
                 raise OrderFailed(f"no other worker has room for what {alive[0].name} holds")
             yield
         return None
+
+    def _spread(self, task: Task, targets: _Targets) -> None:
+        """Adds a copy on a second machine, if they are all on one."""
+        hosts = {worker.host for worker in task.holders or ()}
+        if len(hosts) == 1:
+            self._short[task.key] = task
+            for target in targets.choose(task, task.key not in self._arbiter.coming, set(hosts)):
+                if target.host not in hosts:
+                    self._arbiter.add(task, target, "its copies are on one machine", to_disk=True)
 
     def _is_moving(self, task: Task) -> bool:
         return any(task.key in each.incoming for each in self._arbiter.coming.get(task.key, ()))

@@ -6,6 +6,7 @@ A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and 
 
 from __future__ import annotations
 
+from collections import deque
 from enum import IntEnum
 
 import msgspec
@@ -13,6 +14,7 @@ import msgspec
 from slackwater.core.scheduler.records import Batch, Session, Task
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Ack, Submit, ToClient
+from slackwater.protocol.workers import Made
 
 Row = tuple[int, int, bytes | None]
 encode = msgspec.msgpack.Encoder().encode
@@ -41,6 +43,7 @@ class Fact(IntEnum):
 class History:
     def __init__(self) -> None:
         self.awaited = False  # a client is waiting for these rows to be on disk
+        self.recent: deque[Made] = deque(maxlen=1 << 15)  # the driver notes these before any mail
         self.dead_literals: list[int] = []
         self._rows: list[Row] = []
         self._submits: dict[int, Submit] = {}

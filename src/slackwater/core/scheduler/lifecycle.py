@@ -104,15 +104,18 @@ class Lifecycle:
         checksums = [dep.checksum for dep in task.deps]
         return basis == basis_of(checksums) and 0 not in checksums
 
+    def learn(self, task: Task, checksum: int) -> None:
+        task.checksum = checksum
+        task.group.job.finished += task.steps
+        self._history.fact(task, _CHECKSUM, checksum)
+
     def finish(self, task: Task, worker: Worker, copy: int, size: int, checksum: int) -> None:
         """Takes a result of a task that is not finished, made from its current inputs."""
         if task.checksum != checksum:
             if task.checksum and not self._new_generation(task):
                 self._cluster.discard(worker, task.key, copy)
                 return
-            task.checksum = checksum
-            task.group.job.finished += task.steps
-            self._history.fact(task, _CHECKSUM, checksum)
+            self.learn(task, checksum)
         if task.state != IDLE:
             self._deactivate(task)
         task.state, task.size = DONE, size
@@ -149,8 +152,7 @@ class Lifecycle:
         if task.checksum and task.checksum != checksum:
             self._diverged(task)
         elif not task.checksum:
-            task.checksum = checksum
-            self._history.fact(task, Fact.CHECKSUM, checksum)
+            self.learn(task, checksum)
         self.deliver(task)
 
     def deliver(self, task: Task) -> None:

@@ -28,6 +28,7 @@ from slackwater.core.scheduler.outcomes import Outcomes
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.questions import Questions
 from slackwater.core.scheduler.records import Session, Worker
+from slackwater.core.scheduler.runs import describe
 from slackwater.core.scheduler.stealing import Stealing
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output
@@ -62,7 +63,7 @@ class SchedulerMachine:
             cluster, history, lifecycle, placement, transfers, arbiter
         )
         self.outcomes = Outcomes(
-            cluster, lifecycle, placement, members, transfers, arbiter, manager
+            cluster, history, lifecycle, placement, members, transfers, arbiter, manager
         )
         self.questions = Questions(cluster, lifecycle, members, self.intake, manager, self.orders)
         self._asked: list[tuple[Session, int, Order]] = []
@@ -108,6 +109,9 @@ class SchedulerMachine:
                     for task in filter(None, map(worker.assigned.get, message.keys)):
                         self.placement.unassign(task, worker)
                         self.stealing.returned(task)
+                case workers.Describe():
+                    if described := worker.assigned.get(message.key):
+                        self.cluster.tell(worker, describe(described))
                 case workers.Declined():
                     outcomes.fetch_ended(worker, message.key)
                 case workers.Offer():

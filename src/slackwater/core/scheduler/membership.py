@@ -37,6 +37,7 @@ class Membership:
         self._awaited: set[str] = set()
         self._recovery_left = 0.0
         self._claims: list[tuple[Worker, link.Held]] = []
+        self.hints: list[link.Made] = []  # results that the journal may have missed
         self._running: dict[Worker, list[int]] = {}
         self._roster_changed = False
         self._counted: dict[int, link.Health] = {}  # by process, across its incarnations
@@ -76,7 +77,16 @@ class Membership:
         cluster.workers[worker.name] = cluster.addresses[worker.address] = worker
         cluster.hosts[host] += 1
         cluster.slots += worker.slots
-        self._awaited.discard(worker.name)
+        if cluster.recovering:
+            self.hints += hello.recent
+        if worker.name in self._awaited:
+            # Live workers come back together, so once they stop coming the rest are gone.
+            self._awaited.remove(worker.name)
+            self._recovery_left = min(
+                cluster.settings.worker_timeout, cluster.settings.recovery_wait
+            )
+        if cluster.hosts[host] == 1 and len(cluster.hosts) == 2:
+            cluster.weakened.update((key, cluster.tasks[key]) for key in cluster.requested_copies)
         self._roster_changed = True
         # The new inventory goes on record first, so that nothing it has is called lost.
         for held in sorted(hello.inventory, key=lambda each: each.key):
@@ -214,6 +224,12 @@ class Membership:
         if not cluster.recovering or (self._awaited and self._recovery_left > 0):
             return
         cluster.recovering = False
+        surviving = [(held.key, held.checksum, held.basis) for w, held in self._claims if w.alive]
+        for key, checksum, basis in sorted(surviving + self.hints, key=lambda made: made[0]):
+            task = cluster.tasks.get(key)
+            if task and not task.checksum and lifecycle.made_from_current_inputs(task, basis):
+                lifecycle.learn(task, checksum)
+        self.hints = []
         for worker, held in sorted(self._claims, key=lambda claim: claim[1].key):
             if worker.alive:
                 self.claim(worker, held, needs_known=False)

@@ -2,29 +2,30 @@
 
 from __future__ import annotations
 
-from collections import Counter
-
 from msgspec.structs import replace
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.history import History
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.records import DONE, RUNNING, WAITING, Task, Worker
+from slackwater.limits import STALL_SECONDS
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options
 
-MOST_UNREACHABLE = 3  # relays from a live worker that fail before its copy is called lost
+UNREACHABLE_SECONDS = 12.0  # of failed relays from a live worker, before its copy is called lost
 
 
 class Outcomes:
     def __init__(
         self,
         cluster: Cluster,
+        history: History,
         lifecycle: Lifecycle,
         placement: Placement,
         membership: Membership,
@@ -39,8 +40,9 @@ class Outcomes:
         self._transfers = transfers
         self._arbiter = arbiter
         self._changed = manager.changed
+        self._recent = history.recent
         self._roomless: dict[Task, float] = {}  # since when
-        self._unreachable: Counter[tuple[Worker, int]] = Counter()
+        self._unreachable: dict[tuple[Worker, int], tuple[float, float]] = {}  # first, latest
         self._full_for = 0.0
 
     def done(self, worker: Worker, done: link.Done) -> None:
@@ -74,6 +76,7 @@ class Outcomes:
         self._lifecycle.finish(task, worker, done.copy, done.size, done.checksum)
         if task.state == DONE:
             task.data = done.data
+            self._recent.append((done.key, done.checksum, done.basis))
             self._changed.append(task)
 
     def erred(self, worker: Worker, erred: link.Erred) -> None:
@@ -126,8 +129,10 @@ class Outcomes:
     def unreachable(self, worker: Worker, key: int) -> None:
         """The scheduler could not read a copy from a worker that is otherwise alive."""
         if task := worker.held.get(key):
-            self._unreachable[worker, key] += 1
-            if self._unreachable[worker, key] >= MOST_UNREACHABLE:
+            now = self._cluster.now
+            first, _ = self._unreachable.get((worker, key), (now, now))
+            self._unreachable[worker, key] = first, now
+            if now - first >= UNREACHABLE_SECONDS:
                 del self._unreachable[worker, key]
                 self._lose(task, worker, "its copy could not be reached")
 
@@ -135,6 +140,8 @@ class Outcomes:
         """Fails the largest user's work once the whole cluster has been out of room for long."""
         cluster = self._cluster
         self._roomless = {t: at for t, at in self._roomless.items() if WAITING <= t.state < DONE}
+        recently = cluster.now - UNREACHABLE_SECONDS - STALL_SECONDS
+        self._unreachable = {k: t for k, t in self._unreachable.items() if t[1] > recently}
         workers = cluster.workers.values()
         full = workers and all(w.health.out_of_room and not w.assigned for w in workers)
         self._full_for = self._full_for + elapsed if full else 0.0

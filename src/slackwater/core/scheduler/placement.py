@@ -13,7 +13,6 @@ from itertools import islice
 
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.records import (
-    DONE,
     QUEUED,
     RUNNING,
     WAITING,
@@ -22,9 +21,10 @@ from slackwater.core.scheduler.records import (
     Task,
     Worker,
 )
+from slackwater.core.scheduler.runs import first_run
 from slackwater.limits import KIB, MIB
 from slackwater.protocol.base import KEY_MASK
-from slackwater.protocol.workers import Input, Recall, Run
+from slackwater.protocol.workers import Recall
 
 HOT_USES = 48  # a result is hot when this many tasks want it at once
 WIDELY_HELD = 8
@@ -32,7 +32,6 @@ NEGLIGIBLE = 16 * KIB  # of input: not worth waiting for a particular worker
 LANE_INPUT = 256 * KIB  # smaller hot inputs don't get a lane of their own
 LONGEST_RUN = 48  # of neighbouring tasks that one worker takes from a lane
 SAMPLE = 16  # workers, lanes or sessions looked at for one choice
-MOST_INLINE = 128  # inputs of one task that travel with it
 FILLING = 0.6  # the load past which growing work moves to an emptier, idle worker
 
 
@@ -375,26 +374,8 @@ class Placement:
         return None
 
     def _send(self, task: Task, worker: Worker, urgent: bool) -> None:
-        inputs = []
-        inline = len(task.deps) <= MOST_INLINE
-        for dep in task.deps:
-            if dep.state != DONE:
-                self.requeue(task)
-                return
-            data = dep.data if inline else None
-            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, data))
+        if (run := first_run(task, urgent)) is None:
+            self.requeue(task)
+            return
         self.assign(task, worker)
-        group = task.group
-        run = Run(
-            task.key,
-            task.options.priority if task.options else 0,
-            task.payload,
-            inputs,
-            task.steps,
-            group.size,
-            group.scratch,
-            group.writes_inputs,
-            task.dependents[-1].key if task.dependents and not task.holds else 0,
-            urgent,
-        )
         self._cluster.tell(worker, run)

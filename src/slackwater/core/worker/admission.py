@@ -56,6 +56,10 @@ class Admission:
         store, slot = self._store, self._slots.idle()
         for place, job in enumerate(islice(self.queue, LOOKAHEAD)):
             claimant = slot if place == 0 else None
+            if job.run.outline:
+                return claimant is not None and self._make_room_for_run(job, claimant)
+            if job.from_disk:
+                return claimant is not None and self._start_from_disk(job, claimant)
             if job.staged_at != store.losses and not job.stepwise:
                 short = self._stage(job, job.stored, early=claimant is None)
                 if short is None:
@@ -69,6 +73,28 @@ class Admission:
                     return self._dismiss(job, Cause.MEMORY) if stuck else not self.blocked
             if slot is not None and self._arrived(job):
                 return self._start(job, slot, first=place == 0)
+        return False
+
+    def _start_from_disk(self, job: Job, slot: Slot) -> bool:
+        store, waiting = self._store, False
+        for each in job.stored:
+            copy = store.copies.get(each.key)
+            if copy is None or copy.checksum != each.checksum:
+                return self._dismiss(job, None)
+            if not store.put_on_disk(copy):
+                return self._dismiss(job, Cause.MEMORY)
+            waiting |= bool(copy.busy)
+        self.blocked = waiting
+        return not waiting and self._start(job, slot, first=True)
+
+    def _make_room_for_run(self, job: Job, slot: Slot) -> bool:
+        if job.reserved:
+            return False
+        if (short := job.run.bulk - self._ledger.available) > 0:
+            stuck = not self._reclaim(short, job, slot)
+            return self._dismiss(job, Cause.MEMORY) if stuck else not self.blocked
+        job.reserved = job.run.bulk
+        self._store.reserve_heap(job.run.key, job.reserved)
         return False
 
     def _stage(self, job: Job, inputs: list[Input], early: bool) -> int | None:
@@ -113,7 +139,7 @@ class Admission:
             if self._reclaim(short, job, slot):
                 return not self.blocked
             growth, output = min(growth, ledger.available), 0
-            if slot.allowance + growth - base < LEAST_GRANT or growth < 0:
+            if slot.allowance + growth - base < LEAST_GRANT + run.bulk // 2 or growth < 0:
                 return self._dismiss(job, Cause.MEMORY)
         self.queue.remove(job)
         slot.phase, slot.job, slot.started = Phase.RUNNING, job, self._store.now
@@ -243,7 +269,7 @@ class Admission:
                     coming = True
         if not enough and not coming:
             if inputs is None:
-                inputs = [] if job.stepwise else job.stored
+                inputs = [] if job.stepwise or job.from_disk else job.stored
             enough = store.evict(target - ledger.available, {each.key for each in inputs})
         if ledger.available >= target:
             return True

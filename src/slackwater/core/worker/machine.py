@@ -3,6 +3,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from signal import SIGBUS, SIGSEGV
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_o
 from slackwater.settings import WorkerSettings
 
 MOST_CRASHES = 3
+RECENT_RESULTS = 1_024
 MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
 STUCK_SECONDS = 2.0  # waiting this long for memory, past `pause_at`, pauses the worker
 SHORTEST_PAUSE = 1.0
@@ -40,6 +42,7 @@ class WorkerMachine:
         self.health = link.Health()
         self.jobs: dict[int, Job] = {}
         self._wishes: list[tuple[link.Acquire, float]] = []
+        self._recent: deque[link.Made] = deque(maxlen=RECENT_RESULTS)
         self._files: dict[str, int] = {}
         self._moving_at = 0.0  # when the claimant last had the memory it needed
         self._paused_at = 0.0
@@ -64,6 +67,7 @@ class WorkerMachine:
             self.store.inventory(),
             [key for key, job in self.jobs.items() if not job.abandoned],
             self.measure(),
+            list(reversed(self._recent)),
         )
 
     def disconnected(self) -> None:
@@ -134,6 +138,7 @@ class WorkerMachine:
         elif job.crashes + 1 < MOST_CRASHES:
             # Native code often answers a failed allocation by exiting, so each try gets more.
             job.crashes += 1
+            job.from_disk = False  # an input may be damaged, which an ordinary load reports
             last_try = job.crashes + 1 == MOST_CRASHES
             job.scratch = self.ledger.usable if last_try else 2 * scratch + 32 * MIB
             self._retry(job)
@@ -228,21 +233,32 @@ class WorkerMachine:
         self.store.refuse_incoming()
 
     def _accept(self, run: link.Run) -> None:
-        if (known := self.jobs.get(run.key)) is not None:
+        known, reserved = self.jobs.get(run.key), 0
+        if run.bulk and not run.outline:
+            if known is None or not (known.run.outline and known.reserved):
+                return  # it was given back meanwhile
+            self.admission.queue.remove(self.jobs.pop(run.key))
+            reserved, known = known.reserved, None
+        if known is not None:
             known.abandoned = False
             return
-        if self.health.paused:
+        if self.health.paused and not reserved:
             self.outbox.append(link.Returned([run.key]))
             return
         stored = [each for each in run.inputs if each.data is None]
-        size, usable = sum(each.size for each in stored), self.ledger.usable
+        size, usable = sum(whole_pages(each.size) for each in stored), self.ledger.usable
         stepwise = run.steps > 1 and size > usable // 2
         copies = run.writes_inputs and size <= usable // 3  # past that, only once it has written
         job = self.jobs[run.key] = Job(run, stored, stepwise, run.scratch, copies)
+        job.reserved = reserved
         if not all([self.store.use(each) for each in stored]):
             self._end(job, None)
         elif size > usable and not stepwise:
             self._fail(job, self._too_large(f"has {size / MIB:.0f} MiB of inputs"))
+        elif run.bulk > usable * 2 // 3:
+            self._fail(job, self._too_large("has too many inputs"))
+        elif reserved:
+            self.admission.queue.insert(0, job)
         else:
             self._enqueue(job)
 
@@ -335,6 +351,7 @@ class WorkerMachine:
         self._leave(slot, result.usage, result.tainted)
         self._forget(job)
         self.store.add(copy)
+        self._recent.append((run.key, copy.checksum, copy.basis))
         self.outbox.append(
             link.Done(
                 run.key,
@@ -364,12 +381,19 @@ class WorkerMachine:
         elif leaked and job.had_everything and not job.crashes:
             job.crashes += 1  # what earlier tasks left behind may be all that was in its way
             self._retry(job)
+        elif short_of_memory and job.had_everything and self._may_read_from_disk(job):
+            job.from_disk, job.had_everything = True, False
+            self._retry(job)
         elif short_of_memory:
             too_large = self._too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
             self._fail(job, too_large)
         else:
             self._fail(job, failure)
+
+    def _may_read_from_disk(self, job: Job) -> bool:
+        size = sum(each.size for each in job.stored)
+        return not (job.from_disk or job.stepwise) and size > self.ledger.usable // 16
 
     def _leave(self, slot: Slot, usage: process.Usage, replace: bool) -> None:
         if replace:
@@ -379,7 +403,8 @@ class WorkerMachine:
 
     def _lacks_room(self) -> bool:
         """Whether results that can't be spilled, and not a task's own size, are in its way."""
-        return bool(self.store.disk_error) or self.ledger.heap > self.ledger.usable // 2
+        results = self.ledger.heap - sum(job.reserved for job in self.jobs.values())
+        return bool(self.store.disk_error) or results > self.ledger.usable // 2
 
     def _too_large(self, what: str) -> Failure:
         cap = self.ledger.cap / MIB
@@ -404,5 +429,6 @@ class WorkerMachine:
 
     def _forget(self, job: Job) -> None:
         del self.jobs[job.run.key]
+        self.ledger.heap -= job.reserved
         for each in job.stored:
             self.store.unuse(each.key)

@@ -32,11 +32,13 @@ class Job:
     staged_at: int = -1  # Store.losses when every input was last in memory or on its way
     crashes: int = 0
     overtaken: int = 0
+    reserved: int = 0  # of the ledger's heap, for a bulky Run
     had_everything: bool = False  # it was once granted all that this worker has
+    from_disk: bool = False  # its inputs don't fit both stored and unpickled
     abandoned: bool = False
 
     def shares(self, wanted: Input, crowded: bool) -> bool:
-        if self.writes_inputs:
+        if self.writes_inputs or self.from_disk:
             return False
         return wanted.size >= (SHARED_IF_HOT if wanted.hot or crowded else ALWAYS_SHARED)
 
@@ -45,7 +47,8 @@ class Job:
         crowded = sum(each.size for each in inputs if not each.hot) > usable // (8 * slots)
         copied = [each.size for each in inputs if not self.shares(each, crowded)]
         working = min(2 * max([self.run.size_hint, *copied]), usable // (4 * slots))
-        return max(sum(copied) + working + usable // (24 * slots), self.scratch), crowded
+        least = sum(copied) + self.run.bulk
+        return max(least + working + usable // (24 * slots), self.scratch), crowded
 
 
 class Phase(Enum):
@@ -152,6 +155,12 @@ class Slots:
                 placed.append(process.Placed(each.key, each.checksum, each.size, 0, each.data))
                 continue
             copy = self._store.copies[each.key]
+            if job.from_disk:  # not pinned, as the process checks what it reads
+                placed.append(
+                    process.Placed(each.key, each.checksum, each.size, copy.disk, copy.data)
+                )
+                placed[-1].on_disk = True
+                continue
             copy.pins += 1
             slot.pinned.append(copy)
             shared = job.shares(each, crowded)

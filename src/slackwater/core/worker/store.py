@@ -12,6 +12,7 @@ from slackwater.limits import KIB, MIB, PAGE
 from slackwater.protocol import workers as link
 
 COPY_BOOKKEEPING = 512  # bytes of heap for each result
+LEAST_PAGED = 256  # a smaller result would need more bookkeeping on a page than it frees
 OFFER_SECONDS = 0.5
 LEAST_OFFERED = 256 * KIB  # a smaller replica is cheaper to spill than to ask about
 DISK_RETRY_SECONDS = 1.0
@@ -49,7 +50,8 @@ class Store:
         if (old := self.copies.get(copy.key)) is not None:
             self._delete(old)
         ledger = self.ledger
-        if copy.data is not None and ledger.heap > ledger.cap >> 4 and ledger.available > MIB:
+        crowded = ledger.heap > ledger.cap >> 4 and ledger.available > MIB
+        if copy.data is not None and crowded and copy.size > LEAST_PAGED:
             # The heap can't be spilled, so past this point tiny results take a page each.
             copy.offset = ledger.allocate(copy.size)
             self._effects.append(Fill(copy.offset, copy.data))
@@ -61,6 +63,12 @@ class Store:
             self.spilled += copy.size
             self._residence.keys.append(copy.key)
         self._rest(copy)
+
+    def reserve_heap(self, key: int, size: int) -> None:
+        """Makes room for a bulky Run, and asks for it."""
+        self.ledger.heap += size
+        self.ledger.settle()
+        self._outbox.append(link.Describe(key))
 
     def use(self, wanted: link.Input) -> bool:
         """Notes a task's need of an input. False if another generation of it is on record."""
@@ -176,6 +184,12 @@ class Store:
                 self._rest(victim)
                 return False
         return True
+
+    def put_on_disk(self, copy: Copy) -> bool:
+        """Starts moving a task's input out of memory. False if the disk won't take it."""
+        if copy.offset < 0 or copy.busy or (copy.pins and copy.disk >= 0):
+            return True
+        return self._push_out(copy)
 
     def written(self, copy: Copy, error: str) -> None:
         self.leaving -= whole_pages(copy.size)

@@ -1,0 +1,63 @@
+"""Turns a task into its Run. A large one goes in outline until its worker has made room."""
+
+from __future__ import annotations
+
+from slackwater.core.scheduler.records import DONE, Task
+from slackwater.limits import KIB, MIB
+from slackwater.protocol.workers import Input, Recall, Run
+
+MOST_UNRESERVED = 256 * KIB  # of a worker's memory, for each task in its queue
+MOST_INLINE_BYTES = 16 * MIB  # of tiny inputs that travel with one task
+INLINE_BOOKKEEPING, STORED_BOOKKEEPING = 400, 1024  # bytes of heap for each input
+COPIES = 3  # of a message's bytes at once: decoded, encoded for the task process, and unsent
+
+
+def first_run(task: Task, urgent: bool) -> Run | None:
+    """None if an input has been lost."""
+    inputs, bulk = _inputs(task)
+    if inputs is None:
+        return None
+    run = _run(task, inputs, urgent)
+    if bulk > MOST_UNRESERVED:
+        run.payload, run.inputs, run.bulk, run.outline = b"", [], bulk, True
+    return run
+
+
+def describe(task: Task) -> Run | Recall:
+    inputs, bulk = _inputs(task)
+    if inputs is None:
+        return Recall([task.key])
+    run = _run(task, inputs, urgent=True)
+    run.bulk = bulk
+    return run
+
+
+def _inputs(task: Task) -> tuple[list[Input] | None, int]:
+    inputs, inline, bookkeeping = [], 0, 0
+    for dep in task.deps:
+        if dep.state != DONE:
+            return None, 0
+        if dep.data is not None and inline < MOST_INLINE_BYTES:
+            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, dep.data))
+            inline += dep.size
+            bookkeeping += INLINE_BOOKKEEPING
+        else:
+            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot))
+            bookkeeping += STORED_BOOKKEEPING
+    return inputs, bookkeeping + COPIES * (inline + len(task.payload))
+
+
+def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
+    group = task.group
+    return Run(
+        task.key,
+        task.options.priority if task.options else 0,
+        task.payload,
+        inputs,
+        task.steps,
+        group.size,
+        group.scratch,
+        group.writes_inputs,
+        task.dependents[-1].key if task.dependents and not task.holds else 0,
+        urgent,
+    )
