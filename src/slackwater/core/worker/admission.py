@@ -22,6 +22,7 @@ from slackwater.protocol.workers import Input
 
 LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early
 LEAST_GRANT = 2 * MIB
+BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
 class Admission:
@@ -276,10 +277,9 @@ class Admission:
         self.blocked = True
         if enough or coming or store.leaving or store.in_flight:
             return True
-        # A process that a queued task would start in is replaced only if nothing fits otherwise.
+        bloated = min(BLOATED, ledger.usable // (8 * len(slots.all)))
         for slot in idle:
-            if slot.bloated and (slot is not own or not job.had_everything):
-                job.had_everything |= slot is own
+            if slot.allowance - slot.fresh_size > bloated:
                 slots.respawn(slot)
                 return True
         if others:  # every running task waits for another's memory, so the youngest starts again

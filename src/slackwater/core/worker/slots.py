@@ -16,7 +16,6 @@ from slackwater.protocol.workers import Input, Run
 FRESH_PROCESS = 18 * MIB  # reserved while a task process starts
 ALWAYS_SHARED = 4 * MIB  # larger inputs are mapped, not copied, until a task writes to one
 SHARED_IF_HOT = 256 * KIB
-BLOATED = 32 * MIB  # growth past which replacing an idle process is worth its imports
 
 
 @dataclass(slots=True, eq=False)
@@ -77,10 +76,6 @@ class Slot:
     need: process.NeedMemory | process.NeedInputs | process.NeedOutput | None = None
     unguarded: bool = False  # this task can take memory that no kernel limit sees
     retired: Retired | None = None
-
-    @property
-    def bloated(self) -> bool:
-        return self.allowance > self.fresh_size + BLOATED
 
 
 @dataclass(slots=True)
