@@ -25,6 +25,7 @@ PEERS_AT_ONCE = 8
 IDLE_LINKS = 24
 BATCH_RESULTS = 64
 BATCH_BYTES = 8 * MIB
+EAGER_BYTES = MIB  # a smaller batch is acted on as a whole
 _GET = Decoder(Get)
 
 
@@ -116,4 +117,5 @@ class Peers:
             if intact:
                 self._rates[channel.encrypted].add(copy.size, time.monotonic() - began)
             self._store.fetched(queue.popleft(), address, intact)
-            self._changed()
+            if copy is batch[-1] or size > EAGER_BYTES:
+                self._changed()

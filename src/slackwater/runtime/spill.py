@@ -13,8 +13,9 @@ import fcntl
 import mmap
 import os
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 
 import xxhash
@@ -28,6 +29,8 @@ from slackwater.runtime.arena import Arena
 from slackwater.runtime.rates import Rate
 
 PIECE_BYTES = 8 * MIB
+BATCH_COPIES = 256
+BATCH_BYTES = MIB
 BOUNCE_BYTES = 512 * KIB
 BOUNCE_BUFFERS = 3  # peers served from disk at once
 _MEMORY_FILESYSTEMS = ("tmpfs", "ramfs", "devtmpfs")
@@ -61,6 +64,20 @@ def _claim(folder: Path) -> tuple[Path, int]:
             return path, descriptor
 
 
+def batches(copies: list[Copy]) -> Iterator[list[Copy]]:
+    """Groups small copies: for each alone, the hand-over to a thread costs more than the disk."""
+    batch: list[Copy] = []
+    size = 0
+    for copy in copies:
+        if batch and (len(batch) == BATCH_COPIES or size + copy.size > BATCH_BYTES):
+            yield batch
+            batch, size = [], 0
+        batch.append(copy)
+        size += copy.size
+    if batch:
+        yield batch
+
+
 class SpillFile:
     def __init__(self, folder: str, arena: Arena) -> None:
         place = Path(folder).expanduser().absolute()
@@ -84,13 +101,13 @@ class SpillFile:
         self._fallocate = ctypes.CDLL(None).fallocate64
         self._fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 
-    def write(self, copy: Copy) -> Future[str]:
-        """Gives the error, or ""."""
-        return self._writer.submit(self._write, copy.offset, copy.disk, whole_pages(copy.size))
+    def write(self, copies: list[Copy]) -> Future[list[str]]:
+        """Takes one of `batches`. Gives each copy's error, or ""."""
+        return self._writer.submit(self._write_all, copies)
 
-    def read(self, copy: Copy) -> Future[bool]:
-        """Gives whether the copy is intact."""
-        return self._readers.submit(self._read, copy)
+    def read(self, copies: list[Copy]) -> Future[list[bool]]:
+        """Takes one of `batches`. Gives whether each copy is intact."""
+        return self._readers.submit(lambda: list(map(self._read, copies)))
 
     def punch(self, offset: int, size: int) -> Future[int]:
         return self._writer.submit(self._fallocate, self.descriptor, _PUNCH_HOLE, offset, size)
@@ -112,6 +129,18 @@ class SpillFile:
     def remove(self) -> None:
         with contextlib.suppress(OSError):
             self.path.unlink()
+
+    def _write_all(self, copies: list[Copy]) -> list[str]:
+        """Neighbours on disk go in one call, and again one by one if that falls short."""
+        if len(copies) > 1 and all(
+            first.disk + whole_pages(first.size) == second.disk
+            for first, second in pairwise(copies)
+        ):
+            views = [self._arena.view(each.offset, whole_pages(each.size)) for each in copies]
+            with contextlib.suppress(OSError):
+                if os.pwritev(self.descriptor, views, copies[0].disk) == sum(map(len, views)):
+                    return [""] * len(copies)
+        return [self._write(each.offset, each.disk, whole_pages(each.size)) for each in copies]
 
     def _write(self, offset: int, position: int, size: int) -> str:
         began, done = time.monotonic(), 0

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import gc
 import os
+import time
 
 from slackwater.core.worker.slots import Slot
 from slackwater.limits import MIB
@@ -14,8 +16,11 @@ from slackwater.runtime.measures import (
     shared_maps,
     shared_memory,
 )
+from slackwater.task import libc
 
 CLOSE_WATCH_SECONDS = 0.001
+TRIM_BYTES = 4 * MIB  # of unexplained growth, after which the worker gives free heap back
+TRIM_SECONDS = 1.0
 HARMLESS_BYTES = MIB  # of shared memory that a task leaves behind, such as semaphores
 
 
@@ -23,10 +28,17 @@ class Watchdog:
     def __init__(self, cap: int) -> None:
         self.slack = max(8 * MIB, cap // 64)
         self._least = anonymous_memory(os.getpid())
+        self._next_trim = 0.0
         self._shared_before: dict[int, int] = {}
 
     def overhead(self, heap: int) -> int:
-        return max(anonymous_memory(os.getpid()) - heap, self._least) + self.slack
+        held = anonymous_memory(os.getpid()) - heap
+        if held > self._least + TRIM_BYTES and time.monotonic() > self._next_trim:
+            gc.collect()  # it also empties Python's free lists, which pin whole arenas
+            libc.trim_heap()
+            self._next_trim = time.monotonic() + TRIM_SECONDS
+            held = anonymous_memory(os.getpid()) - heap
+        return max(held, self._least) + self.slack
 
     def held(self, slot: Slot, pid: int) -> int:
         """A slot's memory: its process, and what an unguarded task spawned or mapped."""

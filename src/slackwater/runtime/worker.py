@@ -35,7 +35,7 @@ from slackwater.runtime.arena import Arena
 from slackwater.runtime.peers import Peers
 from slackwater.runtime.processes import TaskProcess
 from slackwater.runtime.serving import listen_or_refuse, stop_on_error
-from slackwater.runtime.spill import SpillFile
+from slackwater.runtime.spill import SpillFile, batches
 from slackwater.runtime.watchdog import CLOSE_WATCH_SECONDS, Watchdog
 from slackwater.settings import WorkerSettings
 from slackwater.task.environment import task_environment
@@ -250,9 +250,18 @@ class Worker:
         if machine.ledger.heap < self._measured_heap - MIB:
             self._measure()  # heap that the ledger has freed may still be resident
         machine.advance()
+        writes, reads = [], []  # these start last, so every punch still comes before them
         for effect in machine.effects:
-            self._perform(effect)
+            if isinstance(effect, effects.Write):
+                writes.append(effect.copy)
+            elif isinstance(effect, effects.Read):
+                reads.append(effect.copy)
+            else:
+                self._perform(effect)
         machine.effects.clear()
+        if writes or reads:
+            self._move(writes, self._spill.write, machine.store.written)
+            self._move(reads, self._spill.read, machine.store.loaded)
         if not machine.outbox:
             return
         if len(machine.admission.queue) <= 2 * self._settings.slots:
@@ -269,17 +278,12 @@ class Worker:
         self._machine.outbox.clear()
 
     def _perform(self, effect: effects.Effect) -> None:
-        store = self._machine.store
         match effect:
             case effects.Tell():
                 self._processes[effect.slot].tell(effect.message)
                 if self._machine.slots.all[effect.slot].unguarded and not self._watching:
                     self._watching = True
                     self._loop.call_soon(self._watch_closely)
-            case effects.Write():
-                self._after(self._spill.write(effect.copy), partial(store.written, effect.copy))
-            case effects.Read():
-                self._after(self._spill.read(effect.copy), partial(store.loaded, effect.copy))
             case effects.Fetch():
                 self._peers.fetch(effect.copy, effect.address)
             case effects.Punch():
@@ -293,12 +297,20 @@ class Worker:
             case effects.Exit():
                 self._stop()
 
-    def _after(self, work: Future[Any], report: Callable[[Any], None]) -> None:
-        def finished(work: Future[Any]) -> None:
-            report(work.result())
+    def _move(
+        self,
+        copies: list[effects.Copy],
+        start: Callable[[list[effects.Copy]], Future[Any]],
+        report: Callable[[effects.Copy, Any], None],
+    ) -> None:
+        def finished(batch: list[effects.Copy], work: Future[Any]) -> None:
+            for copy, outcome in zip(batch, work.result(), strict=True):
+                report(copy, outcome)
             self._step()
 
-        work.add_done_callback(lambda work: self._loop.call_soon_threadsafe(finished, work))
+        soon = self._loop.call_soon_threadsafe
+        for batch in batches(copies):
+            start(batch).add_done_callback(partial(soon, partial(finished, batch)))
 
     def _install(self, name: str, content: bytes) -> None:
         try:

@@ -55,6 +55,8 @@ class SpillFile:
                 )
             except ValueError:
                 _leave_damage_to_the_worker()
+            if placed.size < MIB:
+                mapped.madvise(mmap.MADV_RANDOM)  # reading ahead would cost far more than it
             try:
                 if as_checksum(xxh3_64_intdigest(mapped)) != placed.checksum:
                     _leave_damage_to_the_worker()
