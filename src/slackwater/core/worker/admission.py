@@ -22,7 +22,6 @@ from slackwater.protocol.workers import Input
 
 LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early
 LEAST_GRANT = 2 * MIB
-BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
 class Admission:
@@ -277,9 +276,8 @@ class Admission:
         self.blocked = True
         if enough or coming or store.leaving or store.in_flight:
             return True
-        bloated = min(BLOATED, ledger.usable // (8 * len(slots.all)))
         for slot in idle:
-            if slot.allowance - slot.fresh_size > bloated:
+            if slots.is_bloated(slot):
                 slots.respawn(slot)
                 return True
         if others:  # every running task waits for another's memory, so the youngest starts again

@@ -181,6 +181,12 @@ class WorkerMachine:
                 self._forget(job)
             elif slot.phase is Phase.IDLE and not slot.shrunk and now - slot.started > REST_SECONDS:
                 self.slots.shrink(slot)
+            elif slot.phase is Phase.IDLE and self.health.paused:
+                # No task will come to reclaim it, and a leak can't be spilled.
+                if not slot.shrunk:
+                    self.slots.shrink(slot)
+                elif self.slots.is_bloated(slot):
+                    self.slots.respawn(slot)
         if store.disk.warm > store.disk.used and (not self.jobs or store.disk_error):
             store.trim_disk()
         if store.disk_error and not self.jobs and self._excess(self.settings.spill_at) <= 0:

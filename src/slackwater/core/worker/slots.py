@@ -16,6 +16,7 @@ from slackwater.protocol.workers import Input, Run
 FRESH_PROCESS = 18 * MIB  # reserved while a task process starts
 ALWAYS_SHARED = 4 * MIB  # larger inputs are mapped, not copied, until a task writes to one
 SHARED_IF_HOT = 256 * KIB
+BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
 @dataclass(slots=True, eq=False)
@@ -100,6 +101,10 @@ class Slots:
             if slot.phase is Phase.IDLE:
                 return slot
         return None
+
+    def is_bloated(self, slot: Slot) -> bool:
+        most = min(BLOATED, self._ledger.usable // (8 * len(self.all)))
+        return slot.allowance - slot.fresh_size > most
 
     def allow(self, slot: Slot, allowance: int) -> None:
         self._ledger.allowances += allowance - slot.allowance
