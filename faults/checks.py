@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import math
+from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise
 
 from faults.copies import check_copies
 from faults.observer import DEFAULTS, MARGIN_SECONDS
-from faults.plan import CLIENTS
+from faults.plan import CLIENTS, FORGETTING
 from faults.record import Link, Outcome, Record, Violation
 from slackwater.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
@@ -15,8 +17,7 @@ from slackwater.protocol.base import session_of
 
 ONCE_ONLY = ("calm", "restart", "drain")  # profiles in which no result is ever lost
 PROBE_HEARTBEATS = 3  # that a paused worker may send before it has refused an offer
-_FORGETTING = ("restart-stale", "supersede")
-_ENDING = ("restart", *_FORGETTING)
+_ENDING = ("restart", *FORGETTING)
 
 
 def check(record: Record) -> None:
@@ -45,13 +46,16 @@ def judge(outcome: Outcome, allowed: set[str]) -> Violation | None:
 
 
 def _answers(record: Record) -> Iterator[Violation]:
+    lost: Counter[str] = Counter()  # sessions, by client
     for outcome in record.outcomes:
         before = [i.fault.kind for i in record.injected if i.began < (outcome.ended or math.inf)]
         allowed = set()
         if before and record.plan.profile not in ONCE_ONLY:
             allowed.add("ResultDiverged")
-        if set(before).intersection(_FORGETTING):
+        client = outcome.job.partition("j")[0]
+        if lost[client] < sum(kind in FORGETTING for kind in before):
             allowed.add("SessionLost")
+        lost[client] += outcome.error == "SessionLost"
         if outcome.kind == "oversized":
             allowed.add("ClusterFull")
         record.exercised[outcome.error or "right answers"] += 1
@@ -111,15 +115,14 @@ def _pauses(record: Record, link: Link) -> Iterator[Violation]:
 def _eviction(record: Record, link: Link) -> Iterator[Violation]:
     restarts = [i for i in record.injected if i.fault.kind in _ENDING]
     heard = [said.passed for said in link.said if said.up and said.passed < link.ended]
-    if not heard or any(i.began <= link.ended <= i.ended for i in restarts):
-        return
-    silences = zip(heard, [*heard[1:], link.ended], strict=True)
-    for start, end in silences:
+    for start, end in pairwise([*heard, link.ended]):
         if end - start > DEFAULTS.worker_timeout + MARGIN_SECONDS:
             listened = _listened(record, link, start, end)
             if listened > DEFAULTS.worker_timeout + MARGIN_SECONDS:
                 yield Violation("not-evicted", f"{link} was silent from {record.when(start)}")
-    if link.ended_by != "scheduler":
+    if link.ended_by != "scheduler" or not heard:
+        return
+    if any(i.began <= link.ended <= i.ended for i in restarts):
         return
     record.exercised["evictions"] += 1
     # What arrived in the last moment may have been too late for the scheduler's decision.
@@ -134,12 +137,12 @@ def _eviction(record: Record, link: Link) -> Iterator[Violation]:
 
 
 def _listened(record: Record, link: Link, start: float, end: float) -> float:
-    """For how long, meanwhile, the running scheduler heard from other workers."""
-    step = DEFAULTS.policy_interval
-    cycles = {
-        int(said.passed / step)
+    """For how long, meanwhile, the scheduler ran and other workers' heartbeats reached it."""
+    heard = sorted(
+        said.passed
         for said in record.said
-        if said.up and start < said.passed < end and said.link.peer not in CLIENTS
+        if said.up and start <= said.passed < end and said.link.peer not in CLIENTS
         if said.link.scheduler == link.scheduler
-    }
-    return sum(step - record.stalled(cycle * step, (cycle + 1) * step) for cycle in cycles)
+    )
+    gaps = (gap for gap in pairwise(heard) if gap[1] - gap[0] < 2 * HEARTBEAT_SECONDS)
+    return sum(until - since - record.stalled(since, until) for since, until in gaps)

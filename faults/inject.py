@@ -73,6 +73,12 @@ class Injector:
         await asyncio.sleep(fault.seconds)
         process.thaw()
 
+    async def abandon(self, fault: Fault) -> None:
+        """Freezes a node until the jobs have ended without it."""
+        process = self._cluster.processes[fault.victim]
+        process.freeze()
+        self.lasting.callback(process.thaw)
+
     async def terminate(self, fault: Fault) -> None:
         process = self._cluster.processes[fault.victim]
         if not process.alive:

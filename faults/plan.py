@@ -42,6 +42,7 @@ MIXED = {
     "twin": 1,
     "garbage": 1,
 }
+FORGETTING = ("restart-stale", "supersede")  # may lose acknowledged work
 _CUTS = ("both", "out", "in", "reset")
 _MANNERS = {
     "kill": ("old", "empty", "damaged"),
@@ -90,7 +91,7 @@ def make_plan(seed: int) -> Plan:
         "mixed": random.choices(list(MIXED), list(MIXED.values()), k=random.randint(4, 8)),
         "restart": ["restart", "restart", "stall"],
         "drain": ["terminate"],
-        "dead-client": ["kill-client", "kill"],
+        "dead-client": ["kill-client", "kill", "abandon"],
         "lasting-cut": ["part-peers"],
     }.get(profile, [])
     while kinds.count("kill-task") > MOST_TASK_KILLS:
@@ -118,7 +119,7 @@ def _fault(random: Random, kind: str, nodes: list[NodePlan]) -> Fault:
     elif kind == "cut-client":
         victim = random.choice(CLIENTS)
     # Silences fall on both sides of the 4 s after which a worker or a transfer is given up.
-    seconds = random.uniform(4, 7) if kind in _SILENCES and random.random() < 0.5 else 0
+    seconds = random.uniform(4, 10) if kind in _SILENCES and random.random() < 0.5 else 0
     return Fault(
         random.uniform(0.3, FAULT_SECONDS),
         kind,

@@ -20,13 +20,15 @@ from faults.checks import check
 from faults.cluster import Cluster
 from faults.inject import Injector
 from faults.load import Load
-from faults.plan import CLIENTS, FAULT_SECONDS, Plan, make_plan
+from faults.observer import DEFAULTS
+from faults.plan import CLIENTS, FAULT_SECONDS, FORGETTING, Plan, make_plan
 from faults.processes import Process
 from faults.record import Outcome, Record, Violation
 from slackwater.deploy.machine import raise_file_limit
 
 HANG_SECONDS = 60.0
 TIDY_SECONDS = 15.0
+SWEEP_SECONDS = 60.0  # between the scheduler's searches for uploads that a crash orphaned
 
 
 @dataclass
@@ -144,14 +146,18 @@ async def _read_outcomes(record: Record, clients: Process, working: asyncio.Even
 async def _await_tidy(cluster: Cluster) -> None:
     """With the clients gone, nothing of theirs may remain."""
     record, deadline = cluster.record, time.monotonic() + TIDY_SECONDS
-    # A session that an old state folder brought back has no client left to say goodbye.
-    revived = any(i.fault.manner == "old" and i.fault.kind != "kill" for i in record.injected)
+    kinds = {injected.fault.kind for injected in record.injected}
+    if kinds.intersection(FORGETTING):  # an old state folder brings back sessions that had ended
+        deadline += DEFAULTS.client_grace
+    if kinds.intersection((*FORGETTING, "restart", "kill-client")):
+        deadline += SWEEP_SECONDS
     while True:
         status = await cluster.observer.ask("status")
         left = {
-            "tasks": 0 if revived else status["tasks"],
-            "results": 0 if revived else sum(w["results"] for w in status["workers"]),
-            "bytes on disk": 0 if revived else sum(w["on_disk"] for w in status["workers"]),
+            "tasks": status["tasks"],
+            "results": sum(w["results"] for w in status["workers"]),
+            "bytes on disk": sum(w["on_disk"] for w in status["workers"]),
+            "uploads": len(list((cluster.state / "blobs").iterdir())),
             "absent workers": len(cluster.nodes) - len(status["workers"]),
             "paused workers": sum(w["state"] != "running" for w in status["workers"]),
         }
