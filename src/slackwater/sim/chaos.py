@@ -68,8 +68,8 @@ def build(seed: int) -> World:
     settings = [worker.settings for worker in world.workers.values()]
     for _ in range(random.choice([1, 1, 2, 3])):
         world.add_client(RandomUser(random.getrandbits(62), settings))
-    span = between(random, 1, 20)
-    for _ in range(random.choice([0, 1, 3, 6, 12])):
+    span = between(random, 0.5, 30)
+    for _ in range(random.choice([0, 0, 2, 6, 12, 24])):
         world.after(random.uniform(0, span), _strike, world, random)
     return world
 
@@ -105,7 +105,7 @@ def _add_workers(world: World, random: Random) -> None:
 
 
 def _strike(world: World, random: Random) -> None:
-    faults, seconds = Faults(world), between(random, 0.05, 20)
+    faults, seconds = Faults(world), between(random, 0.05, random.choice([2, 20, 100]))
     worker, other = random.choices(list(world.workers), k=2)
     client = random.choice(world.clients)
     anyone = random.choice([worker, worker, "scheduler", client.name])

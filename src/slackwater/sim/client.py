@@ -52,7 +52,8 @@ class Client(Peer):
         self._delivered: dict[int, int] = {}
         self._seen: dict[int, int] = {}
         self._welcomed = False
-        self._acknowledged_at = self.clock.now
+        self._heard_at = self.clock.now
+        self._overstayed = False
 
     def task(
         self,
@@ -101,6 +102,14 @@ class Client(Peer):
             self.held.pop(key, None)
             self.ended.pop(key, None)
         self.change(link.Release(0, keys))
+
+    def borrow(self, tasks: Sequence[Task]) -> Wait[None]:
+        """Holds those of another client's tasks that still exist."""
+        self.change(link.Want(0, _keys(tasks)))
+        yield from self.acknowledged()
+        yield from self.ask("datasets")  # any failure is reported ahead of its answer
+        self.held.update((task.key, task) for task in tasks)
+        self.release([task for task in tasks if self.ended.get(task.key)])
 
     def cancel(self, tasks: Sequence[Task]) -> None:
         for task in tasks:
@@ -174,6 +183,11 @@ class Client(Peer):
         if self.completed and self._welcomed and not self._unacknowledged:
             self._leave()
 
+    def heard(self) -> None:
+        """The scheduler is hearing from this client, which may have been away for too long."""
+        self._overstayed |= self.clock.now - self._heard_at >= self.world.settings.client_grace
+        self._heard_at = self.clock.now
+
     def greet(self) -> None:
         assert self.socket is not None
         self.socket.send([link.ClientHello(self.session, self.name)])
@@ -208,7 +222,7 @@ class Client(Peer):
 
     def _resume(self, seq: int) -> None:
         if seq < self._acknowledged:
-            if self.world.faults == 0:
+            if not self._overstayed:
                 raise Violation(f"the scheduler forgot work that it had accepted from {self.name}")
             self._welcomed = True
             self._leave()
@@ -216,9 +230,9 @@ class Client(Peer):
         self._welcomed = True
         for request in self._requests:
             self._replies.pop(request, None)
-        self._acknowledge(seq)
+        unheard = [change for change in self._unacknowledged if change.seq > seq]
         delivered = link.Delivered(list(self._delivered.items()))
-        self._send([*self._unacknowledged, delivered, *self._requests.values()])
+        self._send([*unheard, delivered, *self._requests.values()])
 
     def _acknowledge(self, seq: int) -> None:
         self._acknowledged = max(seq, self._acknowledged)
@@ -264,7 +278,9 @@ class Client(Peer):
     def _spec(task: Task, group: int, uses: int) -> link.TaskSpec:
         name = f"{task.group}-{task.key & (1 << COUNTER_BITS) - 1}"
         literal = link.Literal(task.size, task.expected) if task.literal else None
-        payload = (tiny_bytes(task, task.expected) if literal else None) or b""
+        payload = (tiny_bytes(task, task.expected) if literal else None) or bytes(
+            task.habits.payload
+        )
         deps, steps = _keys(task.deps), task.habits.steps
         return link.TaskSpec(
             task.key, name, group, deps, payload, uses, steps, task.options, literal

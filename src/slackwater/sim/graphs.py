@@ -12,7 +12,7 @@ from slackwater.settings import WorkerSettings
 from slackwater.sim.client import Client, Wait
 from slackwater.sim.slot import FRESH_BYTES
 from slackwater.sim.work import LEAST_SIZE, Habits, Task
-from slackwater.sim.worker import OVERHEAD
+from slackwater.sim.worker import OVERHEAD, WOBBLE
 
 
 def between(random: Random, low: float, high: float) -> float:
@@ -29,8 +29,8 @@ def surely_fits(task: Task, worker: WorkerSettings) -> bool:
             sum(task.deps[at].size for at in task.positions(s)) for s in range(habits.steps)
         )
     copied = inputs if habits.writes_inputs else min(inputs, usable // (3 if habits.taints else 8))
-    needed = inputs + copied + habits.scratch + habits.leak + task.size
-    return needed + worker.slots * FRESH_BYTES + usable // 8 + MIB < usable
+    needed = inputs + copied + habits.scratch + habits.leak + task.size + 6 * habits.payload
+    return needed + worker.slots * FRESH_BYTES + usable // 8 + WOBBLE + MIB < usable
 
 
 class RandomUser:
@@ -41,7 +41,7 @@ class RandomUser:
             each.memory_limit - OVERHEAD - each.slots * FRESH_BYTES for each in workers
         )
         self._oddness = random.choice([0.0, 0.05, 0.2])
-        self._unstable = random.choice([0.0, 0.0, 0.3])
+        self._unstable = random.choice([0.0, 0.1, 0.5])
         self._largest = self._room * random.choice([0.02, 0.1, 0.2, 0.35, 0.8])
         self._groups = 0
 
@@ -70,8 +70,8 @@ class RandomUser:
         some = random.sample(held, random.randint(1, min(len(held), 8)))
         keys = [task.key for task in some]
         acts = ["collect", "wait", "sleep", "release", "replicate", "rebalance", "retire"]
-        acts += ["cancel", "publish", "detach", "upload", "status"]
-        match random.choices(acts, [6, 4, 6, 4, 3, 1, 1, 0.3, 0.5, 0.5, 0.3, 0.5])[0]:
+        acts += ["cancel", "publish", "detach", "upload", "status", "borrow"]
+        match random.choices(acts, [6, 4, 6, 4, 3, 1, 1, 0.3, 2, 0.5, 0.3, 0.5, 3])[0]:
             case "collect":
                 yield from client.collect(some)
             case "wait":
@@ -91,7 +91,7 @@ class RandomUser:
             case "publish":
                 client.change(link.Publish(0, client.name, keys, b""))
                 client.release(some)
-                yield from client.sleep(between(random, 0.01, 2))
+                yield from client.sleep(between(random, 0.1, 5))
                 client.held.update(zip(keys, some, strict=True))
                 client.change(link.Want(0, keys))
                 client.change(link.Unpublish(0, client.name))
@@ -102,6 +102,11 @@ class RandomUser:
                 client.change(link.UploadFile(0, "module.py", random.randbytes(4)))
             case "status":
                 yield from client.ask("status")
+                yield from client.ask("explain", name="layer1-0")
+            case "borrow":
+                owner = random.choice(client.world.clients)
+                if shared := (yield from client.ask("dataset", name=owner.name)).value:
+                    yield from client.borrow([client.world.work.tasks[key] for key in shared[0]])
 
     def _graph(self, client: Client) -> tuple[list[Task], list[Task]]:
         """Layers of similar tasks, each drawing on the last, on any earlier, or on hot results."""
@@ -167,6 +172,7 @@ class RandomUser:
         return Habits(
             scratch=self._size() if random.random() < 0.3 else 0,
             steps=random.choice([1, 1, 2, 4]),
+            payload=100 * KIB if odd() else 0,
             leak=int(between(random, 100 * KIB, self._room / 8)) if odd() else 0,
             greedy=random.random() < 0.5,
             writes_inputs=odd(),

@@ -12,6 +12,7 @@ import msgspec
 from slackwater.sim.clock import Clock, Process
 
 ANYONE = "*"
+LONGEST_TRACE = 2_000  # characters of one message
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -114,7 +115,9 @@ class Socket:
         messages = self._decoder.decode(frame)
         if network.trace is not None:
             for message in messages:
-                network.trace(f"{self.peer.owner.name} > {self.owner.name}: {message!r}")
+                network.trace(
+                    f"{self.peer.owner.name} > {self.owner.name}: {repr(message)[:LONGEST_TRACE]}"
+                )
         self._receive(self, messages)
 
     def _expect(self, frame: bytes | None) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -12,6 +13,7 @@ from slackwater.core.scheduler.history import Row
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Ping
+from slackwater.sim.client import Client
 from slackwater.sim.clock import Action, Process, Violation
 from slackwater.sim.network import Socket
 from slackwater.sim.promises import SchedulerWatch
@@ -32,6 +34,7 @@ class Journal:
     def __init__(self) -> None:
         self.sync_seconds = 0.005
         self.shelves: dict[tuple[int, int], list[tuple[int, bytes]]] = {}
+        self.recent: deque[workers.Made] = deque(maxlen=1 << 15)  # lost only with the power
         self._position = 0
 
     def commit(self, rows: list[Row]) -> None:
@@ -55,6 +58,8 @@ class Scheduler(Process):
         self.machine = SchedulerMachine(
             world.settings, world.clock.now, world.journal.load(), world.policies()
         )
+        if self.machine.cluster.tasks:
+            self.machine.membership.hints = list(world.journal.recent)
         self.watch = SchedulerWatch(self.machine.cluster)
         self._instance = world.random.getrandbits(62)
         self._peers: dict[Socket, records.Worker | records.Session | None] = {}
@@ -66,6 +71,8 @@ class Scheduler(Process):
 
     def crash(self, silently: bool = False) -> None:
         self.alive = False
+        if silently:
+            self.world.journal.recent.clear()
         for socket in self._peers:
             socket.close(flush=False, silently=silently)
 
@@ -102,6 +109,8 @@ class Scheduler(Process):
     def _step(self) -> None:
         machine = self.machine
         machine.advance()
+        self.world.journal.recent.extend(machine.history.recent)
+        machine.history.recent.clear()
         for peer, mail in machine.take_mail():
             self._post(peer, mail)
         if machine.history.awaited:
@@ -138,6 +147,8 @@ class Scheduler(Process):
             socket.send(mail)
 
     def _receive(self, socket: Socket, messages: list[Any]) -> None:
+        if isinstance(client := socket.peer.owner, Client):
+            client.heard()
         if self._peers[socket] is None:
             self._welcome(socket, messages.pop(0))
         peer = self._peers[socket]

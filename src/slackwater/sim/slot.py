@@ -98,6 +98,7 @@ class Slot:
                 placed = (yield from self._ask(need)).inputs
             else:
                 placed = []
+            yield from self._load([each for each in placed if each.on_disk])
             self._verify(placed)
             shared = [each for each in placed if each.shared]
             if shared and habits.writes_inputs:
@@ -161,12 +162,24 @@ class Slot:
         self._allowance = granted.allowance
         return granted
 
+    def _load(self, inputs: Iterable[link.Placed]) -> Steps:
+        """Copies inputs from the spill file, and leaves any damage for the worker to find."""
+        space = self._worker.spill_file
+        for each in inputs:
+            if each.data is None:
+                yield self._worker.host.disk.carry(each.size)
+                found = space.holds(each.offset, each.key, each.checksum)
+                if not found or space.contents[each.offset].rotten:
+                    raise _Exit(1)
+
     def _verify(self, inputs: Iterable[link.Placed]) -> None:
         for each in inputs:
             if each.data is not None:
                 intact = checksum_of(each.data) == each.checksum
             else:
-                intact = self._worker.arena.holds(each.offset, each.key, each.checksum)
+                intact = each.on_disk or self._worker.arena.holds(
+                    each.offset, each.key, each.checksum
+                )
             if not intact:
                 raise Violation(f"promise 2: {self.task} read other bytes than those of {each}")
 

@@ -19,6 +19,7 @@ class Habits(Struct, frozen=True, gc=False):
 
     scratch: int = 0  # memory that it needs besides its inputs and result
     steps: int = 1  # fused; its inputs are dealt out among them
+    payload: int = 0  # bytes of its description
     leak: int = 0  # left behind in its process
     greedy: bool = False  # it touches all that it is allowed
     writes_inputs: bool = False

@@ -27,6 +27,7 @@ if TYPE_CHECKING:
 
 PROCESS_BYTES = 15 * MIB
 OVERHEAD = PROCESS_BYTES + MIB  # far less slack than a real worker has, so that errors show
+WOBBLE = 2 * MIB  # by which its measure of that varies
 
 
 class Worker(Peer):
@@ -68,6 +69,7 @@ class Worker(Peer):
         self.machine.outbox.append(hello)
 
     def heartbeat(self) -> None:
+        self.machine.measured(OVERHEAD + self.world.random.randrange(WOBBLE))
         self.machine.outbox.append(self.machine.measure())
 
     def disconnected(self) -> None:

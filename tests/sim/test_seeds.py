@@ -1,0 +1,52 @@
+import os
+import subprocess
+import sys
+
+import pytest
+
+from slackwater.sim import chaos
+from slackwater.sim.__main__ import main
+
+
+@pytest.mark.parametrize("first", range(0, 160, 20))
+def test_random_clusters_keep_their_promises(first):
+    finished = faults = 0
+    for seed in range(first, first + 20):
+        world = chaos.build(seed)
+        try:
+            chaos.run(world)
+        except Exception as error:
+            error.add_note(f"replay with: python -m slackwater.sim --seed {seed} --trace")
+            raise
+        finished += world.work.finishes
+        faults += world.faults
+    assert finished > 500
+    assert faults > 20
+
+
+def test_a_seed_replays_exactly_in_another_process():
+    def has_faults(seed):
+        chaos.run(world := chaos.build(seed))
+        return world.faults > 5
+
+    def trace(hash_seed):
+        command = [sys.executable, "-m", "slackwater.sim", "--seed", str(seed), "--trace"]
+        environment = {**os.environ, "PYTHONHASHSEED": hash_seed}
+        return subprocess.run(command, env=environment, capture_output=True, check=True).stdout
+
+    seed = next(filter(has_faults, range(100)))
+    first = trace("1")
+    assert b"FAULT" in first
+    assert first == trace("2")
+
+
+def test_a_range_of_seeds_is_counted(capsys):
+    assert main(["--seeds", "0:4", "--jobs", "2"]) == 0
+    assert capsys.readouterr().out == "4 of 4 seeds are clean\n"
+
+
+@pytest.mark.parametrize("text", ["7", "5:5", "a:b"])
+def test_a_bad_range_is_refused_by_name(text, capsys):
+    with pytest.raises(SystemExit):
+        main(["--seeds", text])
+    assert repr(text) in capsys.readouterr().err
