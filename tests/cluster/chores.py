@@ -206,3 +206,13 @@ class Table:
     def look_up(self, number):
         assert self.rows[number] == str(number)
         return os.getpid(), Table.loads
+
+
+def in_a_named_segment(mib, folder):
+    from multiprocessing.shared_memory import SharedMemory
+
+    segment = SharedMemory(create=True, size=mib * MIB)
+    (folder / segment.name).touch()
+    for start in range(0, mib * MIB, MIB):
+        segment.buf[start : start + MIB] = b"\1" * MIB
+    segment.unlink()

@@ -8,7 +8,7 @@ import pytest
 from slackwater import wait
 from slackwater.client.errors import KilledWorker, TaskMemoryError
 from tests.cluster import chores
-from tests.cluster.rig import MIB, Rig
+from tests.cluster.rig import MIB, Rig, eventually
 
 
 @pytest.fixture(scope="module")
@@ -96,6 +96,14 @@ def test_leaks_do_not_strand_the_worker(full, leak):
     for _ in range(5):
         assert full.on("0", leak, 60).result() == 60
     assert full.on("0", chores.use, 190).result() == 190
+
+
+def test_an_ended_tasks_shared_memory_is_removed(full, tmp_path):
+    with pytest.raises(TaskMemoryError):
+        full.on("0", chores.in_a_named_segment, 400, tmp_path).result()
+    names = os.listdir(tmp_path)
+    assert names
+    eventually(lambda: set(names).isdisjoint(os.listdir("/dev/shm")), 10)
 
 
 @pytest.mark.parametrize("mib", [40, 150])

@@ -21,6 +21,10 @@ def _read(path: str) -> bytes:
         return b""
 
 
+def command_line(pid: int) -> bytes:
+    return _read(f"/proc/{pid}/cmdline")
+
+
 def anonymous_memory(pid: int) -> int:
     pages = _read(f"/proc/{pid}/statm").split()
     return (int(pages[1]) - int(pages[2])) * PAGE if pages else 0

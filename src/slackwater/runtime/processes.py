@@ -3,21 +3,38 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import os
 import signal
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 
 from msgspec.msgpack import Decoder
 
 from slackwater.net.channel import Channel, wrap
 from slackwater.protocol.slots import FromSlot, ToSlot
-from slackwater.runtime.measures import process_tree
+from slackwater.runtime.measures import command_line, process_tree
 
+CLEAN_UP_SECONDS = 0.3  # for what a dead task process leaves in its group
 _FROM_SLOT: Decoder[FromSlot] = Decoder(FromSlot)
+
+
+def _signal(target: int, number: int) -> bool:
+    """False if there is nobody left to take it."""
+    try:
+        os.kill(target, number)
+    except (ProcessLookupError, PermissionError):
+        return False
+    return True
+
+
+async def _end_group(group: int) -> None:
+    deadline = time.monotonic() + CLEAN_UP_SECONDS
+    while _signal(-group, 0) and time.monotonic() < deadline:
+        await asyncio.sleep(0.01)
+    _signal(-group, signal.SIGKILL)
 
 
 class TaskProcess:
@@ -49,10 +66,12 @@ class TaskProcess:
         self._end_tree()
 
     def _end_tree(self) -> None:
-        # The group has the orphans, and the tree has the children that left the group.
-        for target in [*process_tree(self.pid), -self.pid] if self.pid else ():
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(target, signal.SIGKILL)
+        """Spares multiprocessing's trackers, which remove shared memory that the dead left."""
+        if self.pid:
+            for pid in list(process_tree(self.pid)):
+                if pid == self.pid or b".resource_tracker " not in command_line(pid):
+                    _signal(pid, signal.SIGKILL)
+            _signal(-self.pid, signal.SIGTERM)  # a crashed process's orphans; trackers ignore it
 
     def _hear(self, message: FromSlot) -> None:
         self.has_spoken = True
@@ -96,6 +115,7 @@ class TaskProcess:
         channel.abort()
         self.pid = 0
         code = child.wait()
+        await _end_group(child.pid)
         await pumping
         if not self._killed:
             self._died(code)
