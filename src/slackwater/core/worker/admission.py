@@ -71,7 +71,7 @@ class Admission:
                 if short > 0:
                     stuck = not self._reclaim(short, job, claimant)
                     return self._dismiss(job, Cause.MEMORY) if stuck else not self.blocked
-            if slot is not None and self._arrived(job):
+            if slot is not None and (job.stepwise or self._arrived(job)):
                 return self._start(job, slot, first=place == 0)
         return False
 
