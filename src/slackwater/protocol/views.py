@@ -112,7 +112,7 @@ class GroupReport(Struct):
     name: str
     tasks: int = 0
     seconds: float = 0.0  # in tasks
-    peak_bytes: int = 0  # of its results at once, counting every copy
+    peak_bytes: int = 0  # of its results in memory at once, counting every copy
     bytes_copied: int = 0
     bytes_spilled: int = 0
     recomputed: int = 0

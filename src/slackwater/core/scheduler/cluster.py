@@ -17,6 +17,18 @@ TRACKED_LARGEST = 64
 ASSUMED_NETWORK_RATE = 250e6
 
 
+def _count_in_memory(task: Task, worker: Worker, change: int) -> None:
+    group = task.group
+    job = group.job
+    worker.in_memory += change
+    group.in_memory += change
+    job.in_memory += change
+    if group.in_memory > group.report.peak_bytes:
+        group.report.peak_bytes = group.in_memory
+    if job.in_memory > job.peak:
+        job.peak = job.in_memory
+
+
 class Cluster:
     def __init__(self, settings: SchedulerSettings, now: float) -> None:
         self.settings = settings
@@ -80,16 +92,9 @@ class Cluster:
             if task.size > self._least_large:
                 self._track_large(task)
         if worker not in task.holders:
-            size, group = task.size, task.group
             worker.held[task.key] = task
-            worker.in_memory += size
-            group.held += size
-            if group.held > group.report.peak_bytes:
-                group.report.peak_bytes = group.held
-            job = group.job
-            job.held += size
-            if job.held > job.peak:
-                job.peak = job.held
+            task.group.job.held += task.size
+            _count_in_memory(task, worker, task.size)
         task.holders[worker] = copy
 
     def strike(self, task: Task, worker: Worker) -> None:
@@ -101,8 +106,7 @@ class Cluster:
         if key in worker.on_disk:
             worker.on_disk.remove(key)
         else:
-            worker.in_memory -= size
-        task.group.held -= size
+            _count_in_memory(task, worker, -size)
         task.group.job.held -= size
         if not task.holders:
             task.holders = None
@@ -117,10 +121,10 @@ class Cluster:
     def spilled(self, task: Task, worker: Worker, on_disk: bool) -> None:
         if on_disk and task.key not in worker.on_disk:
             worker.on_disk.add(task.key)
-            worker.in_memory -= task.size
+            _count_in_memory(task, worker, -task.size)
         elif not on_disk and task.key in worker.on_disk:
             worker.on_disk.remove(task.key)
-            worker.in_memory += task.size
+            _count_in_memory(task, worker, task.size)
 
     def mark_hot(self, task: Task) -> None:
         task.hot = True

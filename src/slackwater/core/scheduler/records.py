@@ -82,7 +82,7 @@ class Group:
     session: Session
     report: GroupReport
     live: int = 0
-    held: int = 0
+    in_memory: int = 0
     seconds: float = UNKNOWN_SECONDS
     depth: int = 2  # how many a slot is sent ahead
     size: int = 0
@@ -110,7 +110,8 @@ class Job:
     live: int = 0
     ended: float = 0.0
     outcome: str = ""  # "failed" or "cancelled"
-    held: int = 0
+    held: int = 0  # bytes of every copy of its results
+    in_memory: int = 0
     peak: int = 0
     groups: dict[str, Group] = field(default_factory=dict)
 
