@@ -4,6 +4,9 @@ from __future__ import annotations
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import cached_property
+from itertools import islice
+from operator import attrgetter
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.cluster import Cluster
@@ -62,11 +65,15 @@ class Node:
         wanted = result._task
         return any(wanted in task.deps for task in self._worker.assigned.values())
 
-    def results(self) -> Iterator[Result]:
-        """Those in its memory, newest first."""
+    def dropped(self, result: Result) -> bool:
+        """Whether it has lately dropped a copy of this result."""
+        return result._task.key in self._worker.dropped
+
+    def results(self, among: int | None = None, least_size: int = 0) -> Iterator[Result]:
+        """Those in its memory, newest first. `among` looks only at that many of its newest."""
         worker = self._worker
-        for key, task in reversed(worker.held.items()):
-            if key not in worker.on_disk:
+        for key, task in islice(reversed(worker.held.items()), among):
+            if task.size >= least_size and key not in worker.on_disk:
                 yield Result(task, self._arbiter)
 
 
@@ -123,6 +130,7 @@ class View:
     def __init__(self, cluster: Cluster, arbiter: Arbiter, changed: Iterable[Task]) -> None:
         self.now = cluster.now
         self.network_rate = cluster.network_rate
+        self.workers = len(cluster.workers)
         self.machines = len(cluster.hosts)
         self._cluster = cluster
         self._arbiter = arbiter
@@ -131,13 +139,24 @@ class View:
     def nodes(self) -> list[Node]:
         return [Node(worker, self._arbiter) for worker in self._cluster.workers.values()]
 
-    def changed(self) -> Iterator[Result]:
+    def emptiest(self) -> Iterator[Node]:
+        """Nodes by rising load. A policy that stops early pays only for those that it took."""
+        return (Node(worker, self._arbiter) for worker in self._by_load)
+
+    def fullest(self) -> Iterator[Node]:
+        return (Node(worker, self._arbiter) for worker in reversed(self._by_load))
+
+    def changed(self, least_seconds: float = 0.0) -> Iterator[Result]:
         """Results made since the last cycle, and hot ones that lost a holder."""
-        return self._existing(self._changed)
+        return self._existing(task for task in self._changed if task.group.seconds >= least_seconds)
 
     def hot(self) -> Iterator[Result]:
         """Results that many tasks take, newest first."""
         return self._existing(reversed(self._cluster.hot.values()))
+
+    @cached_property
+    def _by_load(self) -> list[Worker]:
+        return sorted(self._cluster.workers.values(), key=attrgetter("load"))
 
     def _existing(self, tasks: Iterable[Task]) -> Iterator[Result]:
         return (Result(task, self._arbiter) for task in tasks if task.state == DONE)

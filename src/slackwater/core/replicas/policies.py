@@ -1,14 +1,18 @@
-"""The built-in policies."""
+"""The built-in policies. Each does a bounded amount of work in one cycle."""
 
 from __future__ import annotations
 
 from collections.abc import Iterator
-from itertools import islice
+from itertools import islice, takewhile
 
 from slackwater.core.replicas.interface import Add, Move, Node, Policy, Result, Suggestion, View
 from slackwater.limits import KIB, MIB
 
 HOT_RESULTS = 32  # looked at in one cycle
+MOST_NODES = 128  # that give, and that take, in one cycle
+COSTLY_SECONDS = 2.0
+FEW = 16
+ASSUMED_DISK_RATE = 500e6
 
 
 def _on_several_machines(result: Result, without: Node | None = None) -> bool:
@@ -25,8 +29,13 @@ def _is_precious(result: Result, view: View) -> bool:
     """Hot, or one of a few results that took far longer to make than to copy."""
     if result.hot:
         return result.size > KIB
-    copying = result.size / view.network_rate
-    return result.seconds > max(2.0, 20 * copying) and result.siblings <= 16 and result.size > KIB
+    if result.siblings > FEW or result.size <= KIB:
+        return False
+    return result.seconds > max(COSTLY_SECONDS, 20 * result.size / view.network_rate)
+
+
+def _roomy(view: View, below: float) -> Iterator[Node]:
+    return (node for node in takewhile(lambda n: n.load < below, view.emptiest()) if node.open)
 
 
 class Spread(Policy):
@@ -38,17 +47,20 @@ class Spread(Policy):
     def suggest(self, view: View) -> Iterator[Suggestion]:
         wanted = [each for each in islice(view.hot(), HOT_RESULTS) if each.size >= MIB]
         self._seeded = {each: self._seeded.get(each, 0) for each in wanted}
-        wanted = [each for each in wanted if self._seeded[each] != view.machines > 1]
-        nodes = view.nodes() if wanted else []
-        for result in wanted:
-            if result.waiters < 4 * len(nodes):
-                continue
-            self._seeded[result] = view.machines
-            reached = {node.machine for node in nodes if node.holds(result)}
-            for node in sorted(nodes, key=lambda node: node.load):
-                if node.open and node.machine not in reached:
-                    reached.add(node.machine)
-                    yield Add(result, node, f"{result.waiters} tasks wait for it")
+        for result in wanted if view.machines > 1 else ():
+            if self._seeded[result] < view.machines and result.waiters >= 4 * view.workers:
+                self._seeded[result] = view.machines
+                return self._seed(result, view)  # the others get their turn in later cycles
+        return iter(())
+
+    @staticmethod
+    def _seed(result: Result, view: View) -> Iterator[Suggestion]:
+        nodes, reason = list(view.emptiest()), f"{result.waiters} tasks wait for it"
+        reached = {node.machine for node in nodes if node.holds(result) or node.dropped(result)}
+        for node in nodes:
+            if node.open and node.machine not in reached:
+                reached.add(node.machine)
+                yield Add(result, node, reason)
 
 
 class Safeguard(Policy):
@@ -60,7 +72,7 @@ class Safeguard(Policy):
     def suggest(self, view: View) -> Iterator[Suggestion]:
         if view.machines < 2:
             return
-        precious = [each for each in view.changed() if _is_precious(each, view)]
+        precious = [each for each in view.changed(COSTLY_SECONDS) if _is_precious(each, view)]
         candidates = [*self._unsafe, *precious, *islice(view.hot(), HOT_RESULTS)]
         self._unsafe = dict.fromkeys(
             each
@@ -69,12 +81,16 @@ class Safeguard(Policy):
         )
         if not self._unsafe:
             return
-        roomy = sorted((n for n in view.nodes() if n.open and n.load < 0.7), key=lambda n: n.load)
+        roomy: dict[str, Node] = {}  # the emptiest of each machine
+        for node in _roomy(view, below=0.7):
+            roomy.setdefault(node.machine, node)
+            if len(roomy) == MOST_NODES:
+                break
         for result in self._unsafe:
             home = next(result.holders()).machine
-            target = next((node for node in roomy if node.machine != home), None)
+            target = next((node for machine, node in roomy.items() if machine != home), None)
             if target and not result.coming and result.size < (0.8 - target.load) * target.room:
-                roomy.remove(target)
+                del roomy[target.machine]
                 yield Add(result, target, "it is hot or costly, and on one machine only")
 
 
@@ -89,7 +105,9 @@ class DropOnDemand(Policy):
             return None
         if not result.waiters:
             return "its space is needed and no task waits for it"
-        if not result.hot or view.network_rate > node.disk_rate / 2:
+        # A hot result that keeps coming back is written once, and then only read.
+        disk_rate = node.disk_rate or ASSUMED_DISK_RATE * node.dropped(result)
+        if not result.hot or view.network_rate > disk_rate / 2:
             return "its space is needed, and fetching it again is cheaper than spilling it"
         return None
 
@@ -98,32 +116,50 @@ class Relieve(Policy):
     """Moves results from a worker that is about to spill to idle ones with memory to spare."""
 
     FULL, RELIEVED, ROOMY = 0.85, 0.75, 0.5
+    NEWEST = 64  # of a node's results, that may move
+    LEAST_SIZE = 64 * KIB
+    MOST_MOVES = 500
+
+    def __init__(self) -> None:
+        self._turn = 0
 
     def suggest(self, view: View) -> Iterator[Suggestion]:
-        nodes = view.nodes()
-        roomy = [node for node in nodes if node.idle and node.open and node.load < self.ROOMY]
-        if not roomy:
+        return islice(self._moves(view), self.MOST_MOVES)
+
+    def _moves(self, view: View) -> Iterator[Suggestion]:
+        targets = (node for node in _roomy(view, self.ROOMY) if node.idle)
+        if (target := next(targets, None)) is None:
             return
-        roomy.sort(key=lambda node: -node.load)
-        spare = int((self.RELIEVED - roomy[-1].load) * roomy[-1].room)
-        for node in nodes:
-            # Spilling costs a write and a read; moving costs one copy.
-            if node.load < self.FULL or (node.disk_rate / 2 > view.network_rate and node.open):
-                continue
-            excess = int((node.load - self.RELIEVED) * node.room)
-            for result in list(islice(node.results(), 64))[:1:-1]:
-                if result.hot or result.copies > 1 or result.size < 64 * KIB or excess <= 0:
+        spare = (self.RELIEVED - target.load) * target.room
+        for node in self._sources(view):
+            excess, reason = (
+                (node.load - self.RELIEVED) * node.room,
+                f"{node.name} is about to spill",
+            )
+            # The two newest are likely to be the inputs of its next tasks.
+            for result in list(node.results(self.NEWEST, self.LEAST_SIZE))[:1:-1]:
+                if excess <= 0:
+                    break
+                if result.hot or result.copies > 1:
                     continue
                 excess -= result.size
                 if result.coming or result.size > node.room // 4:
                     continue
                 if result.size > spare:
-                    roomy.pop()
-                    if not roomy:
+                    if (target := next(targets, None)) is None:
                         return
-                    spare = int((self.RELIEVED - roomy[-1].load) * roomy[-1].room)
+                    spare = (self.RELIEVED - target.load) * target.room
                 spare -= result.size
-                yield Move(result, node, roomy[-1], f"{node.name} is about to spill")
+                yield Move(result, node, target, reason)
+
+    def _sources(self, view: View) -> list[Node]:
+        """Takes them in turn, so that those with nothing to move can't hide the rest."""
+        full = takewhile(lambda node: node.load >= self.FULL, view.fullest())
+        # Spilling costs a write and a read; moving costs one copy.
+        slow = [node for node in full if node.disk_rate / 2 <= view.network_rate or not node.open]
+        first = self._turn if len(slow) > max(self._turn, MOST_NODES) else 0
+        self._turn = first + MOST_NODES
+        return slow[first : self._turn]
 
 
 BUILT_IN: dict[str, type[Policy]] = {

@@ -1,0 +1,95 @@
+"""Times the policy cycle at 2,000 workers, in the states that cost it most.
+
+python benchmarks/policies_cost.py
+"""
+
+import time
+from itertools import count
+from statistics import median
+
+from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.scheduler.records import DONE, Batch, Group, Job, Session, Task
+from slackwater.limits import KIB, MIB
+from slackwater.protocol.views import GroupReport
+from slackwater.protocol.workers import Health, Register
+from slackwater.settings import SchedulerSettings
+from slackwater.sim.world import default_policies
+
+WORKERS = 2_000
+ROOM = 200 * MIB
+CYCLES = 20
+
+
+class State:
+    def __init__(self):
+        self.machine = machine = SchedulerMachine(SchedulerSettings(), 0.0, [], default_policies())
+        self.workers = [
+            machine.worker_joined(
+                Register(f"w{i}", f"m{i}:1", i, 1, 256 * MIB, {}, [], [], [], Health(room=ROOM))
+            )
+            for i in range(WORKERS)
+        ]
+        session = Session(1, "user")
+        self._group = Group(Job("1-1", 1, "job", session, 0.0, 0), session, GroupReport("part"))
+        self._keys = count(1)
+
+    def result(self, size, holders):
+        key = next(self._keys)
+        task = Task(key, f"part-{key}", self._group, Batch(key), (), b"", 0, 1, None, state=DONE)
+        task.size, self.machine.cluster.tasks[key] = size, task
+        for worker in holders:
+            self.machine.cluster.record(task, worker, key)
+        return task
+
+    def fill(self, workers, small):
+        for worker in workers:
+            self.result(ROOM - 100 * small, [worker])
+            for _ in range(100):
+                self.result(small, [worker])
+
+    def heat(self, holders):
+        for _ in range(32):
+            table = self.result(2 * MIB, holders)
+            table.refs = 3_000_000
+            self.machine.cluster.mark_hot(table)
+
+
+def all_full(state):
+    state.fill(state.workers, MIB)
+
+
+def half_full(state):
+    state.fill(state.workers[::2], MIB)
+
+
+def full_of_crumbs(state):
+    state.fill(state.workers[1:], 32 * KIB)
+
+
+def hot_everywhere(state):
+    state.heat(state.workers)
+
+
+def hot_and_new(state):
+    state.heat(state.workers[:1])
+
+
+def many_finished(state):
+    return [state.result(64 * KIB, [worker]) for worker in state.workers for _ in range(10)]
+
+
+def main():
+    print("| State | Median ms | Longest ms |")
+    for prepare in all_full, half_full, full_of_crumbs, hot_everywhere, hot_and_new, many_finished:
+        state, times = State(), []
+        finished = prepare(state) or []
+        for _ in range(CYCLES):
+            state.machine.manager.changed.extend(finished)
+            started = time.process_time()
+            state.machine.manager.cycle()
+            times.append(1000 * (time.process_time() - started))
+        print(f"| {prepare.__name__} | {median(times):.1f} | {max(times):.1f} |")
+
+
+if __name__ == "__main__":
+    main()
