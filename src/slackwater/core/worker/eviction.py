@@ -1,13 +1,18 @@
-"""Chooses which unused result leaves memory next."""
+"""Chooses which unused result leaves memory next.
+
+The least recently used goes first, unless it is likely to be needed before the newest. That
+is the case for data that is read in order, where plain LRU evicts each part just before its use.
+"""
 
 from __future__ import annotations
 
 from collections import OrderedDict
+from dataclasses import dataclass, field
 
 from slackwater.core.worker.effects import Copy
 from slackwater.protocol.base import COUNTER_BITS, KEY_MASK
 
-STALE_SECONDS = 30.0
+PATIENCE_SECONDS = 30.0  # with a result that no task is known to want
 
 
 def _distance(copy: Copy) -> int:
@@ -15,40 +20,60 @@ def _distance(copy: Copy) -> int:
     return copy.next_use or KEY_MASK + copy.key
 
 
+@dataclass(slots=True)
+class _Share:
+    """One session's unused results, least recently used first."""
+
+    copies: OrderedDict[int, Copy] = field(default_factory=OrderedDict)
+    size: int = 0
+    horizon: float = float("-inf")  # the latest last use of a result that was read back since
+    gap: float = 0.0  # between two uses of such results
+
+    def is_stale(self, copy: Copy, now: float) -> bool:
+        """Whether others have been used twice since it was used once, or it has long been idle."""
+        patience = max(PATIENCE_SECONDS, 2 * self.gap)
+        return copy.touched < self.horizon or (not copy.next_use and now - copy.touched > patience)
+
+
 class Eviction:
-    """Least recently used first, within the session that keeps the most here."""
+    """Takes from the session that keeps the most here."""
 
     def __init__(self, use_hints: bool = True) -> None:
         self._use_hints = use_hints
-        self._copies: dict[int, OrderedDict[int, Copy]] = {}
-        self._bytes: dict[int, int] = {}
+        self._shares: dict[int, _Share] = {}
+        self._now = 0.0
 
     def add(self, copy: Copy) -> None:
-        owner = copy.key >> COUNTER_BITS
-        if (copies := self._copies.get(owner)) is None:
-            copies = self._copies[owner] = OrderedDict()
-            self._bytes[owner] = 0
-        if copy.key not in copies:
-            copies[copy.key] = copy
-            self._bytes[owner] += copy.size
+        if (share := self._shares.get(owner := copy.key >> COUNTER_BITS)) is None:
+            share = self._shares[owner] = _Share()
+        if copy.key not in share.copies:
+            share.copies[copy.key] = copy
+            share.size += copy.size
+            self._now = copy.touched
 
     def discard(self, copy: Copy) -> None:
-        owner = copy.key >> COUNTER_BITS
-        copies = self._copies.get(owner)
-        if copies is not None and copies.get(copy.key) is copy:
-            del copies[copy.key]
-            self._bytes[owner] -= copy.size
-            if not copies:
-                del self._copies[owner], self._bytes[owner]
+        """A copy is wanted again, or has been deleted."""
+        if (share := self._shares.get(owner := copy.key >> COUNTER_BITS)) is None:
+            return
+        if share.copies.get(copy.key) is copy:
+            del share.copies[copy.key]
+            share.size -= copy.size
+            if not share.copies:
+                del self._shares[owner]
+        elif copy.number and copy.offset < 0 <= copy.disk and copy.touched and not copy.hot:
+            # It must be read back, so whatever has lain unused for longer had less right to stay.
+            share.horizon = max(share.horizon, copy.touched)
+            share.gap = max(0.9 * share.gap, self._now - copy.touched)
 
     def pop(self, now: float) -> Copy | None:
-        if not self._bytes:
+        share = max(self._shares.values(), key=lambda each: each.size, default=None)
+        if share is None:
             return None
-        copies = self._copies[max(self._bytes, key=self._bytes.__getitem__)]
+        copies = share.copies
         while (victim := next(iter(copies.values()))).lives:
             victim.lives -= 1
             copies.move_to_end(victim.key)
-        if self._use_hints and not victim.hot and now - victim.touched < STALE_SECONDS:
+        if self._use_hints and not victim.hot and not share.is_stale(victim, now):
             newest = next(reversed(copies.values()))
             if not newest.hot and _distance(newest) > _distance(victim):
                 victim = newest
