@@ -25,6 +25,7 @@ from slackwater.sim.graphs import RandomUser, between
 from slackwater.sim.world import Pace, World, default_policies
 
 MEDDLING_SECONDS = 30.0
+FAULT_KINDS = 14
 
 
 class Meddler(Policy):
@@ -69,8 +70,10 @@ def build(seed: int) -> World:
     for _ in range(random.choice([1, 1, 2, 3])):
         world.add_client(RandomUser(random.getrandbits(62), settings))
     span = between(random, 0.5, 30)
-    for _ in range(random.choice([0, 0, 2, 6, 12, 24])):
-        world.after(random.uniform(0, span), _strike, world, random)
+    # A few kinds of fault at a time reach corners that an even mix hardly ever does.
+    kinds = random.sample(range(FAULT_KINDS), random.choice([1, 2, 4, FAULT_KINDS]))
+    for _ in range(random.choice([0, 2, 6, 12, 24])):
+        world.after(random.uniform(0, span), _strike, world, random, random.choice(kinds))
     return world
 
 
@@ -104,12 +107,12 @@ def _add_workers(world: World, random: Random) -> None:
         )
 
 
-def _strike(world: World, random: Random) -> None:
+def _strike(world: World, random: Random, kind: int) -> None:
     faults, seconds = Faults(world), between(random, 0.05, random.choice([2, 20, 100]))
     worker, other = random.choices(list(world.workers), k=2)
     client = random.choice(world.clients)
     anyone = random.choice([worker, worker, "scheduler", client.name])
-    match random.randrange(14):
+    match kind:
         case 0 | 1:
             faults.crash(worker, seconds, silently=random.random() < 0.5)
         case 2 | 3:

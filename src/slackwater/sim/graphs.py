@@ -81,7 +81,9 @@ class RandomUser:
             case "release":
                 client.release(some)
             case "replicate":
-                yield from client.replicate(some, random.choice([2, 3, None]))
+                named = [each.name for each in random.choices(self._workers, k=2)]
+                copies, among = random.choice([2, 3, None]), random.choice([None, None, named])
+                yield from client.ask("replicate", keys=keys, n=copies, workers=among)
             case "rebalance":
                 yield from client.ask("rebalance", keys=random.choice([None, keys]))
             case "retire":

@@ -85,6 +85,10 @@ class Slot:
         self, task: Task, order: link.Execute
     ) -> Generator[float | link.FromSlot, Any, link.FromSlot]:
         habits, world = task.habits, self._worker.world
+        options, settings = task.options, self._worker.settings
+        tied = options.workers if options and not options.allow_other_workers else []
+        if tied and {settings.name, settings.host, self._worker.address}.isdisjoint(tied):
+            raise Violation(f"{task} is tied to {tied}, and ran on {settings.name}")
         task.runs += 1
         run, read, tainted = task.runs, [0] * len(task.deps), False
         if habits.forks:
