@@ -68,10 +68,11 @@ class TaskProcess:
     def _end_tree(self) -> None:
         """Spares multiprocessing's trackers, which remove shared memory that the dead left."""
         if self.pid:
-            for pid in list(process_tree(self.pid)):
+            tree = list(process_tree(self.pid))
+            _signal(-self.pid, signal.SIGTERM)  # a crashed process's orphans; trackers ignore it
+            for pid in tree:
                 if pid == self.pid or b".resource_tracker " not in command_line(pid):
                     _signal(pid, signal.SIGKILL)
-            _signal(-self.pid, signal.SIGTERM)  # a crashed process's orphans; trackers ignore it
 
     def _hear(self, message: FromSlot) -> None:
         self.has_spoken = True

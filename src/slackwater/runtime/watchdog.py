@@ -30,6 +30,7 @@ class Watchdog:
         self._least = anonymous_memory(os.getpid())
         self._next_trim = 0.0
         self._shared_before: dict[int, int] = {}
+        self._children: dict[int, int] = {}
 
     def overhead(self, heap: int) -> int:
         held = anonymous_memory(os.getpid()) - heap
@@ -46,6 +47,7 @@ class Watchdog:
             self._shared_before.pop(slot.index, None)
             return anonymous_memory(pid)
         tree = list(process_tree(pid))
+        self._children[slot.index] = len(tree) - 1
         shared = shared_memory(pid)
         arena = sum(copy.size for copy in (*slot.pinned, slot.output) if copy)
         before = self._shared_before.setdefault(slot.index, shared)
@@ -59,5 +61,8 @@ class Watchdog:
 
     def has_overrun(self, slot: Slot, held: int) -> bool:
         if slot.unguarded and slot.need is None:
-            return held > slot.allowance - min(REACTION_BYTES, (slot.allowance - slot.base) // 4)
+            # Each child may be filling memory, on a core of its own.
+            fillers, scratch = max(self._children[slot.index], 1), slot.allowance - slot.base
+            margin = min(fillers * REACTION_BYTES, scratch * min(fillers + 1, 4) // 8)
+            return held > slot.allowance - margin
         return held > slot.allowance + self.slack // 2
