@@ -124,12 +124,13 @@ class WorkerMachine:
         """A task process ended (a negative code is a signal), or was caught over its allowance."""
         slot = self.slots.all[index]
         job, scratch = slot.job, slot.allowance - slot.base
+        to_disk = slot.output is not None and slot.output.disk >= 0
         self.slots.respawn(slot)
         if job is None:
             return
         if job.abandoned:
             self._forget(job)
-        elif code == process.DISK_FAILED_EXIT and not job.crashes:
+        elif code == process.DISK_FAILED_EXIT and to_disk:
             self.store.disk_failed("a result could not be written")
             self._end(job, Cause.NO_ROOM)
         elif -code in (SIGSEGV, SIGBUS) and slot.mapped:
