@@ -72,7 +72,8 @@ def run_load(options: argparse.Namespace) -> bool:
     thread.start()
     thread.join(options.seconds)
     loader.stopping.set()
-    thread.join(options.patience)
+    if loader.jobs_ended.wait(options.patience):
+        thread.join()
     violations = [found for each in list(outcomes.values()) if (found := judge(each, allowed))]
     for check, text in violations:
         print(f"{check}: {text}")

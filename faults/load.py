@@ -18,6 +18,7 @@ from random import Random
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from faults import jobs
 from faults.jobs import Answer, Job, Kind
@@ -45,9 +46,10 @@ class TooFewCopies(Exception):
 class Loader:
     def __init__(self, load: Load, tell: Callable[[Outcome], None]) -> None:
         self.stopping = threading.Event()
+        self.jobs_ended = threading.Event()  # though their answers may not be checked yet
         self._load = load
         self._tell = tell
-        self._checker = ThreadPoolExecutor(1)
+        self._checker = ThreadPoolExecutor(len(load.addresses))
         self._kept: list[Future[Any]] = []
 
     def run(self) -> None:
@@ -63,6 +65,7 @@ class Loader:
         with ThreadPoolExecutor(len(clients)) as pool:
             list(pool.map(self._work, count(), clients))
         self._attempt(self.kept, Job(clients[-1], "kept", load.seed, load.nodes))
+        self.jobs_ended.set()
         self._checker.shutdown()
         for client in clients:
             client.close()
@@ -97,7 +100,7 @@ class Loader:
 
     def _attempt(self, kind: Kind, job: Job) -> None:
         outcome = Outcome(job.name, kind.__name__, job.seed, time.monotonic())
-        self._tell(outcome)
+        self._tell(replace(outcome))
         reference: Callable[[], str] = str
         try:
             outcome.got, reference = kind(job)
