@@ -69,8 +69,9 @@ class Faults:
         self._begin(f"{name}'s disk is full", seconds, self._fill, worker, -1)
 
     def slow_disk(self, name: str, factor: float, seconds: float | None = None) -> None:
-        self._slow(name, factor)
-        self._begin(f"{name}'s disk is slow", seconds, self._slow, name, 1 / factor)
+        slowdowns = self._world.workers[name].host.disk.slowdowns
+        slowdowns.append(factor)
+        self._begin(f"{name}'s disk is slow", seconds, slowdowns.remove, factor)
 
     def corrupt_disk(self, name: str, share: float = 1.0) -> None:
         for content in self._world.workers[name].spill_file.contents.values():
@@ -85,9 +86,6 @@ class Faults:
 
     def _fill(self, worker: Worker, change: int) -> None:
         worker.disk_full += change
-
-    def _slow(self, name: str, factor: float) -> None:
-        self._world.workers[name].host.disk.rate /= factor
 
     def _process(self, name: str) -> Peer | Scheduler:
         world = self._world

@@ -150,7 +150,7 @@ class Worker(Peer):
     def _written(self, copy: Copy, offset: int, disk: int, content: Content) -> None:
         self._read(self.arena, offset, copy)
         self.complete(self.spill_file, disk, content, 0 if self.disk_full else copy.checksum)
-        self.machine.health.disk_rate = self.host.disk.rate
+        self.machine.health.disk_rate = self.host.disk.rate / max(self.host.disk.slowdowns)
         self.machine.store.written(copy, "No space left on device" if self.disk_full else "")
 
     def _loaded(self, copy: Copy, offset: int, disk: int, content: Content) -> None:
