@@ -103,13 +103,14 @@ class DropOnDemand(Policy):
         several = view.machines > 1 and _is_precious(result, view) and _on_several_machines(result)
         if several and not _on_several_machines(result, without=node):
             return None
+        # A hot result that will be back is better written once, and then only read.
+        returning = node.dropped(result)
+        disk_rate = node.disk_rate or (ASSUMED_DISK_RATE if returning else 0.0)
+        if result.hot and (returning or result.waiters) and view.network_rate < disk_rate / 2:
+            return None
         if not result.waiters:
             return "its space is needed and no task waits for it"
-        # A hot result that keeps coming back is written once, and then only read.
-        disk_rate = node.disk_rate or ASSUMED_DISK_RATE * node.dropped(result)
-        if not result.hot or view.network_rate > disk_rate / 2:
-            return "its space is needed, and fetching it again is cheaper than spilling it"
-        return None
+        return "its space is needed, and fetching it again is cheaper than spilling it"
 
 
 class Relieve(Policy):
