@@ -78,9 +78,12 @@ def many_finished(state):
     return [state.result(64 * KIB, [worker]) for worker in state.workers for _ in range(10)]
 
 
+STATES = [all_full, half_full, full_of_crumbs, hot_everywhere, hot_and_new, many_finished]
+
+
 def main():
     print("| State | Median ms | Longest ms |")
-    for prepare in all_full, half_full, full_of_crumbs, hot_everywhere, hot_and_new, many_finished:
+    for prepare in STATES:
         state, times = State(), []
         finished = prepare(state) or []
         for _ in range(CYCLES):

@@ -162,7 +162,6 @@ def main(arguments: list[str] | None = None) -> int:
     def progress(line: str) -> None:
         print(f"{line} ({time.process_time():.0f} s of CPU)", file=sys.stderr, flush=True)
 
-    gc.disable()  # a collection walks millions of objects, and frees next to nothing
     night = run_night(
         options.workers, tasks, options.policy, options.seed, not options.no_faults, progress
     )
@@ -171,4 +170,5 @@ def main(arguments: list[str] | None = None) -> int:
 
 
 if __name__ == "__main__":
+    gc.disable()  # a collection walks millions of objects, and frees next to nothing
     sys.exit(main())
