@@ -13,7 +13,7 @@ from tests.cluster import chores
 
 MIB = 1 << 20
 CAP = 256 * MIB
-SAMPLE_SECONDS = 0.003
+SAMPLE_SECONDS = 0.005
 _seeds = itertools.count(1)
 
 
@@ -50,7 +50,7 @@ class Rig:
                 self.check_cap()
 
     def _sample(self):
-        while not self._closing.wait(SAMPLE_SECONDS * len(self.pids)):
+        while not self._closing.wait(SAMPLE_SECONDS * max(len(self.pids), 1)):
             self.peak()
 
     def peak(self):

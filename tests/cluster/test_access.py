@@ -157,6 +157,15 @@ def test_the_token_is_in_no_listing_log_task_or_readable_file(tmp_path, capfd):
     assert token not in seen + "".join(capfd.readouterr())
 
 
+def test_a_worker_joins_however_much_has_been_uploaded(tmp_path):
+    with Rig(0) as rig:
+        for number in range(18):
+            (path := tmp_path / f"large_{number}.py").write_text("#" * 4_000_000)
+            rig.client.upload_file(path)
+        rig.cluster.scale(1)
+        assert rig.client.submit(exec, "import large_17", {}).result(60) is None
+
+
 def test_a_second_scheduler_on_the_same_state_is_refused(rig, folder):
     arguments = ["-m", "slackwater", "scheduler", "--port", "0", "--state-dir", folder / "state"]
     with python(rig, *arguments, stderr=subprocess.PIPE) as second:

@@ -66,11 +66,10 @@ def test_a_policy_that_is_none_is_named(name):
         Rig(0, policies=name)
 
 
-@pytest.mark.parametrize("policies", ["default", "none"])
-def test_users_orders_about_copies(policies):
-    with Rig(3, policies=policies, restart=False) as rig:
+def test_users_orders_are_carried_out_even_with_policies_off():
+    with Rig(3, policies="none", restart=False) as rig:
         client = rig.client
-        assert bool(rig.status()["policies"]) == (policies == "default")
+        assert rig.status()["policies"] == []
         blocks = rig.fill("0", 96)
         client.rebalance()
         held = client.has_what()
@@ -81,8 +80,8 @@ def test_users_orders_about_copies(policies):
 
         kept = next(iter(blocks.values()))
         client.replicate([kept])
-        blocks |= rig.fill("1", 280)
-        assert rig.holders(kept) == {"0", "1", "2"}, "pressure trimmed a requested copy"
+        assert rig.holders(kept) == {"0", "1", "2"}
+        blocks |= rig.fill("1", 240, each=24)  # so that some must be moved from disk
 
         blocks[1 << 60] = rig.on("1", chores.block, 1 << 60, 8)  # a tiny result must move too
         wait(list(blocks.values()))
@@ -98,6 +97,17 @@ def test_users_orders_about_copies(policies):
         with pytest.raises(Exception, match="no other worker has room"):
             client.retire_workers(["0"])
         assert client.submit(len, kept).result(30) == 8 * MIB
+
+
+def test_pressure_drops_a_spare_copy_but_not_one_that_a_user_asked_for():
+    with Rig(2) as rig:
+        asked_for, spare = rig.fill("0", 16).values()
+        rig.client.replicate([asked_for])
+        wait([rig.on("1", len, spare)])
+        whole_worker = rig.on("1", chores.hoard)
+        assert isinstance(whole_worker.exception(), MemoryError)
+        eventually(lambda: rig.holders(spare) == {"0"})
+        assert rig.holders(asked_for) == {"0", "1"}
 
 
 def test_sigterm_lets_a_running_task_finish(tmp_path):
