@@ -61,8 +61,7 @@ def show_report(report: Report) -> None:
     job, groups = report.job, sorted(report.groups, key=lambda group: -group.seconds)
     _say(f"Job {job.id} ({job.name}) of {job.user}: {job.state}, {_progress(job)} tasks")
     _say(
-        f"{seconds_text(job.seconds)}, a peak of {size_text(report.peak_bytes)} in memory and on "
-        "disk, "
+        f"{seconds_text(job.seconds)}, a peak of {size_text(report.peak_bytes)} in memory, "
         f"{size_text(sum(group.bytes_copied for group in groups))} copied, "
         f"{size_text(sum(group.bytes_spilled for group in groups))} spilled, "
         f"{count_text(sum(group.recomputed for group in groups), 'task')} recomputed"

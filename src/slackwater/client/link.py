@@ -29,13 +29,13 @@ from slackwater.net.links import (
     parse_address,
 )
 from slackwater.net.tokens import find_token
-from slackwater.protocol.base import Output, Ping, Rejected
+from slackwater.protocol.base import Output, Ping, Rejected, superseded
 from slackwater.protocol.clients import ClientHello, ClientWelcome, Goodbye, ToClient
 
 TICK_SECONDS = 1.0
 SILENT_TICKS = 10  # ticks, not seconds, so that this process's own stalls don't count
 RECONNECT_SECONDS = 600.0
-LONGEST_RETRY_SECONDS = 0.5
+LONGEST_RETRY_SECONDS = 0.2
 TOKEN_FILE_SECONDS = 2.0  # a scheduler may listen a moment before it writes its token file
 
 T = TypeVar("T")
@@ -56,7 +56,7 @@ class Link:
         self.session = Session(self._wake)
         self.pid = os.getpid()
         self._token, self._user, self._timeout = token, user, timeout
-        self._superseded: list[int] = []
+        self._instances: list[int] = []  # of the schedulers that it has met
         self._channel: Channel | None = None
         self._uploading: asyncio.Task[None] | None = None
         self._woken = self._spoke = False
@@ -148,7 +148,9 @@ class Link:
     async def _greet(self, token: str) -> tuple[Channel, list[ToClient]]:
         channel = await connect(self.address, token, Purpose.CONTROL)
         try:
-            channel.send([ClientHello(self.session.number, self._user, self._superseded)])
+            channel.send(
+                [ClientHello(self.session.number, self._user, superseded(self._instances))]
+            )
             async with asyncio.timeout(SILENT_TICKS * TICK_SECONDS):
                 frame: list[ToClient] = []
                 while not frame:
@@ -166,8 +168,8 @@ class Link:
     async def _converse(self, channel: Channel, frame: list[ToClient]) -> None:
         welcome = frame[0]
         assert isinstance(welcome, ClientWelcome)
-        if self._connected.done() and self.welcome.instance != welcome.instance:
-            self._superseded.append(self.welcome.instance)
+        if welcome.instance not in self._instances:
+            self._instances.append(welcome.instance)
         self.welcome = welcome
         if not self.session.resume(welcome.seq):
             self._start_over(channel)

@@ -11,8 +11,8 @@ from slackwater.client.errors import ClusterError, as_exception
 from slackwater.client.link import Link
 from slackwater.client.session import Session
 from slackwater.client.transfers import Fetched
-from slackwater.protocol.base import Failure
-from slackwater.protocol.clients import Value
+from slackwater.protocol.base import Failure, basis_of
+from slackwater.protocol.clients import Collected, Value
 from slackwater.serialization import deserialize
 
 FIRST_RETRY_SECONDS = 0.05
@@ -46,14 +46,16 @@ def collect(
         return {}
     deadline = Deadline(timeout)
     fetched: Fetched = {}
+    in_hand = 0
     pause, stuck_seconds = FIRST_RETRY_SECONDS, 0.0
     while True:
-        values = _locate(session, ids, deadline, job_failed)
+        answer = _locate(session, ids, in_hand, deadline, job_failed)
         link.printer.settle()
-        if isinstance(values, Failure):
+        if answer.failure is not None:
             if len(ids) == 1:
-                session.holds.end(ids, values)
-            raise as_exception(values)
+                session.holds.end(ids, answer.failure)
+            raise as_exception(answer.failure)
+        values = answer.values
         if missing := _missing(values, fetched):
             started = time.monotonic()
             link.run(link.transfers.fetch(missing, fetched), deadline.left())
@@ -64,6 +66,9 @@ def collect(
                 time.sleep(pause)
                 pause = min(2 * pause, LONGEST_RETRY_SECONDS)
                 continue
+        if not answer.final:
+            in_hand = basis_of(value.checksum for value in values)
+            continue
         return {
             value.key: deserialize(
                 fetched.pop((value.key, value.checksum))
@@ -79,15 +84,19 @@ def _missing(values: list[Value], fetched: Fetched) -> list[Value]:
 
 
 def _locate(
-    session: Session, ids: list[int], deadline: Deadline, job_failed: Reply[Failure] | None
-) -> list[Value] | Failure:
-    request, reply = session.collect(ids)
+    session: Session,
+    ids: list[int],
+    in_hand: int,
+    deadline: Deadline,
+    job_failed: Reply[Failure] | None,
+) -> Collected:
+    request, reply = session.collect(ids, in_hand)
     try:
         if job_failed is not None:
             either: list[Reply[Any]] = [reply, job_failed]
             concurrent.futures.wait(either, deadline.left(), concurrent.futures.FIRST_COMPLETED)
             if job_failed.done() and not reply.done():
-                return job_failed.result()
+                return Collected(request, [], failure=job_failed.result())
         return reply.result(deadline.left())
     except TimeoutError:
         raise TimeoutError(f"the result was not ready after {deadline.seconds} s") from None

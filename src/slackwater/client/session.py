@@ -177,9 +177,9 @@ class Session:
         except TimeoutError:
             raise TimeoutError(f"the scheduler did not answer {verb!r} in {timeout} s") from None
 
-    def collect(self, ids: list[int]) -> tuple[int, Reply[list[Value] | Failure]]:
-        request = Collect(next(self._numbers), ids)
-        reply: Reply[list[Value] | Failure] = Reply()
+    def collect(self, ids: list[int], fetched: int) -> tuple[int, Reply[Collected]]:
+        request = Collect(next(self._numbers), ids, fetched)
+        reply: Reply[Collected] = Reply()
         self._post(Outgoing(request, _size_of(request), reply))
         return request.request, reply
 
@@ -202,11 +202,11 @@ class Session:
         """Starts on a new connection. False if the scheduler's record is not this session's."""
         if not self._acknowledged <= seq <= self._seq:
             return False
-        self._acknowledge(seq)
+        unheard = list(self._unacknowledged)[seq - self._acknowledged :]  # the rest await an Ack
         releasing = [each for item in self._unacknowledged for each in item.seen]
         seen = [Delivered(piece) for piece in pieces(self.holds.delivered() + releasing)]
         reminders = [Outgoing(message, _size_of(message)) for message in seen]
-        self._unsent = deque([*self._unacknowledged, *reminders, *self._requests.values()])
+        self._unsent = deque([*unheard, *reminders, *self._requests.values()])
         for item in self._unsent:
             item.uploaded = False
             item.values = []
@@ -317,7 +317,8 @@ class Session:
         item.values += message.values
         if message.failure is not None or not message.more:
             del self._requests[message.request]
-            if message.failure is None:
+            message.values = item.values
+            if message.failure is None and message.final:
                 self.holds.deliver(item.values)
             assert item.reply is not None
-            item.reply.set_result(message.failure or item.values)
+            item.reply.set_result(message)

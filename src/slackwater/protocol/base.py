@@ -34,6 +34,16 @@ def basis_of(checksums: Iterable[int]) -> int:
     return basis
 
 
+def superseded(met: list[int]) -> list[int]:
+    """Of the schedulers that a peer has met, in order, those with a younger one after them.
+
+    An instance is its start time. Both orders must agree, so that neither a wrong clock nor a
+    late meeting with a predecessor can fence a successor.
+    """
+    latest = met[-16:]
+    return [each for at, each in enumerate(latest) if max(latest[at:]) > each]
+
+
 class Record(msgspec.Struct, array_like=True, gc=False):
     """A part of a message."""
 

@@ -116,13 +116,14 @@ class UploadFile(Change):
 class Collect(Message):
     """Asks for results. Answered once all are ready together, or as soon as one fails.
 
-    This is the moment of delivery: what was collected is never silently recomputed as
-    something else. It is forgotten on disconnection, and by a Collect of the same `request`
+    A `final` answer is the moment of delivery: those results are never silently recomputed as
+    something else. A Collect is forgotten on disconnection, and by one of the same `request`
     with no keys.
     """
 
     request: int
     keys: list[int]
+    fetched: int = 0  # `basis_of` the checksums of an earlier answer, whose values are all in hand
 
 
 class Delivered(Message):
@@ -183,6 +184,7 @@ class Collected(Message):
     values: list[Value]
     more: bool = False  # further values follow in another message
     failure: Failure | None = None
+    final: bool = True  # or else fetch the values, and Collect again before showing them
 
 
 class Answer(Message):

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import pkgutil
 import signal
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from types import FrameType
 
 from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.policies import BUILT_IN
@@ -48,18 +48,18 @@ class TimeLimit:
         signal.signal(signal.SIGALRM, self._interrupt)
         signal.signal(signal.SIGPROF, self._interrupt)
 
-    @contextmanager
-    def __call__(self) -> Iterator[None]:
+    def __call__(self, work: Callable[[], None]) -> None:
         try:
             self._armed = True
             signal.setitimer(signal.ITIMER_REAL, WALL_SECONDS, CPU_SECONDS)
             signal.setitimer(signal.ITIMER_PROF, CPU_SECONDS)
-            yield
+            work()
         finally:
             self._armed = False
             signal.setitimer(signal.ITIMER_REAL, 0)
             signal.setitimer(signal.ITIMER_PROF, 0)
 
-    def _interrupt(self, *_: object) -> None:
-        if self._armed:
+    def _interrupt(self, _: int, frame: FrameType | None) -> None:
+        # Never inside the arming and disarming itself, which must run to its end.
+        if self._armed and frame is not None and frame.f_code is not TimeLimit.__call__.__code__:
             raise Overrun("it ran past its time budget")

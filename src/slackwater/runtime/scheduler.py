@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import gc
 import logging
-import secrets
 import signal
 import time
 from collections.abc import Callable
@@ -77,7 +76,7 @@ class Scheduler:
         self._loop = asyncio.get_running_loop()
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         self._epoch = time.time() - time.monotonic()
-        self._instance = secrets.randbits(62)
+        self._instance = time.time_ns()
         self._certificate = make_certificate()
         self._versions = versions()
         policies = load_policies(settings.policies)
@@ -239,7 +238,7 @@ class Scheduler:
             if isinstance(peer, Session):
                 self._send_to_client(channel, mail)
             elif peer.alive:
-                channel.send(mail)
+                self._send_to_worker(channel, mail)
             else:
                 channel.abort()
         if machine.history.urgent:
@@ -248,6 +247,15 @@ class Scheduler:
             self._recording = self._loop.call_later(ACK_SECONDS, self._record)
         if machine.busy:
             self._wake()
+
+    @staticmethod
+    def _send_to_worker(channel: Channel, mail: list[workers.ToWorker]) -> None:
+        """Each file ends a frame, because a worker holds a whole frame outside its ledger."""
+        start = 0
+        for end, message in enumerate(mail, 1):
+            if type(message) is workers.File or end == len(mail):
+                channel.send(mail[start:end])
+                start = end
 
     @staticmethod
     def _send_to_client(channel: Channel, mail: list[clients.ToClient]) -> None:

@@ -28,7 +28,7 @@ from slackwater.limits import HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
 from slackwater.net import links
 from slackwater.net.channel import Channel
 from slackwater.protocol import workers as link
-from slackwater.protocol.base import Output, Rejected
+from slackwater.protocol.base import Output, Rejected, superseded
 from slackwater.protocol.slots import FromSlot, Raised, Result, Usage
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
@@ -141,9 +141,9 @@ class Worker:
             except OSError as error:
                 log.debug("waiting for the scheduler: %s", error)
             else:
-                superseded = self._instances[-17:-1]
+                replaced = superseded(self._instances)
                 channel.send(
-                    [self._machine.register(self._address(channel), process_id, known, superseded)]
+                    [self._machine.register(self._address(channel), process_id, known, replaced)]
                 )
                 self._channel, self._silent_ticks = channel, 0
                 await channel.pump(_TO_WORKER, self._hear)

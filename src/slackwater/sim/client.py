@@ -12,7 +12,7 @@ import msgspec
 
 from slackwater.limits import MAX_BATCH_TASKS
 from slackwater.protocol import clients as link
-from slackwater.protocol.base import COUNTER_BITS, Cause, Failure, Ping
+from slackwater.protocol.base import COUNTER_BITS, Cause, Failure, Ping, basis_of
 from slackwater.sim.clock import Action, Violation
 from slackwater.sim.peer import Peer
 from slackwater.sim.transfers import Transfer
@@ -155,9 +155,10 @@ class Client(Peer):
 
     def collect(self, tasks: Sequence[Task]) -> Wait[Failure | None]:
         """Fetches results and checks them. A failure without a good reason is a Violation."""
-        work = self.world.work
+        work, in_hand = self.world.work, 0
         while True:
-            reply = yield from self._request(link.Collect(next(self._numbers), _keys(tasks)))
+            request = link.Collect(next(self._numbers), _keys(tasks), in_hand)
+            reply = yield from self._request(request)
             assert isinstance(reply, link.Collected)
             if (failure := reply.failure) is not None:
                 if not (self.world.may_fail(failure.cause) or work.may_fail(tasks, failure.cause)):
@@ -166,11 +167,15 @@ class Client(Peer):
                 return failure
             if _keys(tasks) != [value.key for value in reply.values]:
                 raise Violation(f"promise 2: {self.name} was sent other keys than it collected")
-            for value in reply.values:
+            offered = basis_of(value.checksum for value in reply.values)
+            for value in reply.values if offered != in_hand else ():
                 if not (yield from self._get(value)):
                     yield from self.sleep(RETRY_SECONDS)
                     break
             else:
+                if not reply.final:
+                    in_hand = offered
+                    continue
                 for task, value in zip(tasks, reply.values, strict=True):
                     work.check_answer(task, value.checksum, self._seen)
                     self._delivered[task.key] = value.checksum

@@ -135,15 +135,15 @@ class Scheduler(Process):
             transfer.sent(self, False)
 
     def _post(self, peer: records.Worker | records.Session, mail: list[Any]) -> None:
-        if (socket := self._sockets.get(peer)) is None:
-            return
+        socket = self._sockets.get(peer)
         if isinstance(peer, records.Worker):
             if not peer.alive:
-                self._drop(socket)
+                if socket is not None:
+                    self._drop(socket)
                 return
             if mail and isinstance(mail[0], workers.Free):
                 self.watch.frees(peer, mail[0].copies)
-        if mail:
+        if mail and socket is not None:
             socket.send(mail)
 
     def _receive(self, socket: Socket, messages: list[Any]) -> None:
@@ -186,7 +186,7 @@ class Scheduler(Process):
         socket.close()
         if (peer := self._peers.pop(socket)) is not None:
             del self._sockets[peer]
-        if isinstance(peer, records.Worker):
+        if isinstance(peer, records.Worker) and not peer.alive:
             self.watch.left(peer)
 
     def _tick(self) -> None:

@@ -127,7 +127,8 @@ class Arbiter:
             vouches = voucher in holders and holders[voucher] == confirmed.get(task.key)
             if vouches and self._spare_copies(task, worker) >= 0:
                 self.commit(task, worker, f"{drop.reason}; {voucher.name} vouched for its copy")
-            else:
+            elif voucher in holders or not self.drop(task, worker, drop.reason):
+                # A voucher that has dropped its own copy meanwhile is replaced by another.
                 self.keep(task, worker, f"{voucher.name} could not vouch for its copy")
 
     def commit(self, task: Task, worker: Worker, reason: str) -> None:
@@ -159,6 +160,8 @@ class Arbiter:
             required = min(required, max(self._cluster.staying, 1))
         elif required > 1 and _is_alone_on_second_machine(task, leaving):
             return -1
+        elif required > 1:
+            required += sum(task.key in each.held for each in self._cluster.retiring)
         return len(task.holders or ()) - 1 - required
 
     def _close(self, drop: _Drop) -> None:

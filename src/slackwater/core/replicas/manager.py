@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import operator
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from collections.abc import Callable
+from functools import partial
 from itertools import islice
 
 from slackwater.core.replicas.arbiter import Arbiter
@@ -17,8 +18,9 @@ MOST_SUGGESTIONS = 2_000  # from one policy in one cycle
 MOST_CHANGED = 20_000
 BENCH_SECONDS = 5.0  # for which a policy that raised or overran is left out
 
-# Entered around each call into a policy. The real scheduler's interrupts one that overruns.
-Guard = Callable[[], AbstractContextManager[object]]
+# Makes each call into a policy. The real scheduler's interrupts one that overruns.
+Guard = Callable[[Callable[[], None]], None]
+_Decision = tuple[Task, Worker | None, Worker | None, str]  # with its source and target
 
 
 class Manager:
@@ -27,7 +29,7 @@ class Manager:
         cluster: Cluster,
         arbiter: Arbiter,
         policies: list[Policy],
-        guard: Guard = nullcontext,
+        guard: Guard = operator.call,
     ) -> None:
         self.policies = policies
         self.changed: deque[Task] = deque(maxlen=MOST_CHANGED)
@@ -41,10 +43,8 @@ class Manager:
         view = View(self._cluster, arbiter, list(self.changed))
         self.changed.clear()
         for policy in self._available():
-            decisions = []
-            with self._contained(policy):
-                for each in islice(policy.suggest(view), MOST_SUGGESTIONS):
-                    decisions.append(self._unwrap(each))
+            decisions: list[_Decision] = []
+            self._contain(policy, partial(self._ask, policy, view, decisions))
             for task, source, target, reason in decisions:
                 if target is not None:
                     arbiter.add(task, target, reason, instead_of=source)
@@ -56,33 +56,37 @@ class Manager:
         if task is None or task.holders is None or len(task.holders) < 2:
             self._cluster.tell(worker, Keep(offer.key))
             return
-        view, reason = View(self._cluster, arbiter, ()), None
+        view, result, reasons = View(self._cluster, arbiter, ()), Result(task, arbiter), []
+
+        def consult(policy: Policy) -> None:
+            if answer := policy.offered(view, result, Node(worker, arbiter)):
+                reasons.append(str(answer))
+
         for policy in self._available():
-            if reason is None and type(policy).offered is not Policy.offered:
-                with self._contained(policy):
-                    answer = policy.offered(view, Result(task, arbiter), Node(worker, arbiter))
-                    reason = str(answer) if answer else None
-        if reason is None:
+            if not reasons and type(policy).offered is not Policy.offered:
+                self._contain(policy, partial(consult, policy))
+        if not reasons:
             arbiter.keep(task, worker, "spilling it is the better way to free its space")
-        elif not arbiter.drop(task, worker, reason):
+        elif not arbiter.drop(task, worker, reasons[0]):
             arbiter.keep(task, worker, "no other copy can stand in for it")
+
+    def _ask(self, policy: Policy, view: View, decisions: list[_Decision]) -> None:
+        decisions.extend(map(self._unwrap, islice(policy.suggest(view), MOST_SUGGESTIONS)))
 
     def _available(self) -> list[Policy]:
         now = self._cluster.now
         return [each for each in self.policies if self._benched.get(id(each), now) <= now]
 
-    @contextmanager
-    def _contained(self, policy: Policy) -> Iterator[None]:
+    def _contain(self, policy: Policy, work: Callable[[], None]) -> None:
         try:
-            with self._guard():
-                yield
+            self._guard(work)
         except BaseException as error:  # even SystemExit: no policy ends the scheduler
             self._benched[id(policy)] = self._cluster.now + BENCH_SECONDS
             self._cluster.totals.policy_errors += 1
             self._cluster.note("policy-error", None, None, f"{type(policy).__name__}: {error!r}")
 
     @staticmethod
-    def _unwrap(suggestion: object) -> tuple[Task, Worker | None, Worker | None, str]:
+    def _unwrap(suggestion: object) -> _Decision:
         match suggestion:
             case Add(Result(task), Node(target), reason):
                 return task, None, target, str(reason)

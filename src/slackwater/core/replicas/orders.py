@@ -98,15 +98,15 @@ class Orders:
         if copies is not None and copies < 1:
             raise OrderFailed("the number of copies must be at least 1")
         left, deadline = tasks, cluster.now + PATIENCE_SECONDS
+        asked = copies or len(cluster.find_workers(names) if names else cluster.workers) or 1
         for task in tasks:
-            asked = copies or len(cluster.find_workers(names) if names else cluster.workers)
-            cluster.requested_copies[task.key] = max(asked, 1)
-            self._history.fact(task, Fact.COPIES, max(asked, 1))
+            cluster.requested_copies[task.key] = asked
+            self._history.fact(task, Fact.COPIES, asked)
         while left:
             pool = cluster.find_workers(names) if names else list(cluster.workers.values())
             pool = [worker for worker in pool if not worker.retiring]
             _check_fit(left[:AT_ONCE], pool)
-            wanted, targets = min(copies or len(pool), len(pool)), _Targets(pool)
+            wanted, targets = min(asked, len(pool)), _Targets(pool)
             among = set(pool) if names else None
             unfinished = [
                 task
@@ -155,7 +155,7 @@ class Orders:
     def await_drained(self, workers: list[Worker]) -> Order:
         cluster = self._cluster
         left, deadline = -1, 0.0
-        while alive := [worker for worker in workers if worker.alive]:
+        while alive := [each for each in map(cluster.incarnation, workers) if each.alive]:
             count = sum(len(worker.held) for worker in alive)
             if count != left or any(w.assigned or w.sending for w in alive):
                 left, deadline = count, cluster.now + PATIENCE_SECONDS

@@ -85,6 +85,11 @@ class Cluster:
                 found += [worker for worker in self.workers.values() if worker.host == bare]
         return list(dict.fromkeys(found))
 
+    def incarnation(self, worker: Worker) -> Worker:
+        """The latest record of the same process."""
+        latest = self.workers.get(worker.name, worker)
+        return latest if latest.process == worker.process else worker
+
     def record(self, task: Task, worker: Worker, copy: int) -> None:
         """From here on the copy counts: promise 1."""
         if task.holders is None:

@@ -9,7 +9,7 @@ from slackwater.core.scheduler.history import History
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.records import DONE, Session, Task, Watcher
 from slackwater.protocol import clients as link
-from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.base import Cause, Failure, basis_of
 
 VALUES_AT_ONCE = 10_000
 _RELEASED = Failure(Cause.LOST, "is not held at the scheduler")
@@ -46,6 +46,7 @@ class _Collection:
     session: Session
     request: int
     tasks: list[Task]
+    fetched: int
     ripe: list[_Collection]
     unfinished: int = 0
 
@@ -88,7 +89,7 @@ class Delivery:
         if len(tasks) < len(collect.keys):
             self._cluster.reply(session, link.Collected(collect.request, [], failure=_RELEASED))
         elif tasks:
-            collection = _Collection(session, collect.request, tasks, self._ripe)
+            collection = _Collection(session, collect.request, tasks, collect.fetched, self._ripe)
             self._open[session][collect.request] = collection
             self._ripe.append(collection)
 
@@ -113,16 +114,19 @@ class Delivery:
             failure = ended.failure or _RELEASED
             self._cluster.reply(session, link.Collected(request, [], failure=failure))
             return
+        inline = all(task.data is not None for task in tasks)
+        final = inline or collection.fetched == basis_of(task.checksum for task in tasks)
+        for task in tasks if final else ():
+            self._lifecycle.deliver(task)
         # After a crash, a client can vouch only for what it saw, not for what that was made from.
-        entangled = len(session.held) > len(tasks) and any(task.deps for task in tasks)
+        entangled = final and len(session.held) > len(tasks) and any(task.deps for task in tasks)
         reply = self._history.reply_when_durable if entangled else self._cluster.reply
         for start in range(0, len(tasks), VALUES_AT_ONCE):
             values = [self._value(task) for task in tasks[start : start + VALUES_AT_ONCE]]
             more = start + VALUES_AT_ONCE < len(tasks)
-            reply(session, link.Collected(request, values, more))
+            reply(session, link.Collected(request, values, more, final=final))
 
     def _value(self, task: Task) -> link.Value:
-        self._lifecycle.deliver(task)
         source = ""
         if task.data is None and task.holders:
             source = max(task.holders, key=lambda worker: worker.heard).address

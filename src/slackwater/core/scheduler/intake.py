@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Iterable
 from itertools import count
 
@@ -34,6 +35,7 @@ class Intake:
         self.datasets: dict[str, tuple[int, link.Publish, list[Task]]] = {}
         self.files: dict[str, tuple[int, File]] = {}
         self._detached: dict[int, Task] = {}
+        self.departed: deque[int] = deque(maxlen=10_000)  # sessions that have been ended
         self._row_numbers = count(1)
 
     def apply(self, session: Session, change: link.Change) -> None:
@@ -66,6 +68,7 @@ class Intake:
     def end_session(self, session: Session) -> None:
         self._release(session, list(session.held))
         self._cluster.sessions.pop(session.number, None)
+        self.departed.append(session.number)
         self._history.left(session)
 
     def ended(self, task: Task) -> None:

@@ -150,7 +150,8 @@ class Lifecycle:
     def seen_as(self, task: Task, checksum: int) -> None:
         """A user has seen this generation of a result, whatever the record says."""
         if task.checksum and task.checksum != checksum:
-            self._diverged(task)
+            for each in (task, *self._derived(task)):
+                self._diverged(each)
         elif not task.checksum:
             self.learn(task, checksum)
         self.deliver(task)
@@ -264,8 +265,7 @@ class Lifecycle:
         for watcher in watchers or ():
             watcher.ended(task)
 
-    def _new_generation(self, task: Task) -> bool:
-        """Undoes all that came from a result's earlier bytes. False if it is too late for that."""
+    def _derived(self, task: Task) -> dict[Task, None]:
         derived: dict[Task, None] = {}
         stack = [task]
         while stack:
@@ -274,6 +274,11 @@ class Lifecycle:
                 if made and each.state != FORGOTTEN and each not in derived:
                     derived[each] = None
                     stack.append(each)
+        return derived
+
+    def _new_generation(self, task: Task) -> bool:
+        """Undoes all that came from a result's earlier bytes. False if it is too late for that."""
+        derived = self._derived(task)
         if task.delivered or any(each.delivered for each in derived):
             self._diverged(task)
             return False

@@ -7,8 +7,8 @@ sends what `take_mail` returns. It calls `tick` about every TICK_SECONDS, and wr
 
 from __future__ import annotations
 
+import operator
 from collections.abc import Generator, Iterable, Iterator
-from contextlib import nullcontext
 from itertools import islice
 from statistics import median
 from typing import Any
@@ -46,7 +46,7 @@ class SchedulerMachine:
         now: float,
         rows: Iterable[tuple[int, int, bytes]],
         policies: list[Policy],
-        guard: Guard = nullcontext,
+        guard: Guard = operator.call,
     ) -> None:
         self.cluster = cluster = Cluster(settings, now)
         self.history = history = History()
@@ -70,7 +70,7 @@ class SchedulerMachine:
         self._cycled = now
         cluster.recovering = True
         members.await_workers(self.intake.restore(rows))
-        cluster.recovering = bool(cluster.tasks)
+        cluster.recovering = bool(cluster.tasks or cluster.sessions)
 
     @property
     def busy(self) -> bool:
@@ -83,7 +83,7 @@ class SchedulerMachine:
         return worker
 
     def worker_left(self, worker: Worker) -> None:
-        self.membership.leave(worker, "its connection closed")
+        self.membership.link_closed(worker)
 
     def worker_said(self, worker: Worker, messages: list[workers.FromWorker]) -> None:
         if not worker.alive:
@@ -130,6 +130,9 @@ class SchedulerMachine:
         """The driver sends ClientWelcome, with the session's `seq`, before any mail."""
         session = self.cluster.sessions.setdefault(hello.session, Session(hello.session, ""))
         session.user, session.connected, session.absent = hello.user, True, 0.0
+        if session.number in self.intake.departed:
+            session.seq = -1  # its keys may linger, so the client must not send them again
+        session.joined = self.cluster.now
         session.outbox.clear()
         self._asked = [each for each in self._asked if each[0] is not session]
         self.delivery.connected(session)

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections import deque
+
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler.cluster import Cluster
@@ -9,9 +11,12 @@ from slackwater.core.scheduler.history import History, Shelf
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.records import DONE, IDLE, QUEUED, WAITING, Worker
+from slackwater.limits import HEARTBEAT_SECONDS
 from slackwater.protocol import workers as link
 
 REMEMBERED_PROCESSES = 10_000
+RESEND_SECONDS = 0.1
+CLIENT_WAIT_SECONDS = 1.0
 
 
 class Membership:
@@ -34,12 +39,17 @@ class Membership:
         # so its own stall, or its own broken cable, evicts no one.
         self.listening = 0.0
         self.heard_any = False
+        self._quiet = 0.0
+        self._workers_back: float | None = None
         self._awaited: set[str] = set()
         self._recovery_left = 0.0
         self._claims: list[tuple[Worker, link.Held]] = []
         self.hints: list[link.Made] = []  # results that the journal may have missed
         self._running: dict[Worker, list[int]] = {}
         self._roster_changed = False
+        self._attentive_at = self._patient_until = cluster.now
+        self._expected_back: dict[Worker, float] = {}  # until when
+        self._dismissed: deque[int] = deque(maxlen=REMEMBERED_PROCESSES)  # told to retire
         self._counted: dict[int, link.Health] = {}  # by process, across its incarnations
 
     def await_workers(self, names: list[str]) -> None:
@@ -96,6 +106,8 @@ class Membership:
         self._running[worker] = hello.running
         if not cluster.recovering:
             self._adopt_running()
+        if worker.process in self._dismissed:
+            self.retire(worker, "it was retiring when its link broke")
         self.health(worker, hello.health)
         return worker
 
@@ -144,12 +156,17 @@ class Membership:
 
     def retire(self, worker: Worker, reason: str) -> None:
         worker.retiring = True
+        if worker.process not in self._dismissed:
+            self._dismissed.append(worker.process)
         self._cluster.retiring[worker] = None
         self._cluster.note("retire", None, worker, reason)
         self._cluster.tell(worker, link.Recall(list(worker.assigned)))
         self.reconsider(worker)
 
     def reinstate(self, worker: Worker) -> None:
+        if worker.process in self._dismissed:
+            self._dismissed.remove(worker.process)
+        worker = self._cluster.incarnation(worker)
         if worker.alive and not worker.health.draining:
             worker.retiring = False
             self._cluster.retiring.pop(worker, None)
@@ -157,9 +174,28 @@ class Membership:
 
     def reconsider(self, worker: Worker) -> None:
         is_open = worker.alive and not worker.retiring and not worker.health.paused
-        if is_open != worker.open:
-            worker.open = is_open
-            (self._placement.opened if is_open else self._placement.closed)(worker)
+        was_open, worker.open = worker.open, is_open
+        if not is_open:
+            self._placement.closed(worker)
+        elif not was_open:
+            self._placement.opened(worker)
+
+    def link_closed(self, worker: Worker) -> None:
+        """Its results are lost at once, unless it is likely to be back with them."""
+        now = self._cluster.now
+        self._attend()
+        half_retired = worker.retiring and worker.held and not worker.health.draining
+        if worker.alive and (half_retired or now < self._patient_until):
+            self._expected_back[worker] = now + self._cluster.settings.worker_timeout
+        else:
+            self.leave(worker, "its connection closed")
+
+    def _attend(self) -> None:
+        """Workers hang up on a scheduler that has long been stalled or cut off, and call again."""
+        now, timeout = self._cluster.now, self._cluster.settings.worker_timeout
+        if now - self._attentive_at > 2 * timeout and self._cluster.workers:
+            self._patient_until = now + timeout
+        self._attentive_at = now
 
     def leave(self, worker: Worker, reason: str) -> None:
         if worker.alive:
@@ -171,10 +207,16 @@ class Membership:
 
     def tick(self, elapsed: float) -> None:
         cluster = self._cluster
-        if self.heard_any:
-            self.listening += elapsed
-            self.heard_any = False
+        if self.heard_any or not cluster.workers:
+            self._attend()
+        for worker in [w for w, until in self._expected_back.items() if until < cluster.now]:
+            del self._expected_back[worker]
+            self.leave(worker, "its connection closed")
         timeout = cluster.settings.worker_timeout
+        self._quiet = 0.0 if self.heard_any else self._quiet + elapsed
+        self.heard_any = False
+        if self._quiet < min(2 * HEARTBEAT_SECONDS, timeout / 4):
+            self.listening += elapsed
         for worker in [w for w in cluster.workers.values() if w.heard < self.listening - timeout]:
             self.leave(worker, f"silent for {timeout:g} s")
         if cluster.recovering:
@@ -222,6 +264,12 @@ class Membership:
     def end_recovery_if_ready(self) -> None:
         cluster, lifecycle = self._cluster, self._lifecycle
         if not cluster.recovering or (self._awaited and self._recovery_left > 0):
+            return
+        # Clients are about to resend what never reached the disk, and its results must be kept.
+        self._workers_back = self._workers_back or cluster.now
+        settled = cluster.now - RESEND_SECONDS
+        back = all(each.connected and each.joined < settled for each in cluster.sessions.values())
+        if not back and cluster.now - self._workers_back < CLIENT_WAIT_SECONDS:
             return
         cluster.recovering = False
         surviving = [(held.key, held.checksum, held.basis) for w, held in self._claims if w.alive]

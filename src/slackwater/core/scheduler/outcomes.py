@@ -12,7 +12,7 @@ from slackwater.core.scheduler.history import History
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.placement import Placement
-from slackwater.core.scheduler.records import DONE, RUNNING, WAITING, Task, Worker
+from slackwater.core.scheduler.records import DONE, RUNNING, WAITING, Group, Task, Worker
 from slackwater.limits import STALL_SECONDS
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure
@@ -41,7 +41,7 @@ class Outcomes:
         self._arbiter = arbiter
         self._changed = manager.changed
         self._recent = history.recent
-        self._roomless: dict[Task, float] = {}  # since when
+        self._roomless: dict[Group, tuple[float, float]] = {}  # first and latest refusal
         self._unreachable: dict[tuple[Worker, int], tuple[float, float]] = {}  # first, latest
         self._full_for = 0.0
 
@@ -64,6 +64,7 @@ class Outcomes:
             return
         group = task.group
         group.learn(done.seconds, done.size)
+        self._roomless.pop(group, None)
         if done.scratch or done.writes_inputs:
             group.scratch = max(group.scratch, done.scratch)
             group.writes_inputs |= done.writes_inputs
@@ -139,7 +140,8 @@ class Outcomes:
     def tick(self, elapsed: float) -> None:
         """Fails the largest user's work once the whole cluster has been out of room for long."""
         cluster = self._cluster
-        self._roomless = {t: at for t, at in self._roomless.items() if WAITING <= t.state < DONE}
+        lately = cluster.now - cluster.settings.full_timeout
+        self._roomless = {group: at for group, at in self._roomless.items() if at[1] > lately}
         recently = cluster.now - UNREACHABLE_SECONDS - STALL_SECONDS
         self._unreachable = {k: t for k, t in self._unreachable.items() if t[1] > recently}
         workers = cluster.workers.values()
@@ -160,8 +162,11 @@ class Outcomes:
                 self._lifecycle.fail(task, Failure(Cause.NO_ROOM, reason))
 
     def _roomless_for_long(self, task: Task) -> bool:
+        """Tasks of one group share a clock, so that they don't each wait their turn to fail."""
         now = self._cluster.now
-        return now - self._roomless.setdefault(task, now) > self._cluster.settings.full_timeout
+        first, _ = self._roomless.get(task.group, (now, now))
+        self._roomless[task.group] = first, now
+        return now - first > self._cluster.settings.full_timeout
 
     def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
         options = task.options or Options()
@@ -171,7 +176,8 @@ class Outcomes:
             strict = options.workers and not options.allow_other_workers
             cluster = self._cluster
             pool = cluster.find_workers(options.workers) if strict else cluster.workers.values()
-            larger = [each.name for each in pool if each.memory_limit > worker.memory_limit]
+            usable = (each for each in pool if not (each.retiring or each.health.out_of_room))
+            larger = [each.name for each in usable if each.memory_limit > worker.memory_limit]
             task.options = replace(options, workers=larger, allow_other_workers=not strict)
             return bool(larger)
         task.options = replace(options, retries=options.retries - 1)

@@ -66,12 +66,14 @@ class Placement:
         self.hungry[worker] = None
         if worker not in self._rotation:
             self._rotation.append(worker)
-        parked, self._parked = self._parked, []
+        parked, self._parked = dict.fromkeys(self._parked), []
         self.place([task for task in parked if task.state == QUEUED and task.worker is None])
 
     def closed(self, worker: Worker) -> None:
-        """A worker paused, began to retire or left, so its backlog goes elsewhere."""
+        """A worker takes no work. Unless that will soon pass, its backlog goes elsewhere."""
         self.idle.pop(worker, None)
+        if worker.worth_waiting_for:
+            return  # idle workers may steal from it; full ones would only spill to take its inputs
         backlog, worker.backlog = worker.backlog, {}
         for orders in backlog.values():
             for order in orders:
@@ -188,7 +190,8 @@ class Placement:
                     return
         if worker is None and largest is not None and largest.size > NEGLIGIBLE:
             worker = self._home(task, largest)
-        if (options is not None and options.urgent) or self._is_owed_a_turn(session):
+        urgent = (options is not None and options.urgent) or self._is_owed_a_turn(session)
+        if urgent and (worker is None or worker.open):
             worker = worker or (None if self.idle else self._soonest_free(task))
             if worker is not None:
                 worker.due += task.group.seconds
@@ -224,7 +227,7 @@ class Placement:
                 (worker,) = local
             else:
                 worker = max(local, key=lambda each: (each.open, local[each], -each.queued))
-        if not worker.open:
+        if not worker.worth_waiting_for:
             return None
         if self.idle and self._by_memory and worker.load > FILLING:
             freed = sum(dep.size for dep in task.deps if dep.refs == 1)

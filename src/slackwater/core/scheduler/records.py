@@ -133,6 +133,7 @@ class Session:
     user: str
     seq: int = 0
     connected: bool = False
+    joined: float = 0.0
     absent: float = 0.0  # seconds since it was last connected
     outbox: list[ToClient] = field(default_factory=list)
     held: dict[int, Task] = field(default_factory=dict)
@@ -180,6 +181,11 @@ class Worker:
     def load(self) -> float:
         """The share of its room for results that is taken or promised."""
         return (self.in_memory + self.asked_bytes) / (self.health.room or self.memory_limit)
+
+    @property
+    def worth_waiting_for(self) -> bool:
+        """Open, or paused only until its disk catches up."""
+        return self.alive and not self.retiring and not self.health.out_of_room
 
     @property
     def queued(self) -> int:

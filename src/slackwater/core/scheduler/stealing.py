@@ -59,7 +59,7 @@ class Stealing:
     def _victims(self) -> _Victims:
         loaded, victims = self._placement.loaded, []
         for index, worker in enumerate(list(loaded)):
-            if worker.alive and (surplus := worker.queued - worker.slots) > 0:
+            if worker.alive and (surplus := worker.queued - worker.slots * worker.open) > 0:
                 victims.append((-surplus // worker.slots, index, worker))
             else:
                 del loaded[worker]
