@@ -1,0 +1,144 @@
+"""Spill storms, floods of fetches, and workers that pause."""
+
+import numpy as np
+import pytest
+from scenarios.stage import GB, Stage, make, on
+
+from slackwater import wait
+from slackwater.limits import MIB
+from slackwater.sim import Habits, workloads
+
+
+def test_a_value_in_use_is_neither_spilled_nor_held_twice():
+    """dask/distributed#3756"""
+    stage = Stage(11, cap=6 * GB)
+    store = stage.workers["w0"].machine.store
+
+    def program(client):
+        table = yield from make(client, "w0", 2 * GB)
+        offset = store.copies[table.key].offset
+        readers = [client.task("read", [table], options=on(name)) for name in stage.names[1:]]
+        parts = [client.task("part", [table], 100 * MIB, 0.2, options=on("w0")) for _ in range(80)]
+        client.submit(readers + parts, readers + parts)
+        while parts[-1].key not in client.ended:
+            assert store.copies[table.key].offset == offset
+            yield from client.sleep(0.1)
+        yield from client.wait(readers)
+
+    stage.play(program)
+    assert 0 < store.spilled < 8 * GB
+    assert store.read_back == 0
+
+
+def test_small_results_that_outrun_the_disk_tenfold_stay_under_the_cap():
+    """dask/distributed#6110"""
+    stage = Stage(1, disk_rate=10 * MIB)
+
+    def program(client):
+        tasks = [client.task("part", size=MIB // 4, seconds=0.0025) for _ in range(2000)]
+        yield from workloads.persist(client, tasks)
+
+    stage.play(program)
+    worker = stage.workers["w0"]
+    assert worker.watch.peak <= 256 * MIB < worker.machine.store.spilled < 500 * MIB
+
+
+def test_spilling_2_gb_at_20_mb_a_second_slows_tasks_without_a_pause():
+    """dask/distributed#4424"""
+    stage = Stage(2, disk_rate=20e6)
+
+    def program(client):
+        tasks = [client.task("part", size=8 * MIB, options=on("w0")) for _ in range(300)]
+        yield from workloads.persist(client, tasks)
+
+    stage.play(program)
+    assert stage.totals.bytes_spilled > 2 * GB
+    assert stage.totals.workers_lost == stage.totals.paused_seconds == 0
+
+
+def test_fifty_fetches_of_500_mb_never_overfill_a_10_gb_worker():
+    """dask/distributed#6208"""
+    stage = Stage(11, cap=10 * GB)
+
+    def program(client):
+        sources = stage.names[1:] * 5
+        data = [client.task("part", size=GB // 2, options=on(name)) for name in sources]
+        yield from workloads.persist(client, data)
+        readers = [client.task("read", [part], options=on("w0")) for part in data]
+        yield from workloads.compute(client, readers)
+
+    stage.play(program)
+    assert stage.totals.bytes_copied == 25 * GB
+    assert stage.workers["w0"].watch.peak <= 10 * GB
+    assert stage.totals.bytes_spilled == 0  # they are dropped, since their makers have them
+
+
+@pytest.mark.parametrize("leaking", [1, 4])
+def test_work_goes_on_after_a_leak_of_85_percent(leaking):
+    """dask/distributed#5999"""
+    stage = Stage(4)
+
+    def program(client):
+        leak = Habits(leak=int(0.85 * 256 * MIB) - 27 * MIB)
+        leaks = [client.task("leak", habits=leak, options=on(n)) for n in stage.names[:leaking]]
+        yield from workloads.compute(client, leaks)
+        tasks = [client.task("part", size=8 * MIB, habits=Habits(60 * MIB)) for _ in range(40)]
+        started = stage.clock.now
+        yield from workloads.persist(client, tasks)
+        assert not any(client.ended.values())
+        assert stage.clock.now - started < 10.0
+        assert all(worker.open for worker in stage.cluster.workers.values())
+
+    stage.play(program)
+
+
+@pytest.mark.parametrize("host", ["", "shared"])
+def test_every_node_spilling_at_once_to_slow_disks_keeps_tasks_finishing(host):
+    stage = Stage(8, host=host, disk_rate=5e6)
+    client = stage.add_client(workloads.kept)
+    longest_wait = (8 if host else 1) * 32 * MIB / 5e6  # for the writes that are already queued
+    while client.alive:
+        before = stage.work.finishes
+        assert stage.run_until(
+            lambda before=before: stage.work.finishes > before or not client.alive, longest_wait
+        )
+    stage.settle()  # no worker is still paused
+    assert 0 < stage.totals.bytes_spilled < 8 * 300 * MIB * 0.55
+
+
+def test_a_storm_spills_nothing_while_the_cluster_has_room():
+    stage = Stage(16)
+    stage.play(workloads.storm)
+    assert stage.totals.bytes_spilled == 0
+
+
+def test_a_worker_that_must_overfill_sends_results_to_idle_ones():
+    stage = Stage(8)
+    stage.play(workloads.lopsided)
+    assert stage.totals.bytes_spilled < 32 * MIB  # of the 440 MiB that don't fit
+
+
+@pytest.mark.parametrize(
+    ("program", "most_read_back"),
+    [
+        (workloads.scans, 8 * 130),  # plain LRU reads all 260 MiB in every pass
+        (workloads.slow_scans, 6 * 130),
+        (workloads.replaced, 200),  # the old set must not stay while the new is read 8 times
+        (workloads.kept, 135),
+    ],
+)
+def test_eviction_keeps_what_is_needed_soonest(program, most_read_back):
+    stage = Stage(1)
+    stage.play(program)
+    assert 0 < stage.totals.bytes_read_back < most_read_back * MIB
+
+
+def test_views_of_one_array_are_each_charged_in_full(client):
+    """dask/distributed#5868. On real processes, since sizes come from serialising."""
+    whole = client.submit(np.arange, MIB)
+    views = client.map(lambda array, start: array[start:], [whole] * 100, range(100))
+    wait(views)
+    assert client.gather(client.map(lambda view: view[0], views)) == list(range(100))
+    for worker in client._workers().values():
+        assert worker["peak"] <= worker["memory_limit"]
+    assert sum(worker["spilled"] for worker in client._workers().values()) > 0

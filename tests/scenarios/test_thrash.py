@@ -1,0 +1,110 @@
+"""Copies that are made, dropped and made again; and hot keys."""
+
+from collections import Counter
+from functools import partial
+from math import log2
+
+from scenarios.stage import GB, SPARSE, Stage, make, on
+
+from slackwater.core.replicas.transfers import RECEIVERS
+from slackwater.limits import MIB
+from slackwater.policy import Add, Policy
+from slackwater.sim import workloads
+
+
+def test_two_hot_keys_reach_each_worker_once_across_waves():
+    """dask/distributed#6056"""
+    stage = Stage(8)
+    stage.play(partial(workloads.waves, tables=2))
+    arrivals = Counter((each.worker, each.key) for each in stage.attempts)
+    assert list(arrivals.values()) == [1] * 2 * 7
+
+
+class SecondCopy(Policy):
+    """Prefers another worker every cycle, as if their memory kept changing."""
+
+    def __init__(self):
+        self.cycles = 0
+
+    def suggest(self, view):
+        self.cycles += 1
+        first, *others = view.nodes()
+        for result in first.results():
+            if result.copies + result.coming < 2:
+                yield Add(result, others[self.cycles % len(others)], "it needs two copies")
+
+
+def test_a_copy_that_takes_many_cycles_is_made_once():
+    """dask/distributed#5759"""
+    stage = Stage(4, policy=SecondCopy(), link_rate=10e6)
+
+    def program(client):
+        table = yield from make(client, "w0")
+        yield from client.sleep(10.0)
+        assert len(stage.holders(table)) == 2
+
+    stage.play(program)
+    (attempt,) = stage.attempts
+    assert attempt.time > 10 * stage.settings.policy_interval
+
+
+def test_a_quiet_hot_key_gives_up_its_memory_only_when_it_is_needed():
+    stage = Stage(8, host="one")
+
+    def program(client):
+        table = yield from make(client, "w0", 96 * MIB)
+        queries = [client.task("query", [table], seconds=0.05) for _ in range(256)]
+        yield from workloads.compute(client, queries)
+        yield from client.sleep(30.0)
+        assert len(stage.holders(table)) == 8
+        yield from workloads.scan(client, (yield from workloads.parts(client, 140)))
+        assert len(stage.holders(table)) <= 2
+
+    stage.play(program)
+    assert stage.totals.bytes_spilled <= 2 * 96 * MIB
+
+
+def test_hot_keys_that_do_not_all_fit_move_far_less_than_once_a_task():
+    stage = Stage(4)
+    stage.play(workloads.hot_keys)
+    moved = stage.totals.bytes_copied + stage.totals.bytes_read_back
+    assert moved < 0.25 * stage.totals.tasks_finished * 32 * MIB
+
+
+def test_a_broadcast_to_2000_workers_is_a_bounded_tree_that_outlives_a_relay():
+    """ray-project/ray#2945"""
+    stage = Stage(2000, cap=16 * GB, pace=SPARSE)
+    one_copy = 2 * GB / stage.host("w0").outward.rate
+
+    def program(client):
+        table = yield from make(client, "w0", 2 * GB)
+        tasks = [client.task("read", [table], seconds=30.0) for _ in stage.names]
+        client.submit(tasks, tasks)
+        relay, started = None, stage.clock.now
+        while len(stage.holders(table)) < 1999:
+            yield from client.sleep(0.5)
+            workers = stage.cluster.workers.values()
+            assert max(worker.sending for worker in workers) <= RECEIVERS + 1  # a retry may join
+            if relay is None and len(stage.holders(table)) > 8:
+                relay = next(w for w in workers if w.sending and w.name != "w0")
+                stage.cause.crash(relay.name)
+        assert stage.clock.now - started < 2 * log2(2000) * one_copy
+        assert table.runs == 1
+
+    stage.play(program)
+    assert sum(each.intact for each in stage.attempts) == 1999
+
+
+def test_a_returning_hot_key_is_read_from_disk_when_links_are_slow():
+    stage = Stage(3, link_rate=50e6, disk_rate=2e9)
+
+    def program(client):
+        tables = []
+        for _ in range(3):
+            tables.append((yield from make(client, "w0", 80 * MIB)))
+        for table in tables * 6:
+            queries = [client.task("query", [table], options=on("w1")) for _ in range(64)]
+            yield from workloads.compute(client, queries)
+
+    stage.play(program)
+    assert max(Counter((each.worker, each.key) for each in stage.attempts).values()) <= 2
