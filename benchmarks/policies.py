@@ -1,8 +1,12 @@
-"""Eager drops, written as a user's policies, to measure against the built-in drops on demand.
+"""The other sides of the built-in policies' trade-offs, written as a user's policies.
 
 PYTHONPATH=benchmarks SLACKWATER_POLICIES=default,policies:WhenDemandEnds slackwater bench waves
 """
 
+from copy import copy
+from math import inf
+
+from slackwater.core.replicas.policies import Relieve
 from slackwater.policy import Drop, Policy
 
 
@@ -24,3 +28,12 @@ class WhenDemandEnds(Policy):
             if not result.waiters:
                 for node in list(result.holders())[1:]:
                     yield Drop(result, node, "no task waits for it")
+
+
+class AlwaysMove(Relieve):
+    """Moves results to idle nodes however slow the links are."""
+
+    def suggest(self, view):
+        view = copy(view)
+        view.network_rate = inf
+        return super().suggest(view)

@@ -7,10 +7,9 @@ import sys
 from multiprocessing import Pool
 from statistics import median
 
-from policies import WhenDemandEnds, WhenUnused
+from policies import AlwaysMove, WhenDemandEnds, WhenUnused
 
 from slackwater.core.replicas.policies import BUILT_IN
-from slackwater.core.worker.eviction import Eviction
 from slackwater.limits import MIB
 from slackwater.sim import World, workloads
 
@@ -19,11 +18,11 @@ SEEDS = range(3)
 ALL = [*BUILT_IN]
 SIDES = {
     "default": ALL,
-    "plain LRU": ALL,
     "never drop": [name for name in ALL if name != "drop"],
     "when unused": [*ALL, WhenUnused],
     "when demand ends": [*ALL, WhenDemandEnds],
     "never move": [name for name in ALL if name != "relieve"],
+    "always move": [*(name for name in ALL if name != "relieve"), AlwaysMove],
 }
 USUAL = [(500, 1250)]  # MB/s of each disk and each link
 TRADEOFFS = {
@@ -34,12 +33,12 @@ TRADEOFFS = {
     ),
     "eviction": (
         ["scans", "slow_scans", "replaced", "kept", "hot_keys"],
-        ["default", "plain LRU"],
+        ["default"],
         [*USUAL, (50, 1250)],
     ),
     "moving": (
         ["storm", "lopsided"],
-        ["default", "never move"],
+        ["default", "never move", "always move"],
         [(50, 100), (50, 1250), (500, 100), *USUAL, (2000, 100), (2000, 1250)],
     ),
 }
@@ -51,8 +50,7 @@ def measure(workload, side, disk, link, seed):
 
     world = World(seed, policies=policies, disk_rate=disk * 1e6, link_rate=link * 1e6)
     for index in range(NODES):
-        worker = world.add_worker(f"w{index}")
-        worker.machine.store.eviction = Eviction(use_hints=side != "plain LRU")
+        world.add_worker(f"w{index}")
     world.run_for(1.0)
     world.add_client(getattr(workloads, workload))
     world.run(within=3000.0)

@@ -38,8 +38,7 @@ class _Share:
 class Eviction:
     """Takes from the session that keeps the most here."""
 
-    def __init__(self, use_hints: bool = True) -> None:
-        self._use_hints = use_hints
+    def __init__(self) -> None:
         self._shares: dict[int, _Share] = {}
         self._now = 0.0
 
@@ -73,7 +72,7 @@ class Eviction:
         while (victim := next(iter(copies.values()))).lives:
             victim.lives -= 1
             copies.move_to_end(victim.key)
-        if self._use_hints and not victim.hot and not share.is_stale(victim, now):
+        if not victim.hot and not share.is_stale(victim, now):
             newest = next(reversed(copies.values()))
             if not newest.hot and _distance(newest) > _distance(victim):
                 victim = newest
