@@ -37,9 +37,9 @@ TRADEOFFS = {
         [*USUAL, (50, 1250)],
     ),
     "moving": (
-        ["storm", "lopsided"],
+        ["storm", "lopsided", "tied"],
         ["default", "never move", "always move"],
-        [(50, 100), (50, 1250), (500, 100), *USUAL, (2000, 100), (2000, 1250)],
+        [(50, 100), (50, 1250), *USUAL, (500, 100), (2000, 20)],
     ),
 }
 

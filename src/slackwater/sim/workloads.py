@@ -105,15 +105,26 @@ def kept(client: Client) -> Wait[None]:
     yield from client.collect(reports)
 
 
-def lopsided(client: Client) -> Wait[None]:
-    """One node in four is made to produce more than it holds. Then any node may read it all."""
-    names = list(client.world.workers)[::4]
+def _overfill(client: Client) -> Wait[list[Task]]:
     data = [
         client.task("part", size=4 * MIB, seconds=PACE, options=Options(workers=[name]))
-        for name in names
+        for name in list(client.world.workers)[::4]
         for _ in range(100)
     ]
-    yield from scan(client, (yield from persist(client, data)), times=2)
+    return (yield from persist(client, data))
+
+
+def lopsided(client: Client) -> Wait[None]:
+    """One node in four is made to produce more than it holds. Then any node may read it all."""
+    yield from scan(client, (yield from _overfill(client)), times=2)
+
+
+def tied(client: Client) -> Wait[None]:
+    """The same, but only the node that made a part may read it."""
+    data = yield from _overfill(client)
+    for _ in range(2):
+        scans = [client.task("scan", [each], seconds=PACE, options=each.options) for each in data]
+        yield from compute(client, scans)
 
 
 def quiet_table(client: Client) -> Wait[None]:
