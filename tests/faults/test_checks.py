@@ -76,6 +76,21 @@ def test_two_holders_that_vouch_for_each_other():
     assert story.broken() == ["last-copy"]
 
 
+@pytest.mark.parametrize(("state", "expected"), [("old", []), ("empty", ["last-copy"])])
+def test_only_an_old_state_folder_may_discard_what_came_after_it(state, expected):
+    story, successor = Story(), Link(3, "a", "t")
+    story.record.injected.append(
+        Injected(Fault(0, "restart-stale", "s", state, 1), 0, story.now + 0.1)
+    )
+    story.a.ended = story.now + 0.1
+    client = Link(4, "c0", "t")
+    story.say(client, clients.ClientHello(1, "user"))
+    story.tell(client, clients.ClientWelcome(2, 1, []))
+    story.say(successor, workers.Fetched(SOURCE, 2, 77))
+    story.tell(successor, workers.Free([(SOURCE, 2)]))
+    assert story.broken() == expected
+
+
 def test_running_what_a_worker_holds():
     story = Story()
     story.now += 2
