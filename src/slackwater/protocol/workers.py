@@ -152,6 +152,7 @@ class Run(Message):
     writes_inputs: bool
     next_use: int  # the last task known to want the result, or 0, as a hint for eviction
     urgent: bool = False
+    overflow: float = 0.0  # the share of results like this one that are not going to fit in memory
     bulk: int = 0  # the memory that this message takes to handle, if that must be reserved
     outline: bool = False  # payload and inputs are left out, until the worker sends Describe
 

@@ -2,10 +2,17 @@
 
 from __future__ import annotations
 
+import ctypes
 import mmap
 import os
+from concurrent.futures import Future, ThreadPoolExecutor
 
+from slackwater.limits import MIB
 from slackwater.runtime.measures import ARENA_NAME
+
+WARM_BYTES = 16 * MIB
+WARMERS = 4
+_POPULATE_WRITE = 23  # Linux 5.14; an older kernel refuses it, which only costs speed
 
 
 class Arena:
@@ -17,6 +24,11 @@ class Arena:
         os.ftruncate(self.descriptor, span)
         self._map = mmap.mmap(self.descriptor, span)
         self._view = memoryview(self._map)
+        self._address = ctypes.addressof(ctypes.c_char.from_buffer(self._map))
+        self._madvise = ctypes.CDLL(None).madvise  # `mmap.madvise` would hold the GIL
+        self._madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+        self._warmers = ThreadPoolExecutor(WARMERS, "warmer")
+        self._warming: list[tuple[int, Future[int]]] = []
 
     @property
     def resident(self) -> int:
@@ -26,4 +38,18 @@ class Arena:
         return self._view[offset : offset + size]
 
     def punch(self, offset: int, size: int) -> None:
+        # Warming that is still under way must not bring these pages back.
+        for start, work in self._warming:
+            if start < offset + size and offset < start + WARM_BYTES and not work.cancel():
+                work.result()
         self._map.madvise(mmap.MADV_REMOVE, offset, size)
+
+    def warm(self, offset: int, size: int) -> None:
+        """Has a large range's pages made on several cores, ahead of whoever is filling it.
+
+        Making pages costs several times what copying into them does.
+        """
+        self._warming = [each for each in self._warming if not each[1].done()]
+        for start in range(offset, offset + size - WARM_BYTES + 1, WARM_BYTES):
+            arguments = self._address + start, WARM_BYTES, _POPULATE_WRITE
+            self._warming.append((start, self._warmers.submit(self._madvise, *arguments)))

@@ -22,6 +22,7 @@ import xxhash
 
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
+from slackwater.deploy.machine import is_in_memory
 from slackwater.limits import KIB, MIB, PAGE
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
@@ -33,19 +34,11 @@ BATCH_COPIES = 256
 BATCH_BYTES = MIB
 BOUNCE_BYTES = 512 * KIB
 BOUNCE_BUFFERS = 3  # peers served from disk at once
-_MEMORY_FILESYSTEMS = ("tmpfs", "ramfs", "devtmpfs")
 _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, which `os` does not offer
 
 
 class Damaged(OSError):
     pass
-
-
-def _filesystem(folder: Path) -> str:
-    device = folder.stat().st_dev
-    number = f"{os.major(device)}:{os.minor(device)}"
-    mounts = (line.split() for line in Path("/proc/self/mountinfo").read_text().splitlines())
-    return next((each[each.index("-") + 1] for each in mounts if each[2] == number), "")
 
 
 def _claim(folder: Path) -> tuple[Path, int]:
@@ -83,10 +76,8 @@ class SpillFile:
         place = Path(folder).expanduser().absolute()
         try:
             place.mkdir(mode=0o700, parents=True, exist_ok=True)
-            if (kind := _filesystem(place)) in _MEMORY_FILESYSTEMS:
-                raise StartError(
-                    f"the spill folder {place} is on {kind}, which is memory, not disk"
-                )
+            if is_in_memory(place):
+                raise StartError(f"the spill folder {place} is on tmpfs, which is memory, not disk")
             self.path, self.descriptor = _claim(place)
         except OSError as error:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None

@@ -288,6 +288,8 @@ class Worker:
                 self._peers.fetch(effect.copy, effect.address)
             case effects.Punch():
                 (self._spill if effect.on_disk else self._arena).punch(effect.offset, effect.size)
+            case effects.Warm():
+                self._arena.warm(effect.offset, effect.size)
             case effects.Fill():
                 self._arena.view(effect.offset, len(effect.data))[:] = effect.data
             case effects.Respawn():
@@ -308,7 +310,10 @@ class Worker:
                 report(copy, outcome)
             self._step()
 
-        soon = self._loop.call_soon_threadsafe
+        def soon(callback: Callable[[Future[Any]], None], work: Future[Any]) -> None:
+            with contextlib.suppress(RuntimeError):  # the worker has stopped meanwhile
+                self._loop.call_soon_threadsafe(callback, work)
+
         for batch in batches(copies):
             start(batch).add_done_callback(partial(soon, partial(finished, batch)))
 

@@ -17,18 +17,6 @@ TRACKED_LARGEST = 64
 ASSUMED_NETWORK_RATE = 250e6
 
 
-def _count_in_memory(task: Task, worker: Worker, change: int) -> None:
-    group = task.group
-    job = group.job
-    worker.in_memory += change
-    group.in_memory += change
-    job.in_memory += change
-    if group.in_memory > group.report.peak_bytes:
-        group.report.peak_bytes = group.in_memory
-    if job.in_memory > job.peak:
-        job.peak = job.in_memory
-
-
 class Cluster:
     def __init__(self, settings: SchedulerSettings, now: float) -> None:
         self.settings = settings
@@ -40,6 +28,8 @@ class Cluster:
         self.hosts: Counter[str] = Counter()
         self.retiring: dict[Worker, None] = {}
         self.slots = 0
+        self.in_memory = 0  # bytes of results, on all workers
+        self.room = 0  # for them, as of the last policy cycle; 0 with policies off
         self.sessions: dict[int, Session] = {}
         self.jobs: dict[str, Job] = {}
         self.hot: dict[int, Task] = {}
@@ -99,7 +89,7 @@ class Cluster:
         if worker not in task.holders:
             worker.held[task.key] = task
             task.group.job.held += task.size
-            _count_in_memory(task, worker, task.size)
+            self._count_in_memory(task, worker, task.size)
         task.holders[worker] = copy
 
     def strike(self, task: Task, worker: Worker) -> None:
@@ -111,7 +101,7 @@ class Cluster:
         if key in worker.on_disk:
             worker.on_disk.remove(key)
         else:
-            _count_in_memory(task, worker, -size)
+            self._count_in_memory(task, worker, -size)
         task.group.job.held -= size
         if not task.holders:
             task.holders = None
@@ -126,14 +116,26 @@ class Cluster:
     def spilled(self, task: Task, worker: Worker, on_disk: bool) -> None:
         if on_disk and task.key not in worker.on_disk:
             worker.on_disk.add(task.key)
-            _count_in_memory(task, worker, -task.size)
+            self._count_in_memory(task, worker, -task.size)
         elif not on_disk and task.key in worker.on_disk:
             worker.on_disk.remove(task.key)
-            _count_in_memory(task, worker, task.size)
+            self._count_in_memory(task, worker, task.size)
 
     def mark_hot(self, task: Task) -> None:
         task.hot = True
         self.hot[task.key] = task
+
+    def _count_in_memory(self, task: Task, worker: Worker, change: int) -> None:
+        group = task.group
+        job = group.job
+        self.in_memory += change
+        worker.in_memory += change
+        group.in_memory += change
+        job.in_memory += change
+        if group.in_memory > group.report.peak_bytes:
+            group.report.peak_bytes = group.in_memory
+        if job.in_memory > job.peak:
+            job.peak = job.in_memory
 
     def _track_large(self, task: Task) -> None:
         self.largest[task.key] = task

@@ -189,6 +189,7 @@ class Intake:
                 task.data = spec.payload if task.size <= INLINE_BYTES else None
                 job.finished += spec.steps
             group.live += 1
+            group.last_key = spec.key
             job.received += spec.steps
             added.append(task)
         batch.live = len(added)

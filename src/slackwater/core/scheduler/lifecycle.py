@@ -92,6 +92,7 @@ class Lifecycle:
         while stack:
             task = stack.pop()
             task.unchecked = len(task.deps)
+            task.group.active += 1
             task.group.job.active += 1
             queue.append(task)
             for dep in task.deps:
@@ -189,6 +190,7 @@ class Lifecycle:
             self._placement.stop(task)
         task.worker = None
         job = task.group.job
+        task.group.active -= 1
         job.active -= 1
         if not job.active:
             job.ended = self._cluster.now

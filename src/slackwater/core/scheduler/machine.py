@@ -223,6 +223,8 @@ class SchedulerMachine:
         rates = (worker.health.network_rate for worker in cluster.workers.values())
         if measured := list(islice(filter(None, rates), 64)):
             cluster.network_rate = median(measured)
+        if self.manager.policies:
+            cluster.room = sum(worker.health.room for worker in cluster.workers.values())
         self.manager.cycle()
         for session in [each for each in cluster.sessions.values() if not each.connected]:
             session.absent += elapsed

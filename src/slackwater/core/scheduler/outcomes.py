@@ -150,11 +150,12 @@ class Outcomes:
         stuck = self._placement.stuck_on_full_workers()
         if self._full_for > cluster.settings.full_timeout:
             self._full_for = cluster.settings.full_timeout - 2
-            jobs = [job for job in cluster.jobs.values() if job.active]
+            ready = [task for task in cluster.tasks.values() if WAITING < task.state <= RUNNING]
+            jobs = dict.fromkeys(task.group.job for task in ready)
             largest = max(jobs, key=lambda job: job.held, default=None)
             reason = f"every worker is out of room: {next(iter(workers)).health.paused}"
-            for task in list(cluster.tasks.values()) if largest else ():
-                if task.group.job is largest and WAITING < task.state <= RUNNING:
+            for task in ready:
+                if task.group.job is largest:
                     self._lifecycle.fail(task, Failure(Cause.NO_ROOM, reason))
         for task in stuck:
             if self._roomless_for_long(task):

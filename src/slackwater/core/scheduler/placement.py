@@ -377,7 +377,7 @@ class Placement:
         return None
 
     def _send(self, task: Task, worker: Worker, urgent: bool) -> None:
-        if (run := first_run(task, urgent)) is None:
+        if (run := first_run(task, urgent, self._cluster)) is None:
             self.requeue(task)
             return
         self.assign(task, worker)

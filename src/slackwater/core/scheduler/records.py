@@ -82,6 +82,8 @@ class Group:
     session: Session
     report: GroupReport
     live: int = 0
+    active: int = 0  # waiting, queued or running
+    last_key: int = 0
     in_memory: int = 0
     seconds: float = UNKNOWN_SECONDS
     depth: int = 2  # how many a slot is sent ahead

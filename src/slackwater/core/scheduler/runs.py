@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.records import DONE, Task
 from slackwater.limits import KIB, MIB
 from slackwater.protocol.workers import Input, Recall, Run
@@ -9,15 +10,19 @@ from slackwater.protocol.workers import Input, Recall, Run
 MOST_UNRESERVED = 256 * KIB  # of a worker's memory, for each task in its queue
 MOST_INLINE_BYTES = 16 * MIB  # of tiny inputs that travel with one task
 INLINE_BOOKKEEPING, STORED_BOOKKEEPING = 400, 1024  # bytes of heap for each input
+LEAST_FORECAST = 64 * KIB
+FILLED = 0.8  # of today's room, since the tasks that take those results will need some too
 COPIES = 3  # of a message's bytes at once: decoded, encoded for the task process, and unsent
 
 
-def first_run(task: Task, urgent: bool) -> Run | None:
+def first_run(task: Task, urgent: bool, cluster: Cluster) -> Run | None:
     """None if an input has been lost."""
     inputs, bulk = _inputs(task)
     if inputs is None:
         return None
     run = _run(task, inputs, urgent)
+    if task.group.size >= LEAST_FORECAST and cluster.room:
+        run.overflow = _overflow(task, run.next_use, cluster)
     if bulk > MOST_UNRESERVED:
         run.payload, run.inputs, run.bulk, run.outline = b"", [], bulk, True
     return run
@@ -30,6 +35,16 @@ def describe(task: Task) -> Run | Recall:
     run = _run(task, inputs, urgent=True)
     run.bulk = bulk
     return run
+
+
+def _overflow(task: Task, next_use: int, cluster: Cluster) -> float:
+    """The share of a group that must be spilled, if none is let go before the last is made."""
+    group = task.group
+    if next_use < group.last_key and not task.holds:
+        return 0.0
+    kept = group.in_memory + group.report.bytes_spilled + group.active * group.size
+    room = cluster.room - cluster.in_memory + group.in_memory
+    return min(1 - room * FILLED / kept, 1.0) if kept > room else 0.0
 
 
 def _inputs(task: Task) -> tuple[list[Input] | None, int]:

@@ -200,6 +200,7 @@ class Admission:
         ledger = self._ledger
         short = whole_pages(size) - ledger.available
         inputs = sum(copy.size for copy in slot.pinned)
+        slot.standing = slot.base  # its grant is about to come back, so nothing is spilled for it
         could_fit = size + inputs + slot.allowance < ledger.usable
         if short <= 0:
             slot.output = Copy(job.run.key, size, 0, offset=ledger.allocate(size))

@@ -59,6 +59,13 @@ class Punch(Struct, gc=False):
     on_disk: bool = False
 
 
+class Warm(Struct, gc=False):
+    """A large range of the arena is about to be filled."""
+
+    offset: int
+    size: int
+
+
 class Fill(Struct, gc=False):
     offset: int
     data: bytes
@@ -92,4 +99,4 @@ class Exit(Struct, gc=False):
     """The worker has been retired."""
 
 
-Effect = Tell | Respawn | Punch | Fill | Write | Read | Fetch | Install | Exit
+Effect = Tell | Respawn | Punch | Warm | Fill | Write | Read | Fetch | Install | Exit

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
-from slackwater.core.worker.effects import Effect, Punch
+from slackwater.core.worker.effects import Effect, Punch, Warm
 from slackwater.core.worker.extents import Extents
+from slackwater.limits import MIB
 
 # The arena's address space is sparse, and this much wider than the cap, so it never fragments.
 ARENA_SPAN = 64
+LEAST_WARMED = 256 * MIB
 
 
 class Ledger:
@@ -35,6 +37,8 @@ class Ledger:
         offset = self.arena.allocate(size)
         assert offset is not None, "the arena's address space is used up"
         self.settle()
+        if size >= LEAST_WARMED:
+            self._effects.append(Warm(offset, size))
         return offset
 
     def settle(self) -> None:

@@ -26,6 +26,7 @@ MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
 STUCK_SECONDS = 2.0  # waiting this long for memory, past `pause_at`, pauses the worker
 SHORTEST_PAUSE = 1.0
 ABANDONED_SECONDS = 0.5  # a shorter task may finish, which is cheaper than a new process
+QUIET_SECONDS = 3.0
 REST_SECONDS = 10.0  # an idle process then gives its caches back
 ACQUIRE_SECONDS = 10.0
 
@@ -188,7 +189,9 @@ class WorkerMachine:
                     self.slots.shrink(slot)
                 elif self.slots.is_bloated(slot):
                     self.slots.respawn(slot)
-        if store.disk.warm > store.disk.used and (not self.jobs or store.disk_error):
+        # Punching holds up reads of the same file, and peers may still be fetching from it.
+        quiet = not self.jobs and all(now - slot.started > QUIET_SECONDS for slot in self.slots.all)
+        if store.disk.warm > store.disk.used and (quiet or store.disk_error):
             store.trim_disk()
         if store.disk_error and not self.jobs and self._excess(self.settings.spill_at) <= 0:
             store.disk_error = ""  # no write is coming that could clear it
@@ -358,6 +361,8 @@ class WorkerMachine:
         self._leave(slot, result.usage, result.tainted)
         self._forget(job)
         self.store.add(copy)
+        if run.overflow:
+            self.store.write_ahead(copy, run.overflow)
         self._recent.append((run.key, copy.checksum, copy.basis))
         self.outbox.append(
             link.Done(

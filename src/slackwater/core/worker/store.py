@@ -41,6 +41,8 @@ class Store:
         self._outbox = outbox
         self._last_number = 0
         self._disk_retry = 0.0
+        self._ahead: dict[int, Copy] = {}  # written before their memory was needed
+        self._owed = 0.0
         self._offers: dict[int, tuple[Copy, float]] = {}
         self._exits: dict[int, int] = {}  # how often each hot key has been evicted
         self._residence = link.Spilled([], [])
@@ -177,13 +179,39 @@ class Store:
         """
         target = self.ledger.available + size
         while self.ledger.available + self.leaving < target:
-            victim = self.eviction.pop(self.now) or self._queued_input(spare)
+            victim = (
+                self._written_ahead() or self.eviction.pop(self.now) or self._queued_input(spare)
+            )
             if victim is None:
                 return False
             if not self._push_out(victim):
                 self._rest(victim)
                 return False
         return True
+
+    def write_ahead(self, copy: Copy, share: float) -> None:
+        """Writes this share of new results at once, so that the disk works from the start.
+
+        They stay in memory until it is needed. Being spread evenly, they also keep the disk
+        evenly busy when they are read back.
+        """
+        self._owed += share
+        if self._owed >= 1 and copy.offset >= 0 and copy.disk < 0 and not self.disk_error:
+            self._owed -= 1
+            self.eviction.discard(copy)
+            if self._push_out(copy):
+                self._ahead[copy.key] = copy
+            else:
+                self._rest(copy)
+        self._owed = min(self._owed, 1)
+
+    def _written_ahead(self) -> Copy | None:
+        """The oldest that nothing is using. It can leave memory for free."""
+        for copy in self._ahead.values():
+            if not (copy.busy or copy.pins or copy.hot or copy.key in self.uses):
+                self.eviction.discard(copy)
+                return copy
+        return None
 
     def put_on_disk(self, copy: Copy) -> bool:
         """Starts moving a task's input out of memory. False if the disk won't take it."""
@@ -197,11 +225,12 @@ class Store:
         if error:
             self.disk.free(copy.disk, copy.size)
             copy.disk = -1
+            self._ahead.pop(copy.key, None)
             self.disk_failed(error)
         else:
             self.disk_error = ""
             self.spilled += copy.size
-            if not copy.pins and copy.key not in self.uses:
+            if not copy.pins and copy.key not in self.uses and copy.key not in self._ahead:
                 self._unload(copy)
         self._rest(copy)
 
@@ -309,6 +338,7 @@ class Store:
         copy.number = 0
         if self.copies.get(copy.key) is copy:
             del self.copies[copy.key]
+            self._ahead.pop(copy.key, None)
             self.eviction.discard(copy)
             self.ledger.heap -= COPY_BOOKKEEPING + len(copy.data or b"")
             self.losses += copy.key in self.uses
@@ -368,6 +398,7 @@ class Store:
     def _unload(self, copy: Copy) -> None:
         self.ledger.arena.free(copy.offset, copy.size)
         copy.offset, copy.ready = -1, False
+        self._ahead.pop(copy.key, None)
         self.losses += copy.key in self.uses
         self._residence.keys.append(copy.key)
         self._note_exit(copy)
