@@ -94,6 +94,7 @@ class Fetched(Message):
     key: int
     copy: int
     checksum: int
+    size: int = 0  # which a scheduler that has just restarted does not know
 
 
 class Declined(Message):

@@ -209,10 +209,10 @@ class Scheduler:
                 messages = await channel.receive(_FROM_CLIENT)
                 self._wake()
                 self._silence[session] = 0
-                began = time.monotonic()
+                began = time.thread_time()
                 machine.client_said(session, messages)
                 # However fast a client submits, workers and other clients get most of the time.
-                if (spent := time.monotonic() - began) > HEAVY_SECONDS:
+                if (spent := time.thread_time() - began) > HEAVY_SECONDS:
                     await asyncio.sleep(spent * INTAKE_REST)
         finally:
             if self._channels.get(session) is channel:

@@ -92,8 +92,7 @@ class Outcomes:
 
     def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
         cluster, key = self._cluster, fetched.key
-        task = cluster.tasks.get(key)
-        size = task.size if task else 0
+        task, size = cluster.tasks.get(key), fetched.size
         if task is not None and key in worker.incoming:
             cluster.totals.bytes_copied += size
             task.group.report.bytes_copied += size
@@ -101,11 +100,8 @@ class Outcomes:
                 cluster.totals.bytes_refetched += size
             if key not in worker.asked:
                 cluster.note("add", task, worker, "a task there takes it")
-        if size:
-            held = link.Held(key, fetched.copy, size, fetched.checksum, -1, False)
-            self._membership.claim(worker, held)
-        else:
-            cluster.discard(worker, key, fetched.copy)
+        held = link.Held(key, fetched.copy, size, fetched.checksum, -1, False)
+        self._membership.claim(worker, held)
         self.fetch_ended(worker, key)
 
     def fetch_ended(self, worker: Worker, key: int) -> None:

@@ -311,7 +311,7 @@ class Store:
 
     def _announce(self, copy: Copy) -> None:
         self._number(copy)
-        self._outbox.append(link.Fetched(copy.key, copy.number, copy.checksum))
+        self._outbox.append(link.Fetched(copy.key, copy.number, copy.checksum, copy.size))
 
     def _give_up(self, copy: Copy) -> None:
         copy.busy = Busy.LOCATING  # nothing is writing to it any more
