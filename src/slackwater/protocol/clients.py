@@ -51,6 +51,7 @@ class TaskSpec(Record):
     steps: int = 1  # how many of the user's tasks are fused into this one
     options: Options | None = None
     literal: Literal | None = None
+    divided: bool = False  # each task that takes this result only cuts a piece out of it
 
 
 class Change(Message):

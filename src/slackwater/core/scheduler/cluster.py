@@ -122,8 +122,9 @@ class Cluster:
             self._count_in_memory(task, worker, task.size)
 
     def mark_hot(self, task: Task) -> None:
-        task.hot = True
-        self.hot[task.key] = task
+        if not task.divided:
+            task.hot = True
+            self.hot[task.key] = task
 
     def _count_in_memory(self, task: Task, worker: Worker, change: int) -> None:
         group = task.group

@@ -174,6 +174,7 @@ class Intake:
                 spec.uses,
                 spec.steps,
                 spec.options,
+                divided=spec.divided,
             )
             for dep in deps:
                 dep.children += 1

@@ -54,6 +54,7 @@ class Task(Struct, gc=False, eq=False):
     data: bytes | None = None
     holders: dict[Worker, int] | None = None  # copy numbers
     hot: bool = False
+    divided: bool = False  # its dependents only cut pieces out of it, so it is not worth copying
     delivered: bool = False  # a user has seen it, or something made from it
     failure: Failure | None = None
 

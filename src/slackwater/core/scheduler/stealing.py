@@ -22,6 +22,7 @@ LEAST_GAIN = 0.002  # seconds; about what the messages of a move cost
 SECONDS_A_WORKER = 5e-5  # between rounds, since each round looks at every loaded worker
 SAME_MACHINE_RATE = 500e6
 LINK_SHARE = 0.5  # of a machine's link that stolen inputs may take
+PIECE_PATIENCE = 0.5  # seconds that a wait must last before a whole is moved for a piece of it
 
 _Victims = list[tuple[int, int, Worker]]  # a heap, with the longest queue first
 
@@ -112,6 +113,9 @@ class Stealing:
             allowed = cluster.find_workers(options.workers)
             if thief not in allowed and (victim in allowed or not options.allow_other_workers):
                 return False
+        cuts_a_piece = len(task.deps) == 1 and task.deps[0].divided
+        if cuts_a_piece and abs(victim.due - cluster.now) < PIECE_PATIENCE:
+            return False
         size = missing_bytes(tuple(dep for dep in task.deps if not (stolen and dep.hot)), thief)
         wait -= stolen * task.group.seconds / thief.slots + LEAST_GAIN
         if victim.host == thief.host:

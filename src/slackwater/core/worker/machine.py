@@ -4,7 +4,7 @@
 from __future__ import annotations
 
 from collections import deque
-from signal import SIGBUS, SIGSEGV
+from signal import SIGABRT, SIGBUS, SIGSEGV
 
 from msgspec.structs import replace
 
@@ -140,8 +140,11 @@ class WorkerMachine:
         elif job.crashes + 1 < MOST_CRASHES:
             # Native code often answers a failed allocation by exiting, so each try gets more.
             job.crashes += 1
-            job.from_disk = False  # an input may be damaged, which an ordinary load reports
+            job.starved |= overran or -code in (SIGSEGV, SIGABRT)
             last_try = job.crashes + 1 == MOST_CRASHES
+            # Never twice running: an input may be damaged, which an ordinary load reports.
+            cramped = job.starved and (last_try or job.scratch > self.ledger.usable // 2)
+            job.from_disk = cramped and self._may_read_from_disk(job)
             job.scratch = self.ledger.usable if last_try else 2 * scratch + 32 * MIB
             self._retry(job)
         elif overran or self._lacks_room():
@@ -357,6 +360,7 @@ class WorkerMachine:
             copy = Copy(run.key, result.size, 0, data=result.data)
         copy.checksum, copy.ready, copy.next_use = result.checksum, copy.disk < 0, run.next_use
         copy.basis = basis_of([each.checksum for each in run.inputs])
+        told_need = job.starved or not job.crashes
         job.writes_inputs |= result.tainted  # tasks that keep their inputs need copies too
         self._leave(slot, result.usage, result.tainted)
         self._forget(job)
@@ -373,7 +377,7 @@ class WorkerMachine:
                 copy.basis,
                 result.seconds,
                 result.data,
-                job.scratch if job.scratch != run.scratch and not job.crashes else 0,
+                job.scratch if job.scratch != run.scratch and told_need else 0,
                 job.writes_inputs,
             )
         )

@@ -31,6 +31,7 @@ class Job:
     awaited: list[Input] = field(default_factory=list)  # inputs on their way into memory
     staged_at: int = -1  # Store.losses when every input was last in memory or on its way
     crashes: int = 0
+    starved: bool = False  # it crashed as native code does when an allocation fails
     overtaken: int = 0
     reserved: int = 0  # of the ledger's heap, for a bulky Run
     had_everything: bool = False  # it was once granted all that this worker has
