@@ -1,8 +1,9 @@
 """What a task's payload means, and how a task process runs it. Nothing here imports Dask.
 
-A payload is a pickled list of steps: (name, input positions, expression). An expression is a
-number, string, slice or None, which stands for itself, or a tuple that starts with an operation.
-Expressions are immutable, so running a step again starts from the same arguments.
+A payload is a pickled list of steps: (name, input positions, expression), and then True if the
+step only reads. An expression is a number, string, slice or None, which stands for itself, or a
+tuple that starts with an operation. Expressions are immutable, so running a step again starts
+from the same arguments.
 """
 
 from __future__ import annotations
@@ -10,12 +11,12 @@ from __future__ import annotations
 import copy
 import itertools
 import pickle
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import lru_cache
 from types import GeneratorType
 from typing import Any
 
-from slackwater.serialization import deserialize
+from slackwater.serialization import Bundle, Packed, deserialize
 
 Expression = Any
 
@@ -49,11 +50,14 @@ _load_cached = lru_cache(maxsize=CACHED_PICKLES)(_load_fresh)
 class Step:
     """One of the user's tasks."""
 
-    __slots__ = ("_expression", "inputs", "name")
+    __slots__ = ("_expression", "inputs", "name", "only_reads")
 
-    def __init__(self, name: str, inputs: Sequence[int], expression: Expression) -> None:
+    def __init__(
+        self, name: str, inputs: Sequence[int], expression: Expression, only_reads: bool = False
+    ) -> None:
         self.name = name
         self.inputs = inputs  # positions in TaskSpec.deps
+        self.only_reads = only_reads  # it never changes an array, or hands on a view of one
         self._expression = expression
 
     def run(self, carried: Any, values: Mapping[int, Any]) -> Any:
@@ -72,6 +76,14 @@ def load(payload: bytes) -> list[Step]:
 def forget_functions() -> None:
     """Empties the cache, to free its memory or because a module has been replaced."""
     _load_cached.cache_clear()
+
+
+def split(whole: Any, select: Callable[..., Any], selections: Sequence[Sequence[Any]]) -> Bundle:
+    return Bundle([select(whole, *arguments) for arguments in selections])
+
+
+def open_piece(bundle: Sequence[Packed], position: int) -> Any:
+    return deserialize(bundle[position].parts[0], copy=True)
 
 
 def _evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -> Any:

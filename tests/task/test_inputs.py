@@ -147,3 +147,11 @@ def test_a_snapshot_sees_every_change(change):
     assert snapshot.is_intact()
     exec(change)
     assert not snapshot.is_intact()
+
+
+def test_a_step_that_only_reads_gets_arrays_in_place_and_the_rest_copied(worker):
+    worker.run(lambda: np.zeros(1))
+    array, nested = worker.place(np.ones(2 * MIB)), worker.place([np.zeros(10_000)])
+    reads = (*step(lambda x, y: x.sum() + increment(y[0]), 0, 1), True)
+    assert worker.run(reads, inputs=[array, nested]) == 2 * MIB + 10_000
+    assert not worker.needs() and not worker.end.tainted

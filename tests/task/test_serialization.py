@@ -13,6 +13,7 @@ import xxhash
 from slackwater.limits import INLINE_BYTES, KIB, MIB
 from slackwater.protocol.base import as_checksum
 from slackwater.serialization import (
+    Bundle,
     RemoteError,
     deserialize,
     fingerprint,
@@ -122,7 +123,7 @@ def run_python(code):
 def test_bytes_are_the_same_in_every_process():
     code = """
 import sys
-from slackwater.serialization import serialize
+from slackwater.serialization import Bundle, serialize
 value = {"a": {(i, None) for i in range(50)}, "b": frozenset([None, int, *"abcdefg"])}
 print(serialize(value).checksum(), "numpy" in sys.modules, "cloudpickle" in sys.modules)
 """
@@ -133,7 +134,7 @@ print(serialize(value).checksum(), "numpy" in sys.modules, "cloudpickle" in sys.
 def test_things_from_main_travel_by_value():
     data = run_python("""
 import sys
-from slackwater.serialization import serialize
+from slackwater.serialization import Bundle, serialize
 class Point:
     x = 4
 def double(x): return 2 * x
@@ -198,3 +199,11 @@ def test_awkward_exceptions_keep_their_type():
 def test_unreadable_exceptions_become_remote_errors():
     error = unpack_exception(b"", "Boom: it broke")
     assert (type(error), str(error)) == (RemoteError, "Boom: it broke")
+
+
+@pytest.mark.parametrize("copy", [False, True])
+def test_a_bundles_members_keep_the_bytes_that_they_would_have_alone(copy):
+    members = [np.arange(999.0)[::2], {}, {None, 1}, "text", np.ones((30, 7)).T]
+    stored = memoryview(serialize(Bundle(members)).tobytes())
+    alone = [serialize(member).tobytes() for member in members]
+    assert [serialize(packed).tobytes() for packed in deserialize(stored, copy=copy)] == alone

@@ -8,6 +8,7 @@ from slackwater.graph.batch import Batch, GraphError, Handle
 from slackwater.graph.calls import compile_calls, compile_literal
 from slackwater.graph.compiler import Compiled, compile_graph
 from slackwater.graph.hazards import DASK_CONFIG
+from slackwater.graph.rechunking import take_over_planning
 
 __all__ = [
     "DASK_CONFIG",
@@ -19,3 +20,5 @@ __all__ = [
     "compile_graph",
     "compile_literal",
 ]
+
+take_over_planning()  # which changes nothing until DASK_CONFIG applies

@@ -23,6 +23,7 @@ from slackwater.graph.fusion import fuse
 from slackwater.graph.groups import group_of
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, order
+from slackwater.graph.splits import find_divided, only_reads
 from slackwater.graph.topology import Topology
 from slackwater.limits import MAX_SESSION_TASKS
 from slackwater.program import CARRIED, Expression
@@ -95,6 +96,7 @@ class Compiled:
         claims = hazards.inspect(topology)
 
         chains = fuse(topology.edges, topology.live, topology.outputs, kinds)
+        self._divided = find_divided(topology, chains.previous)
         computed = topology.outputs[topology.live[topology.outputs]]
         try:
             sequence = np.asarray(order(chains.edges, compact(chains.chain[computed])))
@@ -186,12 +188,14 @@ class Compiled:
                 expression = encoder.node(node, scope)
             except Exception as error:
                 raise unpicklable(name, error) from error
-            steps.append((name, tuple(scope.used), expression))
+            step = name, tuple(scope.used), expression
+            steps.append((*step, True) if only_reads(node, number == members[-1]) else step)
             scope.used.clear()
         for before in self._after.get(place, ()):
             scope.take(first + before)
         options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
         encoder.add_task(first + place, group, steps, scope, self._uses[place], options)
+        encoder.batch.tasks[-1].divided = members[-1] in self._divided
 
     @staticmethod
     def _members(number: int, previous: Any) -> list[int]:

@@ -38,7 +38,7 @@ KEY_BYTES = 9
 MAX_INPUTS = 1_000_000  # their keys, and what is said about each, must fit in one frame
 LITERAL_GROUP = "literal"
 
-EncodedStep = tuple[str, Sequence[int], Expression]
+EncodedStep = tuple[str, Sequence[int], Expression] | tuple[str, Sequence[int], Expression, bool]
 Resolve = Callable[["Scope", Hashable], Expression]  # encodes a reference to a key
 
 

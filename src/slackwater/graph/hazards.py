@@ -22,7 +22,8 @@ from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
 from dask.utils import SerializableLock
 
 from slackwater.graph.batch import GraphError, Handle
-from slackwater.graph.nodes import TRANSPARENT, Reader, is_fused
+from slackwater.graph.nodes import TRANSPARENT, Reader, is_fused, qualified_name
+from slackwater.graph.rechunking import ENABLED
 
 if TYPE_CHECKING:
     from slackwater.graph.topology import Topology
@@ -31,6 +32,7 @@ if TYPE_CHECKING:
 DASK_CONFIG: dict[str, Any] = {
     "dataframe.shuffle.method": "tasks",
     "array.rechunk.method": "tasks",
+    ENABLED: True,
 }
 
 _STORE = "dask.array.core.load_store_chunk"
@@ -101,7 +103,9 @@ def check_pickle(data: bytes) -> None:
 
 def guarded(value: Any) -> Any:
     """What to send in place of a function whose hazard may show only when it runs."""
-    return _store_chunk if type(value) is FunctionType and _name(value) == _STORE else value
+    return (
+        _store_chunk if type(value) is FunctionType and qualified_name(value) == _STORE else value
+    )
 
 
 def _store_chunk(x: Any, out: Any, *args: Any, **kwargs: Any) -> Any:
@@ -149,7 +153,7 @@ def _claims(
         function = function.func
     if _is_peer_to_peer(function):
         raise GraphError("the 'p2p' method needs dask.distributed; use the default, 'tasks'")
-    name = _name(function)
+    name = qualified_name(function)
     if name == _STORE:
         given = signature(function).bind(*args, **kwargs).arguments
         target = given["out"]
@@ -163,10 +167,6 @@ def _claims(
     elif name not in _READERS:
         for value in (function, *args, *kwargs.values()):
             yield from _locks_in(value)
-
-
-def _name(function: Any) -> str:
-    return f"{getattr(function, '__module__', '')}.{getattr(function, '__name__', '')}"
 
 
 def _is_peer_to_peer(function: Any) -> bool:

@@ -25,6 +25,10 @@ def name_of(key: Hashable) -> str:
     return name
 
 
+def qualified_name(function: Any) -> str:
+    return f"{getattr(function, '__module__', '')}.{getattr(function, '__name__', '')}"
+
+
 def is_fused(task: Task) -> bool:
     return task.func is _execute_subgraph
 

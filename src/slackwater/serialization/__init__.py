@@ -8,20 +8,26 @@ from slackwater.serialization.exceptions import (
     unpack_exception,
 )
 from slackwater.serialization.values import (
+    Bundle,
+    Packed,
     Serialized,
     deserialize,
     fingerprint,
+    is_plain_array,
     pickle_bytes,
     serialize,
 )
 
 __all__ = [
+    "Bundle",
+    "Packed",
     "RemoteError",
     "Serialized",
     "describe_exception",
     "deserialize",
     "exception_chain",
     "fingerprint",
+    "is_plain_array",
     "pack_exception",
     "pickle_bytes",
     "serialize",

@@ -1,8 +1,9 @@
 """Values as bytes.
 
 A value is a header (version, flags, buffer count, the pickle's length, each buffer's length),
-a pickle, and its out-of-band buffers, each aligned to 64 bytes with zeros. Nothing here imports
-numpy, and cloudpickle is imported only once a value needs it.
+a pickle, and its out-of-band buffers, each aligned to 64 bytes with zeros. A bundle has no pickle,
+and each of its buffers is a whole value. Nothing here imports numpy, and cloudpickle is imported
+only once a value needs it.
 """
 
 from __future__ import annotations
@@ -28,6 +29,8 @@ ALIGNMENT = 64
 
 _HEADER = struct.Struct("<BBIQ")
 _SORTED_SETS = 1  # a flag: the pickle holds sets as persistent ids
+_BUNDLE = 2  # a flag
+_PLAIN_ARRAY = 4  # a flag: the value is one contiguous numpy array of numbers or text
 _ZEROS = memoryview(bytes(ALIGNMENT))
 _IN_BAND_BYTES = 256  # a smaller array isn't worth its padding
 _LONG_TEXT = 1024 * KIB
@@ -55,12 +58,26 @@ class Serialized:
         return b"".join(self.parts)
 
 
+class Bundle(list[Any]):
+    """Values that are serialised one by one. They come back as `Packed`, still in place."""
+
+
+class Packed(Serialized):
+    """A member of a bundle. Serialising it gives the bytes of the value that it stands for."""
+
+    __slots__ = ()
+
+
 def serialize(value: Any) -> Serialized:
     kind: Any = type(value)
     if kind in _SCALARS and (kind not in (str, bytes) or len(value) < KIB):
         stream = pickle.dumps(value, 5)
         whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
         return Serialized([memoryview(whole)], len(whole))
+    if kind is Packed:
+        return Serialized(value.parts, value.size)
+    if kind is Bundle:
+        return _assemble(_BUNDLE, [], [serialize(member).parts for member in value])
     if kind is str and len(value) >= _LONG_TEXT and value.isascii():
         return _assemble(0, _pickled_in_place(value), [])
     if _is_array(kind) and value.nbytes > _IN_BAND_BYTES and value.flags.c_contiguous:
@@ -71,10 +88,11 @@ def serialize(value: Any) -> Serialized:
     chunks: list[Any] = []
     buffers = _dump(value, chunks.append, chunks.clear)
     if not _may_hold_sets(chunks):
-        return _assemble(0, chunks, buffers)
+        return _assemble(0, chunks, [[buffer] for buffer in buffers])
     chunks.clear()
     buffers.clear()
-    return _assemble(_SORTED_SETS, chunks, _dump(value, chunks.append, chunks.clear, True))
+    buffers = _dump(value, chunks.append, chunks.clear, True)
+    return _assemble(_SORTED_SETS, chunks, [[buffer] for buffer in buffers])
 
 
 def deserialize(view: memoryview, *, copy: bool = False) -> Any:
@@ -86,6 +104,7 @@ def deserialize(view: memoryview, *, copy: bool = False) -> Any:
     end = start + length
     stream = view[start:end]
     buffers: list[Any] = []
+    copy &= flags != _BUNDLE
     if count:
         for size in struct.unpack_from(f"<{count}Q", view, _HEADER.size):
             start = end + -end % ALIGNMENT
@@ -93,6 +112,8 @@ def deserialize(view: memoryview, *, copy: bool = False) -> Any:
             buffers.append(bytearray(view[start:end]) if copy else view[start:end])
     if end > len(view):
         raise ValueError(f"this result is cut short: {len(view)} of {end} bytes")
+    if flags & _BUNDLE:
+        return [Packed([buffer], len(buffer)) for buffer in buffers]
     if flags & _SORTED_SETS:
         return _SetUnpickler(stream, buffers).load()
     return pickle.loads(stream, buffers=buffers)
@@ -102,6 +123,10 @@ def pickle_bytes(view: memoryview) -> int:
     """How much of a serialised value `deserialize` has to parse, as opposed to point at."""
     length: int = _HEADER.unpack_from(view)[3]
     return length
+
+
+def is_plain_array(view: memoryview) -> bool:
+    return bool(_HEADER.unpack_from(view)[1] & _PLAIN_ARRAY)
 
 
 def fingerprint(value: Any) -> int | None:
@@ -118,20 +143,22 @@ def fingerprint(value: Any) -> int | None:
     return digest.intdigest()
 
 
-def _assemble(flags: int, chunks: list[Any], buffers: list[memoryview]) -> Serialized:
+def _assemble(flags: int, chunks: list[Any], buffers: list[list[memoryview]]) -> Serialized:
+    """Each buffer is given in parts."""
     parts = [memoryview(chunk).cast("B") for chunk in chunks]
     size = sum(map(len, parts))
     header = _HEADER.pack(VERSION, flags, len(buffers), size)
+    lengths = [sum(map(len, buffer)) for buffer in buffers]
     if buffers:
-        header += struct.pack(f"<{len(buffers)}Q", *map(len, buffers))
+        header += struct.pack(f"<{len(buffers)}Q", *lengths)
     parts.insert(0, memoryview(header))
     size += len(header)
-    for buffer in buffers:
+    for buffer, length in zip(buffers, lengths, strict=True):
         padding = -size % ALIGNMENT
         if padding:
             parts.append(_ZEROS[:padding])
-        parts.append(buffer)
-        size += padding + len(buffer)
+        parts += buffer
+        size += padding + length
     return Serialized(parts, size)
 
 
@@ -173,7 +200,7 @@ def _array_head(ndarray: Any, code: str, shape: tuple[int, ...]) -> memoryview:
     size = ndarray((), code).itemsize
     for length in shape:
         size *= length
-    head = _HEADER.pack(VERSION, 0, 1, len(stream)) + struct.pack("<Q", size) + stream
+    head = _HEADER.pack(VERSION, _PLAIN_ARRAY, 1, len(stream)) + struct.pack("<Q", size) + stream
     return memoryview(head + bytes(-len(head) % ALIGNMENT))
 
 

@@ -108,7 +108,7 @@ class Execution:
     def _run_step(self, step: program.Step) -> Any:
         self._doing = "an input can't be loaded on the worker"
         load, placed = self._kit.inputs.load, self._placed
-        values = {position: load(placed[position]) for position in step.inputs}
+        values = {at: load(placed[at], step.only_reads) for at in step.inputs}
         self._doing = ""
         hooks = self._kit.hooks
         try:

@@ -18,7 +18,7 @@ from typing import Any, NoReturn
 
 from slackwater.limits import KIB
 from slackwater.protocol.slots import Placed
-from slackwater.serialization import deserialize, pickle_bytes
+from slackwater.serialization import deserialize, is_plain_array, pickle_bytes
 from slackwater.task import libc
 from slackwater.task.outputs import SpillFile
 from slackwater.task.snapshot import Snapshot
@@ -61,7 +61,7 @@ class Inputs:
     def has_kept(self) -> bool:
         return bool(self._kept)
 
-    def load(self, placed: Placed) -> Any:
+    def load(self, placed: Placed, only_read: bool = False) -> Any:
         if placed.data is not None:
             return deserialize(memoryview(placed.data), copy=True)
         if placed.on_disk:
@@ -72,7 +72,7 @@ class Inputs:
             costly = parsed >= max(COSTLY_PICKLE_BYTES, placed.size // MAX_BUFFER_RATIO)
             if costly and (placed.hot or (placed.key, placed.checksum) in self._kept):
                 return self._load_costly(placed, self._arena[span])
-        if not placed.shared:
+        if not (placed.shared or (only_read and is_plain_array(self._arena[span]))):
             return deserialize(self._arena[span], copy=True)
         window = None if self._window is None else self._window()
         if window is None:
