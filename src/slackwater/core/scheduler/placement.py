@@ -226,6 +226,10 @@ class Placement:
             if len(local) == 1:
                 (worker,) = local
             else:
+                # Hot inputs draw no task to a worker, but they decide among those it is drawn to.
+                hot = tuple(dep for dep in task.deps if dep.hot) if len(local) <= SAMPLE else ()
+                for holder in local if hot else ():
+                    local[holder] -= missing_bytes(hot, holder)
                 worker = max(local, key=lambda each: (each.open, local[each], -each.queued))
         if not worker.worth_waiting_for:
             return None
