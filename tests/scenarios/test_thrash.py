@@ -6,6 +6,7 @@ from math import log2
 
 from scenarios.stage import GB, SPARSE, Stage, make, on
 
+from slackwater.bench.workloads.replicas import farthest_next_use_bytes
 from slackwater.core.replicas.transfers import RECEIVERS
 from slackwater.limits import MIB
 from slackwater.policy import Add, Policy
@@ -64,11 +65,22 @@ def test_a_quiet_hot_key_gives_up_its_memory_only_when_it_is_needed():
     assert stage.totals.bytes_spilled <= 2 * 96 * MIB
 
 
-def test_hot_keys_that_do_not_all_fit_move_far_less_than_once_a_task():
-    stage = Stage(4)
+def test_hot_keys_that_do_not_all_fit_move_little_more_than_with_foresight():
+    stage = Stage(16, host="one", seed=1)
+    traces = []
+    for worker in stage.workers.values():
+        traces.append(trace := [])
+
+        def add(copy, trace=trace, add=worker.machine.store.add):
+            trace.append([dep.key for dep in stage.work.tasks[copy.key].deps])
+            add(copy)
+
+        worker.machine.store.add = add
     stage.play(workloads.hot_keys)
+    sizes = {dep.key: dep.size for task in stage.work.tasks.values() for dep in task.deps}
+    loaded = sum(farthest_next_use_bytes(trace, sizes, 228 * MIB) for trace in traces)
     moved = stage.totals.bytes_copied + stage.totals.bytes_read_back
-    assert moved < 0.25 * stage.totals.tasks_finished * 32 * MIB
+    assert moved < 1.35 * (loaded - sum(sizes.values()))
 
 
 def test_a_broadcast_to_2000_workers_is_a_bounded_tree_that_outlives_a_relay():
