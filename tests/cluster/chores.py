@@ -216,3 +216,7 @@ def in_a_named_segment(mib, folder):
     for start in range(0, mib * MIB, MIB):
         segment.buf[start : start + MIB] = b"\1" * MIB
     segment.unlink()
+
+
+def are_blocks(values):
+    return sum(value == block(seed, len(value)) for seed, value in enumerate(values))

@@ -143,3 +143,11 @@ def test_many_tiny_results_and_a_task_that_takes_them_all():
         assert rig.client.submit(sum, numbers).result() == -sum(range(count))
         rig.check_intact(kept)
         assert rig.total("tasks_recomputed") == rig.total("workers_lost") == 0
+
+
+def test_small_inputs_that_fit_only_from_disk_are_read_right():
+    with Rig(1, cap=96 * MIB) as rig:
+        parts = rig.client.map(chores.block, range(1_000), size=40_000)
+        checks = rig.client.submit(chores.are_blocks, parts)
+        assert checks.result() == 1_000
+        assert rig.workers()["0"]["spilled"] >= 1_000 * 40_000

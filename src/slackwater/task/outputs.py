@@ -9,13 +9,14 @@ from typing import Any, NoReturn
 
 from xxhash import xxh3_64_intdigest
 
-from slackwater.limits import MIB, PAGE
+from slackwater.limits import KIB, MIB, PAGE
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.slots import DISK_FAILED_EXIT, Placed
 from slackwater.serialization import Serialized, deserialize
 
 _MAX_PARTS = 1024  # IOV_MAX
 _BOUNCE_BYTES = MIB
+_WINDOW_BYTES = 256 * KIB  # of the bounce buffer, read at once for a small input
 
 
 def write_to_arena(arena: int, offset: int, result: Serialized) -> None:
@@ -35,6 +36,7 @@ class SpillFile:
     def __init__(self, path: str) -> None:
         self._path = os.path.abspath(path)  # a task may change directory
         self._bounce = mmap.mmap(-1, _BOUNCE_BYTES, flags=mmap.MAP_PRIVATE)
+        self._window_at = 0
 
     def write(self, offset: int, result: Serialized) -> None:
         try:
@@ -48,6 +50,8 @@ class SpillFile:
 
     def load(self, placed: Placed) -> Any:
         """Copies a value from the file, through page cache that is given back at once."""
+        if placed.size <= _WINDOW_BYTES // 4:
+            return deserialize(self._read_small(placed), copy=True)
         with open(self._path, "rb", buffering=0) as file:
             try:
                 mapped = mmap.mmap(
@@ -58,12 +62,29 @@ class SpillFile:
             if placed.size < MIB:
                 mapped.madvise(mmap.MADV_RANDOM)  # reading ahead would cost far more than it
             try:
-                if as_checksum(xxh3_64_intdigest(mapped)) != placed.checksum:
+                if not _is_intact(mapped, placed):
                     _leave_damage_to_the_worker()
                 return deserialize(memoryview(mapped), copy=True)
             finally:
                 mapped.madvise(mmap.MADV_DONTNEED)
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def _read_small(self, placed: Placed) -> memoryview:
+        """A task's small inputs are spilled side by side, so one read serves many of them."""
+        window = memoryview(self._bounce)[:_WINDOW_BYTES]
+        view = window[placed.offset - self._window_at :][: placed.size]
+        if _is_intact(view, placed):
+            return view
+        descriptor = os.open(self._path, os.O_RDONLY | os.O_DIRECT)
+        try:
+            os.preadv(descriptor, [window], placed.offset)
+        except OSError:
+            _leave_damage_to_the_worker()
+        os.close(descriptor)
+        self._window_at, view = placed.offset, window[: placed.size]
+        if not _is_intact(view, placed):
+            _leave_damage_to_the_worker()
+        return view
 
     def _stream(self, descriptor: int, offset: int, result: Serialized) -> None:
         bounce, filled = memoryview(self._bounce), 0
@@ -76,6 +97,10 @@ class SpillFile:
                     _write_all(descriptor, bounce, offset)
                     offset, filled = offset + filled, 0
         _write_all(descriptor, bounce[:filled], offset)
+
+
+def _is_intact(data: memoryview | mmap.mmap, placed: Placed) -> bool:
+    return as_checksum(xxh3_64_intdigest(data)) == placed.checksum
 
 
 def _leave_damage_to_the_worker() -> NoReturn:
