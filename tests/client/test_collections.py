@@ -131,3 +131,12 @@ def test_a_published_dataset_outlives_its_publisher(cluster, client):
     assert client.get_dataset("table", default=None) is None
     with pytest.raises(KeyError, match="token"):
         client.get_dataset("token")
+
+
+def test_the_loser_of_a_race_to_publish_is_told(client, monkeypatch):
+    client.publish_dataset(raced=1)
+    monkeypatch.setattr(client, "list_datasets", list)  # it looked just before the winner published
+    with pytest.raises(KeyError, match="already exists"):
+        client.publish_dataset(raced=2)
+    monkeypatch.undo()
+    assert client.datasets.pop("raced") == 1

@@ -38,7 +38,8 @@ def explain(options: argparse.Namespace) -> None:
 
 def retire(options: argparse.Namespace) -> None:
     with _connected(options) as client:
-        retired = client.ask("retire", workers=[name.strip() for name in options.names])
+        retired = client.ask("workers", names=[name.strip() for name in options.names])
+        client.retire_workers([worker["address"] for worker in retired])
     if not _printed_as_json(options, retired):
         for worker in retired:
             print(f"Retired {printable(worker['name'])}")

@@ -12,11 +12,16 @@ from dask._expr import SingletonExpr
 
 from slackwater.client.arguments import refuse
 from slackwater.client.connection import Connection
+from slackwater.client.errors import ClusterError
 from slackwater.client.futures import Future, usable
 from slackwater.client.session import UNNUMBERED
 from slackwater.protocol.clients import Publish, Unpublish
 
 _NO_DEFAULT: Any = object()
+
+
+def _taken(name: str) -> KeyError:
+    return KeyError(f"the dataset {name!r} already exists; pass override=True")
 
 
 class Sharing(Connection):
@@ -38,12 +43,22 @@ class Sharing(Connection):
             if not isinstance(label, str):
                 raise TypeError(f"a dataset's name must be a string, not {label!r}")
             if label in taken:
-                raise KeyError(f"the dataset {label!r} already exists; pass override=True")
+                raise _taken(label)
         for label, value in kwargs.items():
             pickler = _Pickler()
             description = pickler.describe(value)
             leases = {future.id: usable(future, session) for future in pickler.futures}
-            session.commit(Publish(UNNUMBERED, label, list(leases), description))
+            session.commit(Publish(UNNUMBERED, label, list(leases), description, override))
+            if not override and self._lost_race(label, description):
+                raise _taken(label)
+
+    def _lost_race(self, name: str, description: bytes) -> bool:
+        """Whether another client took the name just first, so that the scheduler kept theirs."""
+        try:
+            return bool(self.ask("dataset", name=name)[1] != description)
+        except ClusterError:
+            self.session.check()
+            return False  # it has been unpublished already
 
     def get_dataset(self, name: str, default: Any = _NO_DEFAULT, **unsupported: Any) -> Any:
         refuse("get_dataset", unsupported)

@@ -144,9 +144,9 @@ class Operations(Connection):
         refuse("retire_workers", unsupported | {"close_workers": None if close_workers else False})
         if workers is None:
             raise TypeError("Slackwater's retire_workers needs the argument 'workers'")
-        addresses = [worker["address"] for worker in self._workers(workers).values()]
-        retired = self.ask("retire", workers=addresses) if addresses else []
-        return {_url(worker["address"]): worker for worker in retired}
+        leaving = self._workers(workers)
+        self.ask("retire", workers=[each["address"] for each in leaving.values()], missing_ok=True)
+        return leaving
 
     def run(
         self,

@@ -103,6 +103,7 @@ class Publish(Change):
     name: str
     keys: list[int]
     description: bytes  # opened only by clients
+    override: bool = True  # or else it does nothing if the name is taken
 
 
 class Unpublish(Change):

@@ -6,6 +6,9 @@ after the drop was proposed, that it has the result, and is still live and on re
 
 from __future__ import annotations
 
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import count, islice
 
@@ -40,6 +43,7 @@ class Arbiter:
         self._transfers = transfers
         self.coming: dict[int, dict[Worker, Worker | None]] = {}  # targets, and whom they relieve
         self.dropping: dict[int, set[Worker]] = {}
+        self._gathering: Counter[int] = Counter()
         self._unasked: dict[Worker, list[_Drop]] = {}
         self._rounds: dict[int, tuple[Worker, float, list[_Drop]]] = {}
         self._round_numbers = count(1)
@@ -102,6 +106,16 @@ class Arbiter:
         self._unasked.setdefault(voucher, []).append(_Drop(task, worker, holders[worker], reason))
         return True
 
+    @contextmanager
+    def gathering(self, tasks: list[Task]) -> Iterator[None]:
+        """Drops no copy of these meanwhile, or an order's new copies could go as they come."""
+        keys = Counter(task.key for task in tasks)
+        self._gathering += keys
+        try:
+            yield
+        finally:
+            self._gathering -= keys
+
     def keep(self, task: Task, worker: Worker, reason: str) -> None:
         self._cluster.tell(worker, Keep(task.key))
         self._cluster.note("keep", task, worker, reason)
@@ -155,6 +169,8 @@ class Arbiter:
 
     def _spare_copies(self, task: Task, leaving: Worker) -> int:
         """How many copies beyond those required would be left without this one."""
+        if task.key in self._gathering and not leaving.retiring:
+            return -1
         required = self._cluster.requested_copies.get(task.key, 1)
         if leaving.retiring:
             required = min(required, max(self._cluster.staying, 1))

@@ -6,7 +6,7 @@ tick, and returns its answer.
 
 from __future__ import annotations
 
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Iterator
 from heapq import heapify, heappop, heappush
 from itertools import islice
 
@@ -67,12 +67,20 @@ class _Targets:
 
 
 class Orders:
-    def __init__(self, cluster: Cluster, history: History, arbiter: Arbiter) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        history: History,
+        arbiter: Arbiter,
+        reinstate: Callable[[Worker], None],
+    ) -> None:
+        self._reinstate = reinstate
         self._cluster = cluster
         self._history = history
         self._arbiter = arbiter
         self._short: dict[int, Task] = {}  # results with fewer copies than a user asked for
         self._stopped: set[Worker] = set()
+        self._progress: dict[Worker, tuple[int, float]] = {}  # results left, and since when
 
     def tick(self, weakened: Iterable[Task]) -> None:
         """Restores lost copies that users asked for, and drains retiring workers."""
@@ -90,38 +98,20 @@ class Orders:
             elif task.refs and wanted > 1 and len(cluster.hosts) > 1:
                 self._spread(task, targets)
         self._stopped &= cluster.retiring.keys()
-        for worker in cluster.retiring:
+        self._progress = {w: p for w, p in self._progress.items() if w in cluster.retiring}
+        for worker in list(cluster.retiring):
             self._drain(worker, targets)
 
     def replicate(self, tasks: list[Task], copies: int | None, names: list[str] | None) -> Order:
         cluster = self._cluster
         if copies is not None and copies < 1:
             raise OrderFailed("the number of copies must be at least 1")
-        left, deadline = tasks, cluster.now + PATIENCE_SECONDS
         asked = copies or len(cluster.find_workers(names) if names else cluster.workers) or 1
         for task in tasks:
             cluster.requested_copies[task.key] = asked
             self._history.fact(task, Fact.COPIES, asked)
-        while left:
-            pool = cluster.find_workers(names) if names else list(cluster.workers.values())
-            pool = [worker for worker in pool if not worker.retiring]
-            _check_fit(left[:AT_ONCE], pool)
-            wanted, targets = min(asked, len(pool)), _Targets(pool)
-            among = set(pool) if names else None
-            unfinished = [
-                task
-                for task in left[:AT_ONCE]
-                if task.refs
-                and task.state <= DONE
-                and not (pool and self._top_up(task, wanted, targets, "a user asked", among))
-            ]
-            moving = any(task.state < DONE or self._is_moving(task) for task in unfinished)
-            if len(unfinished) < len(left[:AT_ONCE]) or moving or not pool:
-                deadline = cluster.now + PATIENCE_SECONDS
-            elif cluster.now > deadline:
-                raise OrderFailed(f"too few workers have room for a copy of {left[0].name}")
-            if left := unfinished + left[AT_ONCE:]:
-                yield
+        with self._arbiter.gathering(tasks):
+            yield from self._gather(tasks, asked, names)
         self._short.update((task.key, task) for task in tasks)  # for workers that join later
         return None
 
@@ -153,16 +143,35 @@ class Orders:
         return None
 
     def await_drained(self, workers: list[Worker]) -> Order:
-        cluster = self._cluster
-        left, deadline = -1, 0.0
-        while alive := [each for each in map(cluster.incarnation, workers) if each.alive]:
-            count = sum(len(worker.held) for worker in alive)
-            if count != left or any(w.assigned or w.sending for w in alive):
-                left, deadline = count, cluster.now + PATIENCE_SECONDS
-            elif cluster.now > deadline or not cluster.staying:
-                raise OrderFailed(f"no other worker has room for what {alive[0].name} holds")
+        while alive := [each for each in map(self._cluster.incarnation, workers) if each.alive]:
+            if kept := next((each for each in alive if not each.retiring), None):
+                raise OrderFailed(f"no other worker has room for what {kept.name} holds")
             yield
         return None
+
+    def _gather(self, left: list[Task], asked: int, names: list[str] | None) -> Iterator[None]:
+        cluster = self._cluster
+        deadline = cluster.now + PATIENCE_SECONDS
+        while left:
+            pool = cluster.find_workers(names) if names else list(cluster.workers.values())
+            pool = [worker for worker in pool if not worker.retiring]
+            _check_fit(left[:AT_ONCE], pool)
+            wanted, targets = min(asked, len(pool)), _Targets(pool)
+            among = set(pool) if names else None
+            unfinished = [
+                task
+                for task in left[:AT_ONCE]
+                if task.refs
+                and task.state <= DONE
+                and not (pool and self._top_up(task, wanted, targets, "a user asked", among))
+            ]
+            moving = any(task.state < DONE or self._is_moving(task) for task in unfinished)
+            if len(unfinished) < len(left[:AT_ONCE]) or moving or not pool:
+                deadline = cluster.now + PATIENCE_SECONDS
+            elif cluster.now > deadline:
+                raise OrderFailed(f"too few workers have room for a copy of {left[0].name}")
+            if left := unfinished + left[AT_ONCE:]:
+                yield
 
     def _spread(self, task: Task, targets: _Targets) -> None:
         """Adds a copy on a second machine, if they are all on one."""
@@ -205,3 +214,14 @@ class Orders:
         if (drained or hopeless) and worker not in self._stopped:
             self._stopped.add(worker)
             cluster.tell(worker, Stop())
+        elif worker not in self._stopped and self._is_stuck(worker):
+            # Whoever asked may have gone, so giving up can't be left to them.
+            self._reinstate(worker)
+
+    def _is_stuck(self, worker: Worker) -> bool:
+        now = self._cluster.now
+        left, since = self._progress.get(worker, (-1, now))
+        if left != len(worker.held) or worker.assigned or worker.sending:
+            self._progress[worker] = len(worker.held), now
+            return False
+        return now - since > PATIENCE_SECONDS or not self._cluster.staying

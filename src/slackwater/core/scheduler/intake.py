@@ -57,7 +57,7 @@ class Intake:
             case link.Detach():
                 for task in self._known(change.keys):
                     self._detach(task)
-            case link.Publish():
+            case link.Publish() if change.override or change.name not in self.datasets:
                 self._unpublish(change.name)
                 self._history.replace(Shelf.DATASET, self._publish(change), change)
             case link.Unpublish():

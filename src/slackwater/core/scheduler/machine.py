@@ -53,7 +53,6 @@ class SchedulerMachine:
         self.transfers = transfers = Transfers(cluster)
         self.arbiter = arbiter = Arbiter(cluster, transfers)
         self.manager = manager = Manager(cluster, arbiter, policies, guard)
-        self.orders = Orders(cluster, history, arbiter)
         self.placement = placement = Placement(cluster, by_memory=bool(policies))
         self.stealing = Stealing(cluster, placement)
         self.lifecycle = lifecycle = Lifecycle(cluster, history, placement, transfers.gone)
@@ -62,6 +61,7 @@ class SchedulerMachine:
         self.membership = members = Membership(
             cluster, history, lifecycle, placement, transfers, arbiter
         )
+        self.orders = Orders(cluster, history, arbiter, members.reinstate)
         self.outcomes = Outcomes(
             cluster, history, lifecycle, placement, members, transfers, arbiter, manager
         )

@@ -167,7 +167,8 @@ class Membership:
         if worker.process in self._dismissed:
             self._dismissed.remove(worker.process)
         worker = self._cluster.incarnation(worker)
-        if worker.alive and not worker.health.draining:
+        if worker.alive and worker.retiring and not worker.health.draining:
+            self._cluster.note("resume", None, worker, "its retirement was given up")
             worker.retiring = False
             self._cluster.retiring.pop(worker, None)
             self.reconsider(worker)

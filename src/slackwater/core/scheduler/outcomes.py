@@ -44,6 +44,7 @@ class Outcomes:
         self._roomless: dict[Group, tuple[float, float]] = {}  # first and latest refusal
         self._unreachable: dict[tuple[Worker, int], tuple[float, float]] = {}  # first, latest
         self._full_for = 0.0
+        self._full_at: dict[Worker, float] = {}  # when each was last out of room, if lately
 
     def done(self, worker: Worker, done: link.Done) -> None:
         cluster, task = self._cluster, worker.assigned.get(done.key)
@@ -141,6 +142,8 @@ class Outcomes:
         recently = cluster.now - UNREACHABLE_SECONDS - STALL_SECONDS
         self._unreachable = {k: t for k, t in self._unreachable.items() if t[1] > recently}
         workers = cluster.workers.values()
+        self._full_at = {worker: at for worker, at in self._full_at.items() if at > lately}
+        self._full_at.update((w, cluster.now) for w in workers if w.health.out_of_room)
         full = workers and all(w.health.out_of_room and not w.assigned for w in workers)
         self._full_for = self._full_for + elapsed if full else 0.0
         stuck = self._placement.stuck_on_full_workers()
@@ -166,13 +169,14 @@ class Outcomes:
         return now - first > self._cluster.settings.full_timeout
 
     def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
-        options = task.options or Options()
+        cluster, options = self._cluster, task.options or Options()
+        strict = options.workers and not options.allow_other_workers
+        pool = cluster.find_workers(options.workers) if strict else cluster.workers.values()
         if failure.cause is Cause.NO_ROOM:
-            return not self._roomless_for_long(task)
+            self._full_at[worker] = cluster.now
+            hope = any(not each.retiring and each not in self._full_at for each in pool)
+            return hope or not self._roomless_for_long(task)
         if failure.cause is Cause.MEMORY:
-            strict = options.workers and not options.allow_other_workers
-            cluster = self._cluster
-            pool = cluster.find_workers(options.workers) if strict else cluster.workers.values()
             usable = (each for each in pool if not (each.retiring or each.health.out_of_room))
             larger = [each.name for each in usable if each.memory_limit > worker.memory_limit]
             task.options = replace(options, workers=larger, allow_other_workers=not strict)

@@ -50,8 +50,9 @@ class Questions:
         self._manager = manager
         self._orders = orders
 
-    def workers(self) -> list[dict[str, Any]]:
-        return [self._describe(worker) for worker in self._cluster.workers.values()]
+    def workers(self, names: list[str] | None = None) -> list[dict[str, Any]]:
+        found = self._cluster.workers.values() if names is None else self._named(names)
+        return [self._describe(worker) for worker in found]
 
     def who_has(self, keys: list[int]) -> list[list[str]]:
         found = (self._cluster.tasks.get(key) for key in keys)
@@ -85,8 +86,9 @@ class Questions:
             yield
         return (yield from self._orders.rebalance(tasks, workers))
 
-    def retire(self, workers: list[str]) -> Order:
-        leaving = self._named(workers)
+    def retire(self, workers: list[str], missing_ok: bool = False) -> Order:
+        """A client sends this again after a reconnection, when some may have gone already."""
+        leaving = self._cluster.find_workers(workers) if missing_ok else self._named(workers)
         described = [self._describe(worker) for worker in leaving]
         for worker in leaving:
             self._membership.retire(worker, "a user asked")

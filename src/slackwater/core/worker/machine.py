@@ -235,11 +235,14 @@ class WorkerMachine:
         self.health.paused, self.health.out_of_room = reason, out_of_room
         self._paused_at = self.store.now
         self.outbox.append(self.measure())
-        self._hand_back()
+        # If fetching a task's inputs is what fills memory, giving it back would only start the
+        # same round again. So one task is seen through, to its result or to a refusal.
+        running = len(self.jobs) > len(self.admission.queue)
+        self._hand_back(keep=int(out_of_room and not running))
 
-    def _hand_back(self) -> None:
+    def _hand_back(self, keep: int = 0) -> None:
         queue = self.admission.queue
-        while queue:
+        while len(queue) > keep:
             self._end(queue.pop(), None)
         self.outbox.extend(link.Declined(wish.key) for wish, _ in self._wishes)
         self._wishes.clear()
@@ -295,7 +298,7 @@ class WorkerMachine:
 
     def _retry(self, job: Job) -> None:
         job.staged_at = -1
-        if self.health.paused or not self.store.connected:
+        if not self.store.connected:
             self._end(job, None)
         else:
             self.admission.queue.insert(0, job)

@@ -1,0 +1,145 @@
+"""Hangs and losses that random seeds once found, each cut down to its cause."""
+
+from slackwater.limits import KIB, MIB
+from slackwater.protocol.clients import Options, Publish, Unpublish
+from slackwater.sim import Faults, Habits, World
+from slackwater.sim.workloads import persist
+
+
+def run(world, *programs):
+    clients = [world.add_client(program) for program in programs]
+    world.run()
+    world.settle()
+    assert all(client.completed for client in clients)
+    return clients[0]
+
+
+def cluster_of(names, **conditions):
+    world = World(seed=0, **conditions)
+    for name in names:
+        world.add_worker(name)
+    return world
+
+
+def on(name):
+    return Options(workers=[name])
+
+
+def holders(world, task):
+    return {worker.name for worker in world.scheduler.machine.cluster.tasks[task.key].holders}
+
+
+def test_a_fetch_that_ends_during_recovery_may_be_the_last_copy():
+    world = cluster_of("ab", link_rate=50e6)
+    faults = Faults(world)
+    world.add_worker("late")
+
+    def program(client):
+        yield from client.sleep(2.0)
+        (table,) = yield from persist(
+            client, [client.task("table", size=64 * MIB, options=on("a"))]
+        )
+        reader = client.task("read", [table], options=on("b"))
+        client.submit([reader], [reader])
+        yield from client.sleep(0.2)
+        faults.crash("late")  # so that recovery lasts
+        faults.crash("scheduler", 0.05)
+        yield from client.sleep(2.0)
+        assert world.scheduler.machine.cluster.recovering
+        faults.crash("a")
+        yield from client.collect([table, reader])
+        assert table.runs == 1
+
+    run(world, program)
+
+
+def test_replicating_onto_a_full_worker_ends():
+    world = cluster_of("abc")
+
+    def program(client):
+        parts = [client.task("part", size=100 * MIB, options=on("a")) for _ in range(6)]
+        keys = [part.key for part in (yield from persist(client, parts))]
+        assert not (yield from client.ask("replicate", keys=keys, n=1, workers=["b"])).error
+        assert all("b" in holders(world, part) for part in parts)
+        assert world.scheduler.machine.cluster.totals.bytes_copied == 600 * MIB
+
+    run(world, program)
+
+
+def test_a_retirement_that_nobody_waits_for_is_given_up():
+    world = cluster_of("a")
+
+    def program(client):
+        (part,) = yield from persist(client, [client.task("part", size=MIB)])
+        busy = client.task("busy", seconds=2.0)
+        client.submit([busy], [busy])
+        yield from client.sleep(0.5)
+        world.after(0.5, Faults(world).reset, "a")
+        world.after(0.501, Faults(world).isolate, "a", 20.0)
+        yield from client.ask("retire", workers=["a"])  # answered once it seems to have gone
+        later = client.task("later", [part])
+        client.submit([later], [later])
+        yield from client.collect([later])
+
+    assert not run(world, program).failures
+
+
+def test_a_retire_that_is_sent_again_succeeds():
+    world = cluster_of("ab")
+
+    def program(client):
+        (part,) = yield from persist(client, [client.task("part", size=64 * MIB, options=on("a"))])
+        world.after(0.005, Faults(world).isolate, client.name, 15.0)
+        assert not (yield from client.ask("retire", workers=["a"], missing_ok=True)).error
+        assert not world.workers["a"].alive
+        assert holders(world, part) == {"b"}
+        assert "no worker is named" in (yield from client.ask("retire", workers=["a"])).error
+
+    run(world, program)
+
+
+def fill(client, name, mib):
+    parts = [client.task("part", size=10 * MIB, options=on(name)) for _ in range(mib // 10)]
+    yield from persist(client, parts)
+
+
+def test_a_task_whose_input_fills_its_worker_is_seen_through():
+    world = cluster_of("ab", link_rate=100e6, policies=list)
+    Faults(world).fill_disk("b")
+
+    def program(client):
+        (table,) = yield from persist(
+            client, [client.task("table", size=45 * MIB, options=on("a"))]
+        )
+        yield from fill(client, "b", 160)
+        reader = client.task("read", [table], options=on("b"))
+        client.submit([reader], [reader])
+        yield from client.collect([reader])
+
+    assert not run(world, program).failures
+
+
+def test_one_full_worker_does_not_fail_a_job_that_a_busy_one_has_room_for():
+    world = cluster_of("ab")
+    Faults(world).fill_disk("b")
+
+    def program(client):
+        yield from fill(client, "b", 150)
+        busy = [client.task("busy", seconds=20.0, options=on("a")) for _ in range(3)]
+        client.submit(busy, busy)
+        yield from client.sleep(1.0)
+        hog = client.task("hog", size=64 * KIB, habits=Habits(scratch=120 * MIB))
+        client.submit([hog], [hog])
+        yield from client.collect([hog])
+
+    assert not run(world, program).failures
+
+
+def test_of_two_who_publish_one_name_the_first_keeps_it():
+    def program(client):
+        for description in (b"first", b"second"):
+            client.change(Publish(0, "name", [], description, override=False))
+        assert (yield from client.ask("dataset", name="name")).value == [[], b"first"]
+        client.change(Unpublish(0, "name"))
+
+    run(cluster_of("a"), program)
