@@ -55,11 +55,15 @@ async def send_slowly(channel: Channel, size: int, pieces: AsyncIterator[memoryv
 
     async def patiently(step: Awaitable[T]) -> T:
         future = asyncio.ensure_future(step)
-        while not (await asyncio.wait([future], timeout=1))[0]:
-            if not started:
-                channel.send(Blob(BUSY))
-            elif held:
-                channel.write(bytes([held.pop(0)]))
+        try:
+            while not (await asyncio.wait([future], timeout=1))[0]:
+                if not started:
+                    channel.send(Blob(BUSY))
+                elif held:
+                    channel.write(bytes([held.pop(0)]))
+        finally:
+            if future.cancel():  # the caller can't close a generator that is still running
+                await asyncio.wait([future])
         return future.result()
 
     while (piece := await patiently(anext(pieces, None))) is not None:
