@@ -55,7 +55,7 @@ def compile_graph(
         persisted: dict[Hashable, Handle] = {}
         if not isinstance(graph, Mapping):
             persisted = persisted_handles(graph)
-            graph, by_key = materialise(graph)
+            graph, by_key = materialise(graph, keys)
         topology = Topology(ensure_dict(graph), keys, persisted, {} if known is None else known)
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
         return Compiled(topology, keys, choices, kinds, reserve)

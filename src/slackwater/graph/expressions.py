@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterator, Sequence
 from typing import Any
 
 from dask._expr import Expr, HLGExpr
@@ -13,14 +13,16 @@ from dask.task_spec import Alias
 from dask.utils import ensure_dict
 
 from slackwater.graph.batch import Handle
+from slackwater.graph.columns import fuse_columns
 
 Annotations = dict[str, dict[Hashable, Any]]
 
 
-def materialise(expr: Any) -> tuple[dict[Hashable, Any], Annotations]:
+def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, Any], Annotations]:
     """Optimising loses annotations, so annotated collections are run as they were written."""
     graph = ensure_dict(expr.__dask_graph__(), copy=True)
     _reroute_disk_shuffles(expr, graph)
+    fuse_columns(expr, graph, wanted)
     annotations: Annotations = {}
     for part in _layered_parts(expr):
         written = part.hlg

@@ -23,6 +23,7 @@ from slackwater.limits import KIB, MIB
 ENABLED = "slackwater.plan-rechunks"  # a Dask setting, which is on while a client is the default
 BLOCK_BYTES = 16 * MIB  # for a stage's blocks, unless the array's own are larger
 PIECE_BYTES = 256 * KIB  # moving this much costs about as much as one more task
+PIECES_A_BLOCK = 32  # large blocks mean large clusters, where tasks cost more than moving does
 MOST_STAGES = 4
 _MODULE = "dask.array.rechunk"
 
@@ -78,9 +79,10 @@ def _plan(
         if all(_largest_block(step) <= most_items for step in steps):
             plans.append([*steps, new])
     size = itemsize * math.prod(map(sum, old))
+    piece_cost = max(PIECE_BYTES, itemsize * _largest_block(old) // PIECES_A_BLOCK)
 
     def cost(plan: list[Chunks]) -> int:
-        return sum(size + PIECE_BYTES * _pieces(*stage) for stage in pairwise([old, *plan]))
+        return sum(size + piece_cost * _pieces(*stage) for stage in pairwise([old, *plan]))
 
     return min(plans, key=cost)
 
