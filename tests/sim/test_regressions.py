@@ -1,6 +1,9 @@
 """Hangs and losses that random seeds once found, each cut down to its cause."""
 
+import pytest
+
 from slackwater.limits import KIB, MIB
+from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Options, Publish, Unpublish
 from slackwater.sim import Faults, Habits, World
 from slackwater.sim.workloads import persist
@@ -143,3 +146,18 @@ def test_of_two_who_publish_one_name_the_first_keeps_it():
         client.change(Unpublish(0, "name"))
 
     run(cluster_of("a"), program)
+
+
+@pytest.mark.parametrize("seconds", [0.5, 20.0])
+def test_a_result_that_no_full_disk_takes_fails_however_long_it_takes_to_make(seconds):
+    world = cluster_of("abcdef")
+    for name in world.workers:
+        Faults(world).fill_disk(name)
+
+    def program(client):
+        source = client.task("source", size=20 * MIB)
+        large = client.task("large", [source], size=170 * MIB, seconds=seconds)
+        client.submit([source, large], [large])
+        yield from client.collect([large])
+
+    assert run(world, program).failures == {Cause.NO_ROOM: 1}

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import Counter, deque
 from collections.abc import Callable
 from heapq import nlargest
+from itertools import islice
 
 from slackwater.core.scheduler.records import Job, Session, Task, Worker
 from slackwater.protocol.clients import ToClient
@@ -14,6 +15,7 @@ from slackwater.settings import SchedulerSettings
 
 REMEMBERED_DECISIONS = 20_000
 TRACKED_LARGEST = 64
+SAMPLED_HOT = 500
 ASSUMED_NETWORK_RATE = 250e6
 
 
@@ -120,6 +122,15 @@ class Cluster:
         elif not on_disk and task.key in worker.on_disk:
             worker.on_disk.remove(task.key)
             self._count_in_memory(task, worker, task.size)
+
+    def idle_replica_bytes(self) -> int:
+        """Memory in further copies of hot results that no task wants, which drops will free."""
+        latest = islice(reversed(self.hot.values()), SAMPLED_HOT)
+        return sum(
+            task.size * max(len(task.holders) - self.requested_copies.get(task.key, 1), 0)
+            for task in latest
+            if task.holders and not task.waiter_count
+        )
 
     def mark_hot(self, task: Task) -> None:
         if not task.divided:

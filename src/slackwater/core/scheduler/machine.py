@@ -225,6 +225,7 @@ class SchedulerMachine:
             cluster.network_rate = median(measured)
         if self.manager.policies:
             cluster.room = sum(worker.health.room for worker in cluster.workers.values())
+            cluster.room += cluster.idle_replica_bytes()
         self.manager.cycle()
         for session in [each for each in cluster.sessions.values() if not each.connected]:
             session.absent += elapsed

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from itertools import islice
+
 from msgspec.structs import replace
 
 from slackwater.core.replicas.arbiter import Arbiter
@@ -19,6 +21,7 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options
 
 UNREACHABLE_SECONDS = 12.0  # of failed relays from a live worker, before its copy is called lost
+MOST_REFUSERS = 64  # workers that must lack room for a task before the rest are assumed to
 
 
 class Outcomes:
@@ -41,10 +44,10 @@ class Outcomes:
         self._arbiter = arbiter
         self._changed = manager.changed
         self._recent = history.recent
-        self._roomless: dict[Group, tuple[float, float]] = {}  # first and latest refusal
+        self._roomless: dict[Group, tuple[float, float]] = {}  # first and latest wait for room
         self._unreachable: dict[tuple[Worker, int], tuple[float, float]] = {}  # first, latest
         self._full_for = 0.0
-        self._full_at: dict[Worker, float] = {}  # when each was last out of room, if lately
+        self._refusals: dict[Group, tuple[float, set[str]]] = {}  # since when, and by whom
 
     def done(self, worker: Worker, done: link.Done) -> None:
         cluster, task = self._cluster, worker.assigned.get(done.key)
@@ -65,7 +68,9 @@ class Outcomes:
             return
         group = task.group
         group.learn(done.seconds, done.size)
-        self._roomless.pop(group, None)
+        if self._roomless or self._refusals:
+            self._roomless.pop(group, None)
+            self._refusals.pop(group, None)
         if done.scratch or done.writes_inputs:
             group.scratch = max(group.scratch, done.scratch)
             group.writes_inputs |= done.writes_inputs
@@ -139,11 +144,10 @@ class Outcomes:
         cluster = self._cluster
         lately = cluster.now - cluster.settings.full_timeout
         self._roomless = {group: at for group, at in self._roomless.items() if at[1] > lately}
+        self._refusals = {group: each for group, each in self._refusals.items() if group.active}
         recently = cluster.now - UNREACHABLE_SECONDS - STALL_SECONDS
         self._unreachable = {k: t for k, t in self._unreachable.items() if t[1] > recently}
         workers = cluster.workers.values()
-        self._full_at = {worker: at for worker, at in self._full_at.items() if at > lately}
-        self._full_at.update((w, cluster.now) for w in workers if w.health.out_of_room)
         full = workers and all(w.health.out_of_room and not w.assigned for w in workers)
         self._full_for = self._full_for + elapsed if full else 0.0
         stuck = self._placement.stuck_on_full_workers()
@@ -173,9 +177,12 @@ class Outcomes:
         strict = options.workers and not options.allow_other_workers
         pool = cluster.find_workers(options.workers) if strict else cluster.workers.values()
         if failure.cause is Cause.NO_ROOM:
-            self._full_at[worker] = cluster.now
-            hope = any(not each.retiring and each not in self._full_at for each in pool)
-            return hope or not self._roomless_for_long(task)
+            first, refusers = self._refusals.setdefault(task.group, (cluster.now, set()))
+            refusers.add(worker.name)
+            if not strict and (others := self._untried(worker, refusers)):
+                task.options = replace(options, workers=others, allow_other_workers=True)
+                return True
+            return cluster.now - first <= cluster.settings.full_timeout
         if failure.cause is Cause.MEMORY:
             usable = (each for each in pool if not (each.retiring or each.health.out_of_room))
             larger = [each.name for each in usable if each.memory_limit > worker.memory_limit]
@@ -183,6 +190,17 @@ class Outcomes:
             return bool(larger)
         task.options = replace(options, retries=options.retries - 1)
         return options.retries > 0
+
+    def _untried(self, worker: Worker, refusers: set[str]) -> list[str]:
+        """Workers that may have the room that this one lacks, however busy they are."""
+        others = (
+            each.name
+            for each in self._cluster.workers.values()
+            if each.worth_waiting_for
+            and each.name not in refusers
+            and each.memory_limit >= worker.memory_limit
+        )
+        return list(islice(others, max(MOST_REFUSERS - len(refusers), 0)))
 
     def _replaced(self, worker: Worker, task: Task, done: link.Done) -> None:
         if task.checksum != done.checksum:

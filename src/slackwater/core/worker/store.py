@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Container
 
+from slackwater.core.worker.ahead import WriteAhead
 from slackwater.core.worker.effects import Busy, Copy, Effect, Fetch, Fill, Punch, Read, Write
 from slackwater.core.worker.eviction import Eviction
 from slackwater.core.worker.extents import Extents, whole_pages
@@ -17,6 +18,7 @@ OFFER_SECONDS = 0.5
 LEAST_OFFERED = 256 * KIB  # a smaller replica is cheaper to spill than to ask about
 DISK_RETRY_SECONDS = 1.0
 MOST_LIVES = 3
+AHEAD_SHARE = 10  # writing ahead waits while this fraction of the cap is on its way out
 REMEMBERED_EXITS = 256
 
 
@@ -41,8 +43,7 @@ class Store:
         self._outbox = outbox
         self._last_number = 0
         self._disk_retry = 0.0
-        self._ahead: dict[int, Copy] = {}  # written before their memory was needed
-        self._owed = 0.0
+        self._ahead = WriteAhead()
         self._offers: dict[int, tuple[Copy, float]] = {}
         self._exits: dict[int, int] = {}  # how often each hot key has been evicted
         self._residence = link.Spilled([], [])
@@ -178,10 +179,13 @@ class Store:
         With `spare`, inputs of queued tasks may go too, except those keys.
         """
         target = self.ledger.available + size
+        while self.ledger.available < target and (victim := self._ahead.written(self.uses)):
+            self.eviction.discard(victim)
+            self._unload(victim)
         while self.ledger.available + self.leaving < target:
-            victim = (
-                self._written_ahead() or self.eviction.pop(self.now) or self._queued_input(spare)
-            )
+            if self._write_next():
+                continue
+            victim = self.eviction.pop(self.now) or self._queued_input(spare)
             if victim is None:
                 return False
             if not self._push_out(victim):
@@ -190,28 +194,22 @@ class Store:
         return True
 
     def write_ahead(self, copy: Copy, share: float) -> None:
-        """Writes this share of new results at once, so that the disk works from the start.
+        self._ahead.consider(copy, share)
+        self._keep_writing()
 
-        They stay in memory until it is needed. Being spread evenly, they also keep the disk
-        evenly busy when they are read back.
-        """
-        self._owed += share
-        if self._owed >= 1 and copy.offset >= 0 and copy.disk < 0 and not self.disk_error:
-            self._owed -= 1
-            self.eviction.discard(copy)
-            if self._push_out(copy):
-                self._ahead[copy.key] = copy
-            else:
-                self._rest(copy)
-        self._owed = min(self._owed, 1)
+    def _keep_writing(self) -> None:
+        """Only a few at a time, or on a slow disk tasks would wait behind them all."""
+        while self.leaving < self.ledger.cap // AHEAD_SHARE and self._write_next():
+            pass
 
-    def _written_ahead(self) -> Copy | None:
-        """The oldest that nothing is using. It can leave memory for free."""
-        for copy in self._ahead.values():
-            if not (copy.busy or copy.pins or copy.hot or copy.key in self.uses):
-                self.eviction.discard(copy)
-                return copy
-        return None
+    def _write_next(self) -> bool:
+        if self.disk_error or (copy := self._ahead.begin()) is None:
+            return False
+        self.eviction.discard(copy)
+        if not self._push_out(copy):
+            self._ahead.forget(copy.key)
+            self._rest(copy)
+        return True
 
     def put_on_disk(self, copy: Copy) -> bool:
         """Starts moving a task's input out of memory. False if the disk won't take it."""
@@ -225,7 +223,7 @@ class Store:
         if error:
             self.disk.free(copy.disk, copy.size)
             copy.disk = -1
-            self._ahead.pop(copy.key, None)
+            self._ahead.forget(copy.key)
             self.disk_failed(error)
         else:
             self.disk_error = ""
@@ -233,6 +231,7 @@ class Store:
             if not copy.pins and copy.key not in self.uses and copy.key not in self._ahead:
                 self._unload(copy)
         self._rest(copy)
+        self._keep_writing()
 
     def reserve_disk(self, size: int) -> int | None:
         if self.disk_error and self.now < self._disk_retry:
@@ -338,7 +337,7 @@ class Store:
         copy.number = 0
         if self.copies.get(copy.key) is copy:
             del self.copies[copy.key]
-            self._ahead.pop(copy.key, None)
+            self._ahead.forget(copy.key)
             self.eviction.discard(copy)
             self.ledger.heap -= COPY_BOOKKEEPING + len(copy.data or b"")
             self.losses += copy.key in self.uses
@@ -398,7 +397,7 @@ class Store:
     def _unload(self, copy: Copy) -> None:
         self.ledger.arena.free(copy.offset, copy.size)
         copy.offset, copy.ready = -1, False
-        self._ahead.pop(copy.key, None)
+        self._ahead.forget(copy.key)
         self.losses += copy.key in self.uses
         self._residence.keys.append(copy.key)
         self._note_exit(copy)
