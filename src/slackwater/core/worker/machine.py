@@ -3,29 +3,25 @@
 
 from __future__ import annotations
 
-from collections import deque
-from signal import SIGABRT, SIGBUS, SIGSEGV
+from functools import partial
 
 from msgspec.structs import replace
 
-from slackwater.core.worker.admission import LEAST_GRANT, Admission
-from slackwater.core.worker.effects import Busy, Copy, Effect, Exit, Install
+from slackwater.core.worker.admission import LEAST_GRANT
+from slackwater.core.worker.effects import Busy, Effect, Exit, Install
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.ledger import Ledger
-from slackwater.core.worker.slots import Job, Phase, Slot, Slots
+from slackwater.core.worker.slots import Phase, Slots
 from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
+from slackwater.core.worker.tasks import Tasks
 from slackwater.limits import MIB
 from slackwater.protocol import slots as process
 from slackwater.protocol import workers as link
-from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_of
+from slackwater.protocol.base import Output
 from slackwater.settings import WorkerSettings
 
-MOST_CRASHES = 3
-RECENT_RESULTS = 1_024
-MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
 STUCK_SECONDS = 2.0  # waiting this long for memory, past `pause_at`, pauses the worker
 SHORTEST_PAUSE = 1.0
-ABANDONED_SECONDS = 0.5  # a shorter task may finish, which is cheaper than a new process
 QUIET_SECONDS = 3.0
 REST_SECONDS = 10.0  # an idle process then gives its caches back
 ACQUIRE_SECONDS = 10.0
@@ -39,11 +35,11 @@ class WorkerMachine:
         self.ledger = Ledger(settings.memory_limit, overhead, self.effects)
         self.store = Store(self.ledger, settings.spill_limit, self.effects, self.outbox)
         self.slots = Slots(settings.slots, self.ledger, self.store, self.effects)
-        self.admission = Admission(self.ledger, self.store, self.slots, self._end)
         self.health = link.Health()
-        self.jobs: dict[int, Job] = {}
+        out_of_room = partial(self._pause, out_of_room=True)
+        self._tasks = Tasks(self.store, self.slots, self.health, self.outbox, out_of_room)
+        self.jobs, self.admission = self._tasks.jobs, self._tasks.admission
         self._wishes: list[tuple[link.Acquire, float]] = []
-        self._recent: deque[link.Made] = deque(maxlen=RECENT_RESULTS)
         self._files: dict[str, int] = {}
         self._moving_at = 0.0  # when the claimant last had the memory it needed
         self._paused_at = 0.0
@@ -68,7 +64,7 @@ class WorkerMachine:
             self.store.inventory(),
             [key for key, job in self.jobs.items() if not job.abandoned],
             self.measure(),
-            list(reversed(self._recent)),
+            list(reversed(self._tasks.recent)),
         )
 
     def disconnected(self) -> None:
@@ -79,16 +75,16 @@ class WorkerMachine:
         store = self.store
         match message:
             case link.Run():
-                self._accept(message)
+                self._tasks.accept(message)
             case link.Free():
                 for key, number in message.copies:
                     store.free(key, number)
             case link.Source():
                 store.source(message.key, message.address)
                 if message.address is None:
-                    self._input_gone(message.key)
+                    self._tasks.input_gone(message.key)
             case link.Recall():
-                self._recall(message)
+                self._tasks.recall(message)
             case link.Acquire():
                 self._wishes.append((message, store.now + ACQUIRE_SECONDS))
             case link.Vouch():
@@ -104,11 +100,11 @@ class WorkerMachine:
         slot = self.slots.all[index]
         match message:
             case process.Result():
-                self._finish(slot, message)
+                self._tasks.finish(slot, message)
             case process.Idle():
                 self.slots.rested(slot, message.usage)
             case process.Raised():
-                self._raised(slot, message)
+                self._tasks.raised(slot, message)
             case Output():
                 self.outbox.append(message)
             case process.NeedOutput():
@@ -123,36 +119,7 @@ class WorkerMachine:
 
     def slot_died(self, index: int, code: int, overran: bool = False) -> None:
         """A task process ended (a negative code is a signal), or was caught over its allowance."""
-        slot = self.slots.all[index]
-        job, scratch = slot.job, slot.allowance - slot.base
-        to_disk = slot.output is not None and slot.output.disk >= 0
-        self.slots.respawn(slot)
-        if job is None:
-            return
-        if job.abandoned:
-            self._forget(job)
-        elif code == process.DISK_FAILED_EXIT and to_disk:
-            self.store.disk_failed("a result could not be written")
-            self._end(job, Cause.NO_ROOM)
-        elif -code in (SIGSEGV, SIGBUS) and slot.mapped:
-            job.writes_inputs = True
-            self._retry(job)
-        elif job.crashes + 1 < MOST_CRASHES:
-            # Native code often answers a failed allocation by exiting, so each try gets more.
-            job.crashes += 1
-            job.starved |= overran or -code in (SIGSEGV, SIGABRT)
-            last_try = job.crashes + 1 == MOST_CRASHES
-            # Never twice running: an input may be damaged, which an ordinary load reports.
-            cramped = job.starved and (last_try or job.scratch > self.ledger.usable // 2)
-            job.from_disk = cramped and self._may_read_from_disk(job)
-            job.scratch = self.ledger.usable if last_try else 2 * scratch + 32 * MIB
-            self._retry(job)
-        elif overran or self._lacks_room():
-            self._end(job, Cause.MEMORY)
-        else:
-            how = f"signal {-code}" if code < 0 else f"exit code {code}"
-            text = f"ended its process {MOST_CRASHES} times, last with {how}"
-            self._fail(job, Failure(Cause.CRASHED, text))
+        self._tasks.died(self.slots.all[index], code, overran)
 
     def measured(self, overhead: int) -> None:
         """What the worker process really holds beyond `ledger.heap`, with slack."""
@@ -179,12 +146,9 @@ class WorkerMachine:
         store, now = self.store, self.store.now
         store.expire_offers()
         store.report_residence()
+        self._tasks.end_abandoned()
         for slot in self.slots.all:
-            job = slot.job
-            if job is not None and job.abandoned and now - slot.started > ABANDONED_SECONDS:
-                self.slots.respawn(slot)
-                self._forget(job)
-            elif slot.phase is Phase.IDLE and not slot.shrunk and now - slot.started > REST_SECONDS:
+            if slot.phase is Phase.IDLE and not slot.shrunk and now - slot.started > REST_SECONDS:
                 self.slots.shrink(slot)
             elif slot.phase is Phase.IDLE and self.health.paused:
                 # No task will come to reclaim it, and a leak can't be spilled.
@@ -241,87 +205,10 @@ class WorkerMachine:
         self._hand_back(keep=int(out_of_room and not running))
 
     def _hand_back(self, keep: int = 0) -> None:
-        queue = self.admission.queue
-        while len(queue) > keep:
-            self._end(queue.pop(), None)
+        self._tasks.hand_back(keep)
         self.outbox.extend(link.Declined(wish.key) for wish, _ in self._wishes)
         self._wishes.clear()
         self.store.refuse_incoming()
-
-    def _accept(self, run: link.Run) -> None:
-        known, reserved = self.jobs.get(run.key), 0
-        if run.bulk and not run.outline:
-            if known is None or not (known.run.outline and known.reserved):
-                return  # it was given back meanwhile
-            self.admission.queue.remove(self.jobs.pop(run.key))
-            reserved, known = known.reserved, None
-        if known is not None:
-            known.abandoned = False
-            return
-        if self.health.paused and not reserved:
-            self.outbox.append(link.Returned([run.key]))
-            return
-        stored = [each for each in run.inputs if each.data is None]
-        size, usable = sum(whole_pages(each.size) for each in stored), self.ledger.usable
-        stepwise = run.steps > 1 and size > usable // 2
-        copies = run.writes_inputs and size <= usable // 3  # past that, only once it has written
-        job = self.jobs[run.key] = Job(run, stored, stepwise, run.scratch, copies)
-        job.reserved = reserved
-        if not all([self.store.use(each) for each in stored]):
-            self._end(job, None)
-        elif size > usable and not stepwise:
-            self._fail(job, self._too_large(f"has {size / MIB:.0f} MiB of inputs"))
-        elif run.bulk > usable * 2 // 3:
-            self._fail(job, self._too_large("has too many inputs"))
-        elif reserved:
-            self.admission.queue.insert(0, job)
-        else:
-            self._enqueue(job)
-
-    def _enqueue(self, job: Job) -> None:
-        """Sessions take turns as their tasks arrive; within one, the lower order goes first."""
-        queue, run = self.admission.queue, job.run
-        place = len(queue)
-        while place:
-            ahead = queue[place - 1]
-            other = ahead.run
-            if run.urgent > other.urgent:
-                if ahead.overtaken >= MOST_OVERTAKEN:
-                    break
-                ahead.overtaken += 1
-            earlier = (other.priority, run.key) < (run.priority, other.key)
-            sooner = earlier and session_of(other.key) == session_of(run.key)
-            if not (run.urgent > other.urgent or (sooner and run.urgent == other.urgent)):
-                break
-            place -= 1
-        queue.insert(place, job)
-
-    def _retry(self, job: Job) -> None:
-        job.staged_at = -1
-        if not self.store.connected:
-            self._end(job, None)
-        else:
-            self.admission.queue.insert(0, job)
-
-    def _recall(self, recall: link.Recall) -> None:
-        for job in filter(None, map(self.jobs.get, recall.keys)):
-            job.abandoned |= recall.stop
-            if job in self.admission.queue:
-                self.admission.queue.remove(job)
-                self._end(job, None)
-
-    def _input_gone(self, key: int) -> None:
-        if key not in self.store.uses or key in self.store.copies:
-            return
-        for job in [job for job in self.jobs.values() if any(e.key == key for e in job.stored)]:
-            if job in self.admission.queue:
-                self.admission.queue.remove(job)
-                self._end(job, None)
-        for slot in self.slots.all:
-            waiting = slot.job if isinstance(slot.need, process.NeedInputs) else None
-            if waiting and any(each.key == key for each in waiting.awaited):
-                self.slots.respawn(slot)
-                self._end(waiting, None)
 
     def _acquire(self, wish: link.Acquire, deadline: float) -> bool:
         """Starts or refuses a copy that the scheduler asked for. False if it must wait."""
@@ -352,102 +239,3 @@ class WorkerMachine:
                 slot.outdated = True
                 if slot.job is None:
                     self.slots.respawn(slot)
-
-    def _finish(self, slot: Slot, result: process.Result) -> None:
-        job = slot.job
-        assert job is not None
-        run = job.run
-        if result.data is None:
-            copy = self.slots.take_output(slot, result.size)
-        else:
-            copy = Copy(run.key, result.size, 0, data=result.data)
-        copy.checksum, copy.ready, copy.next_use = result.checksum, copy.disk < 0, run.next_use
-        copy.basis = basis_of([each.checksum for each in run.inputs])
-        told_need = job.starved or not job.crashes
-        job.writes_inputs |= result.tainted  # tasks that keep their inputs need copies too
-        self._leave(slot, result.usage, result.tainted)
-        self._forget(job)
-        self.store.add(copy)
-        if run.overflow:
-            self.store.write_ahead(copy, run.overflow)
-        self._recent.append((run.key, copy.checksum, copy.basis))
-        self.outbox.append(
-            link.Done(
-                run.key,
-                copy.number,
-                copy.size,
-                copy.checksum,
-                copy.basis,
-                result.seconds,
-                result.data,
-                job.scratch if job.scratch != run.scratch and told_need else 0,
-                job.writes_inputs,
-            )
-        )
-
-    def _raised(self, slot: Slot, raised: process.Raised) -> None:
-        job = slot.job
-        assert job is not None
-        failure = raised.failure
-        short_of_memory = failure.cause is Cause.MEMORY
-        leaked = short_of_memory and slot.base > slot.fresh_size + self.ledger.usable // 8
-        hampered = short_of_memory and slot.output is not None
-        self._leave(slot, raised.usage, raised.tainted or short_of_memory)
-        if short_of_memory and job.had_everything and self._lacks_room():
-            self._end(job, Cause.NO_ROOM)
-        elif hampered and job.had_everything:
-            self._retry(job)  # with no space set aside for its result
-        elif leaked and job.had_everything and not job.crashes:
-            job.crashes += 1  # what earlier tasks left behind may be all that was in its way
-            self._retry(job)
-        elif short_of_memory and job.had_everything and self._may_read_from_disk(job):
-            job.from_disk, job.had_everything = True, False
-            self._retry(job)
-        elif short_of_memory:
-            too_large = self._too_large(f"ran out of memory ({failure.text})")
-            too_large.task = failure.task
-            self._fail(job, too_large)
-        else:
-            self._fail(job, failure)
-
-    def _may_read_from_disk(self, job: Job) -> bool:
-        size = sum(each.size for each in job.stored)
-        return not (job.from_disk or job.stepwise) and size > self.ledger.usable // 16
-
-    def _leave(self, slot: Slot, usage: process.Usage, replace: bool) -> None:
-        if replace:
-            self.slots.respawn(slot)
-        else:
-            self.slots.vacate(slot, usage)
-
-    def _lacks_room(self) -> bool:
-        """Whether results that can't be spilled, and not a task's own size, are in its way."""
-        results = self.ledger.heap - sum(job.reserved for job in self.jobs.values())
-        return bool(self.store.disk_error) or results > self.ledger.usable // 2
-
-    def _too_large(self, what: str) -> Failure:
-        cap = self.ledger.cap / MIB
-        return Failure(Cause.MEMORY, f"{what}, and does not fit a worker's cap of {cap:g} MiB")
-
-    def _end(self, job: Job, cause: Cause | None) -> None:
-        if cause is None:
-            self._forget(job)
-            if not job.abandoned:
-                self.outbox.append(link.Returned([job.run.key]))
-        elif self._lacks_room():
-            reason = f"memory is full, and {self.store.disk_error or 'holds too many results'}"
-            self._pause(reason, out_of_room=True)
-            self._fail(job, Failure(Cause.NO_ROOM, reason))
-        else:
-            self._fail(job, self._too_large("needs more memory than there is"))
-
-    def _fail(self, job: Job, failure: Failure) -> None:
-        self._forget(job)
-        if not job.abandoned:
-            self.outbox.append(link.Erred(job.run.key, failure))
-
-    def _forget(self, job: Job) -> None:
-        del self.jobs[job.run.key]
-        self.ledger.heap -= job.reserved
-        for each in job.stored:
-            self.store.unuse(each.key)
