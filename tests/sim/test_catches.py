@@ -17,7 +17,7 @@ from slackwater.sim import Faults, Habits, Violation, World, chaos
 
 
 def trust_the_count(self, task, worker, reason):
-    if worker not in (task.holders or ()) or len(task.holders) < 2:
+    if worker not in (task.holders or ()) or self._spare_copies(task, worker) < 0:
         return False
     self.commit(task, worker, reason)
     return True

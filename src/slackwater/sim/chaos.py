@@ -25,7 +25,8 @@ from slackwater.sim.graphs import RandomUser, between
 from slackwater.sim.world import Pace, World, default_policies
 
 MEDDLING_SECONDS = 30.0
-FAULT_KINDS = 14
+FAULT_KINDS = 15
+RECOMPUTING_KINDS = [0, 2, 5, 6, 7, 9, 14]  # those after which two generations may meet
 
 
 class Meddler(Policy):
@@ -54,9 +55,11 @@ def build(seed: int) -> World:
         meddlers: list[Policy] = [Meddler(random)] if choice == "meddling" else []
         return [] if choice == "none" else default_policies() + meddlers
 
+    # In a gale, workers are soon given up and results seldom come out the same twice.
+    gale = random.random() < 0.25
     world = World(
         seed,
-        SchedulerSettings(),
+        SchedulerSettings(worker_timeout=1.0) if gale else SchedulerSettings(),
         Pace(scheduler_tick=0.125, turn=between(random, 0.0001, 0.02), worker_tick=0.2),
         policies,
         disk_rate=between(random, 100e6, 3e9),
@@ -68,12 +71,17 @@ def build(seed: int) -> World:
     _add_workers(world, random)
     settings = [worker.settings for worker in world.workers.values()]
     for _ in range(random.choice([1, 1, 2, 3])):
-        world.add_client(RandomUser(random.getrandbits(62), settings))
+        world.add_client(RandomUser(random.getrandbits(62), settings, fickle=gale))
     span = between(random, 0.5, 30)
     # A few kinds of fault at a time reach corners that an even mix hardly ever does.
     kinds = random.sample(range(FAULT_KINDS), random.choice([1, 2, 4, FAULT_KINDS]))
     for _ in range(random.choice([0, 2, 6, 12, 24])):
-        world.after(random.uniform(0, span), _strike, world, random, random.choice(kinds))
+        kind, seconds = random.choice(kinds), between(random, 0.05, random.choice([2, 20, 100]))
+        world.after(random.uniform(0, span), _strike, world, random, kind, seconds)
+    kinds = random.sample(RECOMPUTING_KINDS, random.randint(2, 4))
+    for _ in range(40 if gale else 0):
+        kind, seconds = random.choice(kinds), between(random, 0.3, 4)
+        world.after(random.uniform(0, 15), _strike, world, random, kind, seconds)
     return world
 
 
@@ -107,8 +115,8 @@ def _add_workers(world: World, random: Random) -> None:
         )
 
 
-def _strike(world: World, random: Random, kind: int) -> None:
-    faults, seconds = Faults(world), between(random, 0.05, random.choice([2, 20, 100]))
+def _strike(world: World, random: Random, kind: int, seconds: float) -> None:
+    faults = Faults(world)
     worker, other = random.choices(list(world.workers), k=2)
     client = random.choice(world.clients)
     anyone = random.choice([worker, worker, "scheduler", client.name])
@@ -142,3 +150,5 @@ def _strike(world: World, random: Random, kind: int) -> None:
             faults.slow_disk(worker, between(random, 2, 30), seconds)
         case 13:
             faults.corrupt_disk(worker, random.random())
+        case 14:
+            faults.block_data(worker, 8 * seconds)

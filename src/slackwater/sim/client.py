@@ -286,7 +286,7 @@ class Client(Peer):
         payload = (tiny_bytes(task, task.expected) if literal else None) or bytes(
             task.habits.payload
         )
-        deps, steps = _keys(task.deps), task.habits.steps
+        deps, steps, divided = _keys(task.deps), task.habits.steps, task.habits.divided
         return link.TaskSpec(
-            task.key, name, group, deps, payload, uses, steps, task.options, literal
+            task.key, name, group, deps, payload, uses, steps, task.options, literal, divided
         )

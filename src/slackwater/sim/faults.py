@@ -44,6 +44,12 @@ class Faults:
         self.cut(name, ANYONE, seconds)
         self.cut(ANYONE, name, seconds)
 
+    def block_data(self, name: str, seconds: float | None = None) -> None:
+        """Nobody can read from a worker, though its link to the scheduler works."""
+        worker = self._world.workers[name]
+        self._block(worker, +1)
+        self._begin(f"{name} can't be read from", seconds, self._block, worker, -1)
+
     def reset(self, name: str) -> None:
         """Breaks a worker's or client's connection to the scheduler."""
         process = self._process(name)
@@ -86,6 +92,9 @@ class Faults:
 
     def _fill(self, worker: Worker, change: int) -> None:
         worker.disk_full += change
+
+    def _block(self, worker: Worker, change: int) -> None:
+        worker.blocked += change
 
     def _process(self, name: str) -> Peer | Scheduler:
         world = self._world

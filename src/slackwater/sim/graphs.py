@@ -34,14 +34,14 @@ def surely_fits(task: Task, worker: WorkerSettings) -> bool:
 
 
 class RandomUser:
-    def __init__(self, seed: int, workers: list[WorkerSettings]) -> None:
+    def __init__(self, seed: int, workers: list[WorkerSettings], fickle: bool = False) -> None:
         self._random = random = Random(seed)
         self._workers = workers
         self._room = min(
             each.memory_limit - OVERHEAD - each.slots * FRESH_BYTES for each in workers
         )
         self._oddness = random.choice([0.0, 0.05, 0.2])
-        self._unstable = random.choice([0.0, 0.1, 0.5])
+        self._unstable = random.choice([0.5, 1.0] if fickle else [0.0, 0.1, 0.5])
         self._largest = self._room * random.choice([0.02, 0.1, 0.2, 0.35, 0.8])
         self._groups = 0
 
@@ -180,6 +180,7 @@ class RandomUser:
             writes_inputs=odd(),
             taints=odd(),
             forks=odd(),
+            divided=odd(),
             native=odd(),
             unstable=random.random() < self._unstable,
             raises=random.choice([1, 1, 99]) if odd() and odd() else 0,

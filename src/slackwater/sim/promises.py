@@ -126,6 +126,8 @@ class SchedulerWatch:
         self._orphaned: list[tuple[records.Task, int, records.Worker]] = []
         self._strike = cluster.strike
         cluster.strike = self._judge_strike  # type: ignore[method-assign]
+        self._discard = cluster.discard
+        cluster.discard = self._judge_discard  # type: ignore[method-assign]
 
     def joined(self, record: records.Worker, process: Worker, hello: link.Register) -> None:
         self.processes[record] = process
@@ -183,6 +185,11 @@ class SchedulerWatch:
                 if not any(self._stands_in(task.key, *other) for other in others):
                     self._orphaned.append((task, task.checksum, worker))
         self._strike(task, worker)
+
+    def _judge_discard(self, worker: records.Worker, key: int, copy: int) -> None:
+        if self._cluster.recovering:
+            raise Violation(f"promise 1: {worker.name} must free key {key} before recovery ends")
+        self._discard(worker, key, copy)
 
     def _stands_in(self, key: int, holder: records.Worker, number: int) -> bool:
         """A holder that dies just after answering is a crash, not a bad drop."""

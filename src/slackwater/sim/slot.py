@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Generator, Iterable
-from signal import SIGSEGV
+from signal import SIGABRT, SIGSEGV
 from typing import TYPE_CHECKING, Any
 
 from slackwater.limits import MIB
@@ -137,7 +137,7 @@ class Slot:
             self._hold(before)
             yield task.seconds / 16
             if task.habits.native:
-                raise _Exit(1)
+                raise _Exit((1, -SIGABRT, -SIGSEGV)[task.key % 3])
             self._hold(self._kept + carried)
             known = wanted - carried if task.key % 2 else 0  # only some libraries say how much
             yield from self._ask(link.NeedMemory(self._usage(carried), known, True))

@@ -25,7 +25,8 @@ class Habits(Struct, frozen=True, gc=False):
     writes_inputs: bool = False
     taints: bool = False  # it keeps a reference to a shared input
     forks: bool = False
-    native: bool = False  # it exits when an allocation fails
+    divided: bool = False  # its dependents only cut pieces out of its result
+    native: bool = False  # it ends its process when an allocation fails
     unstable: bool = False  # every run gives a different result
     raises: int = 0  # in this many of its first runs
     crashes: int = 0  # likewise

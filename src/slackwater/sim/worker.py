@@ -10,7 +10,7 @@ import msgspec
 from slackwater.core.worker import effects
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.machine import WorkerMachine
-from slackwater.limits import MIB
+from slackwater.limits import MIB, STALL_SECONDS
 from slackwater.protocol import workers as link
 from slackwater.protocol.slots import FromSlot
 from slackwater.settings import WorkerSettings
@@ -43,6 +43,7 @@ class Worker(Peer):
         self.spill_file = Space(self.watch.disturbed)
         self.slots: dict[int, Slot] = {}
         self.disk_full = 0  # how many faults are filling it
+        self.blocked = 0  # how many faults keep others from reading from it
         self.retired = False
         self._process = world.random.getrandbits(62)
         self.after(0.0, self._tick)
@@ -92,6 +93,9 @@ class Worker(Peer):
         self.machine.slot_said(index, message)
 
     def serve(self, transfer: Transfer) -> None:
+        if self.blocked:
+            self.after(STALL_SECONDS, transfer.sent, self, False)
+            return
         copy = self.machine.store.lend(transfer.key, transfer.checksum)
         if copy is None:
             transfer.sent(self, False)
