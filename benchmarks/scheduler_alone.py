@@ -47,20 +47,30 @@ class StandIn:
         self.held: set[int] = set()
         self.fetching: dict[int, int] = {}
         self.queue: list[link.Run] = []
+        self.beaten = time.monotonic()
         self.health = link.Health(room=12 * GIB)
 
     async def serve(self, scheduler: str, token: str) -> None:
         self.channel = await links.connect(scheduler, token, links.Purpose.CONTROL, 60)
         name, process = self.address, random.getrandbits(60)
-        self.channel.send([link.Register(name, name, process, 1, 16 * GIB, {}, [], [], [], self.health)])
+        self.channel.send(
+            [link.Register(name, name, process, 1, 16 * GIB, {}, [], [], [], self.health)]
+        )
         beating = asyncio.create_task(self.beat())
         await self.channel.pump(Decoder(list[link.ToWorker]), self.hear)
         beating.cancel()
 
     async def beat(self) -> None:
         while True:
-            await asyncio.sleep(HEARTBEAT_SECONDS)
-            self.channel.send([self.health])
+            await asyncio.sleep(max(self.beaten + HEARTBEAT_SECONDS - time.monotonic(), 0.01))
+            if time.monotonic() - self.beaten > HEARTBEAT_SECONDS:
+                self.report([])
+
+    def report(self, messages: list[link.FromWorker]) -> None:
+        if (now := time.monotonic()) - self.beaten > HEARTBEAT_SECONDS / 2:
+            messages.append(self.health)
+            self.beaten = now
+        self.channel.send(messages)
 
     def hear(self, messages: list[link.ToWorker]) -> None:
         replies: list[link.FromWorker] = []
@@ -86,12 +96,12 @@ class StandIn:
                 replies.append(self.finish(run))
         self.queue = waiting
         if replies:
-            self.channel.send(replies)
+            self.report(replies)
 
     def fetch(self, wanted: link.Input | link.Acquire, replies: list[link.FromWorker]) -> None:
         if wanted.key not in self.held and wanted.key not in self.fetching:
             self.fetching[wanted.key] = wanted.checksum
-            replies.append(link.Locate(wanted.key))
+            replies.append(link.Locate(wanted.key, wanted.checksum))
 
     def finish(self, run: link.Run) -> link.Done:
         self.held.add(run.key)
@@ -124,9 +134,15 @@ def main() -> None:
         fusion.MAX_CHAIN_STEPS = 1
     gc.disable()
     graph, answer = Nightly(Size(nodes=1, keep_mib=round(options.tasks / TASKS_A_PART))).graph
-    with slackwater.LocalCluster(n_workers=0) as cluster, slackwater.Client(cluster) as client:
+    with (
+        slackwater.LocalCluster(n_workers=0, restart=False) as cluster,
+        slackwater.Client(cluster) as client,
+    ):
         assert cluster.scheduler_process is not None
-        pid, share = cluster.scheduler_process.pid, min(WORKERS_A_PROCESS, options.workers // 8 or 1)
+        pid, share = (
+            cluster.scheduler_process.pid,
+            min(WORKERS_A_PROCESS, options.workers // 8 or 1),
+        )
         for first in range(0, options.workers, share):
             numbers = range(first, min(first + share, options.workers))
             arguments = cluster.scheduler_address, cluster.token, numbers
@@ -151,6 +167,7 @@ def main() -> None:
         "scheduler bytes a task": (memory << 10) // len(graph),
         "longest cycle ms": round(status["longest_cycle"] * 1e3),
         "longest stall ms": round(status["longest_stall"] * 1e3),
+        "MiB copied": status["totals"]["bytes_copied"] >> 20,
         "recomputed": status["totals"]["tasks_recomputed"],
     }
     print(json.dumps(figures), flush=True)

@@ -55,8 +55,8 @@ _FROM_CLIENT = Decoder(list[clients.FromClient])
 def run_scheduler(
     settings: SchedulerSettings, token: str, ready: Callable[[int, int], None]
 ) -> None:
-    # Tasks are untracked, but their lists are not: a full collection would walk millions.
-    gc.set_threshold(5_000, 2, 1 << 30)
+    # Tasks are untracked, but their lists are not: only the young are collected while they are many.
+    gc.set_threshold(2_000, 1 << 30, 1 << 30)
     journal = Journal(settings.state_dir)
 
     async def main() -> None:
@@ -295,6 +295,7 @@ class Scheduler:
         self._machine.tick()
         cluster.longest_cycle = max(cluster.longest_cycle, self._now() - began)
         cluster.longest_stall = max(cluster.longest_stall, began - due)
+        cluster.lag = 0.8 * cluster.lag + 0.2 * min(max(began - due, 0), 1)
         if number % round(RECORD_SECONDS / TICK_SECONDS) == 0:
             self._record()
         self._ping(number % round(PING_SECONDS / TICK_SECONDS))

@@ -89,6 +89,7 @@ class Worker:
         self._watching = False
         self._measured_heap = 0
         self._silent_ticks = 0
+        self._beat = 0.0
         self._instances: list[int] = []  # of the schedulers that it has worked for, in order
 
     async def run(self) -> None:
@@ -184,7 +185,7 @@ class Worker:
         self._step()
 
     async def _keep_time(self) -> None:
-        machine, beat = self._machine, 0.0
+        machine = self._machine
         while True:
             await asyncio.sleep(TICK_SECONDS)
             machine.store.now = now = time.monotonic()
@@ -196,14 +197,10 @@ class Worker:
             self._silent_ticks += 1
             if self._channel is not None and self._silent_ticks > SILENT_TICKS:
                 self._channel.abort()
-            if now - beat > HEARTBEAT_SECONDS - TICK_SECONDS / 2:
-                health.disk_rate, health.network_rate = (
-                    self._spill.rate.value,
-                    self._peers.rate,
-                )
-                machine.outbox.append(machine.measure())
-                beat = now
+            health.disk_rate, health.network_rate = self._spill.rate.value, self._peers.rate
             self._step()
+            if now - self._beat > HEARTBEAT_SECONDS - TICK_SECONDS / 2:
+                self._report()
 
     def _measure(self) -> int:
         self._measured_heap = self._machine.ledger.heap
@@ -273,6 +270,10 @@ class Worker:
         if self._lingering is not None:
             self._lingering.cancel()
             self._lingering = None
+        # A frame costs the scheduler more than a message, so the heartbeat rides along if it can.
+        if (now := time.monotonic()) - self._beat > HEARTBEAT_SECONDS / 2:
+            self._machine.outbox.append(self._machine.measure())
+            self._beat = now
         if self._channel is not None:
             self._channel.send(self._machine.outbox)
         self._machine.outbox.clear()

@@ -40,6 +40,7 @@ class Cluster:
         self.weakened: dict[int, Task] = {}  # hot or replicated results that lost a holder
         self.network_rate = ASSUMED_NETWORK_RATE
         self.totals = Totals()
+        self.lag = 0.0  # how late the scheduler has lately been, which any move suffers too
         self.longest_cycle = self.longest_stall = 0.0  # timed by the driver
         self.decisions: deque[tuple[float, str, str, str, str]] = deque(maxlen=REMEMBERED_DECISIONS)
         self.on_decision: Callable[[str, str, str], None] = lambda action, worker, reason: None

@@ -235,7 +235,7 @@ class Lifecycle:
                 dep.dependents = None
                 if not dep.refs:
                     self._childless.append(dep)
-            elif dep.dependents and len(dep.dependents) > 4 * dep.children + 64:
+            elif dep.dependents and len(dep.dependents) > 16 * dep.children + 64:
                 dep.dependents = [each for each in dep.dependents if each.state != FORGOTTEN]
         task.deps, task.payload, task.waiters, task.watchers = (), b"", None, None
         if task.hot:

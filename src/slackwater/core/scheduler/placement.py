@@ -31,6 +31,9 @@ WIDELY_HELD = 8
 NEGLIGIBLE = 16 * KIB  # of input: not worth waiting for a particular worker
 LANE_INPUT = 256 * KIB  # smaller hot inputs don't get a lane of their own
 LONGEST_RUN = 48  # of neighbouring tasks that one worker takes from a lane
+SHORTEST_RUN_SECONDS = 0.001
+TASKS_A_ROOT = 16  # assumed of the part of a graph that is still streaming in
+MOST_OUT = 8_000  # tasks sent ahead in all, which bounds what one turn of the scheduler can bring
 SAMPLE = 16  # workers, lanes or sessions looked at for one choice
 FILLING = 0.6  # the load past which growing work moves to an emptier, idle worker
 
@@ -304,14 +307,24 @@ class Placement:
         return wait > missing / self._cluster.network_rate
 
     def _take_run(self, lane: Lane, session: Session, worker: Worker) -> None:
-        orders, workers = lane.orders, len(self._cluster.workers)
-        for _ in range(min(max(lane.added // workers, 1), LONGEST_RUN, len(orders))):
+        orders = lane.orders
+        for _ in range(min(self._run_length(lane), LONGEST_RUN, len(orders))):
             if task := self.queued_at(heappop(orders), None):
                 self.enqueue(task, worker)
         if not orders and session.lanes.get(lane.hot) is lane:
             del session.lanes[lane.hot]
             if not session.lanes:
                 del self._sharing[session]
+
+    def _run_length(self, lane: Lane) -> int:
+        """A worker's share of the lane, but at least enough to be worth a message."""
+        head = self._cluster.tasks.get(lane.orders[0] & KEY_MASK) if lane.orders else None
+        if head is None:
+            return 1
+        job = head.group.job
+        to_come = max(job.declared - job.received, 0) // TASKS_A_ROOT
+        share = (lane.added + to_come) // len(self._cluster.workers)
+        return max(share, int(SHORTEST_RUN_SECONDS / (head.group.seconds + 5e-5)), 1)
 
     def _choose_lane(self, session: Session, worker: Worker) -> Lane | None:
         """The earliest lane whose inputs are here; failing that, the one shortest of workers."""
@@ -341,13 +354,14 @@ class Placement:
 
     def _fill(self, worker: Worker, ahead: bool) -> None:
         assigned, backlog = worker.assigned, worker.backlog
+        deepest = max(MOST_OUT // self._cluster.slots, 3)
         while ahead or len(assigned) < worker.slots:
             session = self._next_session(worker)
             if session is None:
                 return
             orders = backlog[session]
             task = self.queued_at(orders[0], worker)
-            if task is not None and len(assigned) >= worker.slots * task.group.depth:
+            if task is not None and len(assigned) >= worker.slots * min(task.group.depth, deepest):
                 return
             heappop(orders)
             if not orders:

@@ -19,7 +19,7 @@ THIEVES_AT_ONCE = 256
 TASKS_AT_ONCE = 512  # for one thief
 TRIES = 3  # victims that one thief looks at, on its machine and then anywhere
 LEAST_GAIN = 0.002  # seconds; about what the messages of a move cost
-SECONDS_A_WORKER = 5e-5  # between rounds, since each round looks at every loaded worker
+SECONDS_A_WORKER = 1e-4  # between rounds, since each round looks at every loaded worker
 SAME_MACHINE_RATE = 500e6
 LINK_SHARE = 0.5  # of a machine's link that stolen inputs may take
 PIECE_PATIENCE = 0.5  # seconds that a wait must last before a whole is moved for a piece of it
@@ -40,6 +40,7 @@ class Stealing:
         if not idle or not self._placement.loaded or cluster.now < self._next_round:
             return
         self._next_round = cluster.now + LEAST_GAIN + SECONDS_A_WORKER * len(cluster.workers)
+        self._next_round += 2 * cluster.lag
         self._recalled = {k: pair for k, pair in self._recalled.items() if k in pair[0].assigned}
         everywhere = self._victims()
         nearby: defaultdict[str, _Victims] = defaultdict(list)
@@ -117,7 +118,7 @@ class Stealing:
         if cuts_a_piece and abs(victim.due - cluster.now) < PIECE_PATIENCE:
             return False
         size = missing_bytes(tuple(dep for dep in task.deps if not (stolen and dep.hot)), thief)
-        wait -= stolen * task.group.seconds / thief.slots + LEAST_GAIN
+        wait -= stolen * task.group.seconds / thief.slots + LEAST_GAIN + 2 * cluster.lag
         if victim.host == thief.host:
             return wait > (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)
         links = self._link_free
