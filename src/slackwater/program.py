@@ -57,7 +57,7 @@ class Step:
     ) -> None:
         self.name = name
         self.inputs = inputs  # positions in TaskSpec.deps
-        self.only_reads = only_reads  # it never changes an array, or hands on a view of one
+        self.only_reads = only_reads  # it never changes an input, or hands on a view of one
         self._expression = expression
 
     def run(self, carried: Any, values: Mapping[int, Any]) -> Any:

@@ -60,7 +60,9 @@ def test_a_shuffle_is_bundled_and_keeps_its_rows_in_order(machine, name):
         shuffled = SHUFFLES[name]()
         expected = shuffled.compute()
     pd.testing.assert_frame_equal(shuffled.compute(scheduler=machine.get), expected)
-    assert bundles(machine)
+    stored = set(bundles(machine))
+    takers = [task for task in machine.tasks if stored.intersection(task.deps)]
+    assert takers and all(program.load(task.payload)[0].only_reads for task in takers)
 
 
 def test_a_bags_shuffle_is_bundled(machine):

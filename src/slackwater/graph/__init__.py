@@ -1,7 +1,7 @@
 """Turns users' work into batches of TaskSpecs. No I/O.
 
-A graph passes through `topology` (numbering), `hazards`, `fusion`, `ordering` and `encoding`,
-in that order, driven by `compiler`. Single calls need only the last.
+A graph passes through `columns`, `topology` (numbering), `hazards`, `fusion`, `splits`,
+`ordering` and `encoding`, in that order, driven by `compiler`. Single calls need only the last.
 """
 
 from slackwater.graph.batch import Batch, GraphError, Handle

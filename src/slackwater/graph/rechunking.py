@@ -96,15 +96,13 @@ def _between(old: Chunks, new: Chunks, share: float, most_items: int) -> Chunks:
     spare = most_items * math.prod(counts) / math.prod(map(sum, old))
     for axis in changing:
         counts[axis] = max(counts[axis] / spare ** (1 / len(changing)), fewest[axis])
-    blocks = [_join(widths, round(count)) for widths, count in zip(finer, counts, strict=True)]
+    wanted = list(map(round, counts))
+    blocks = list(map(_join, finer, wanted))
     while _largest_block(blocks) > most_items and blocks != finer:  # rounding, or uneven widths
         divisible = [axis for axis, widths in enumerate(finer) if blocks[axis] != widths]
-        axis = min(divisible, key=lambda axis: len(blocks[axis]) / counts[axis])
-        before = blocks[axis]
-        wanted = len(before)
-        while blocks[axis] == before:
-            wanted += 1 + wanted // 16
-            blocks[axis] = _join(finer[axis], wanted)
+        axis = min(divisible, key=lambda axis: wanted[axis] / counts[axis])
+        wanted[axis] += 1 + wanted[axis] // 16
+        blocks[axis] = _join(finer[axis], wanted[axis])
     return tuple(blocks)
 
 

@@ -53,7 +53,7 @@ def find_divided(topology: Topology, previous: Numbers) -> set[int]:
 
 
 def only_reads(node: Any, is_last: bool) -> bool:
-    """Whether a step cuts or joins arrays, and so needs no private copy of its inputs."""
+    """Whether a step only cuts, joins or takes a piece, and so needs no copy of its inputs."""
     if type(node) is not Task:
         return False
     function = node.func
@@ -64,7 +64,7 @@ def only_reads(node: Any, is_last: bool) -> bool:
     if name == "concatenate_shaped" and qualified_name(function) == _JOIN:
         pieces = node.args[0]
         return type(pieces) is List and len(pieces.args) > 1 and _is_direct(pieces.args)
-    return False
+    return function is program.open_piece
 
 
 def _is_direct(arguments: Sequence[Any]) -> bool:

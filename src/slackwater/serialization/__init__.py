@@ -13,7 +13,7 @@ from slackwater.serialization.values import (
     Serialized,
     deserialize,
     fingerprint,
-    is_plain_array,
+    is_plain_data,
     pickle_bytes,
     serialize,
 )
@@ -27,7 +27,7 @@ __all__ = [
     "deserialize",
     "exception_chain",
     "fingerprint",
-    "is_plain_array",
+    "is_plain_data",
     "pack_exception",
     "pickle_bytes",
     "serialize",

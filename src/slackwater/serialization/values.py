@@ -59,7 +59,7 @@ class Serialized:
 
 
 class Bundle(list[Any]):
-    """Values that are serialised one by one. They come back as `Packed`, still in place."""
+    """Values that are serialised one by one. They come back as `Packed`."""
 
 
 class Packed(Serialized):
@@ -104,7 +104,6 @@ def deserialize(view: memoryview, *, copy: bool = False) -> Any:
     end = start + length
     stream = view[start:end]
     buffers: list[Any] = []
-    copy &= flags != _BUNDLE
     if count:
         for size in struct.unpack_from(f"<{count}Q", view, _HEADER.size):
             start = end + -end % ALIGNMENT
@@ -113,7 +112,7 @@ def deserialize(view: memoryview, *, copy: bool = False) -> Any:
     if end > len(view):
         raise ValueError(f"this result is cut short: {len(view)} of {end} bytes")
     if flags & _BUNDLE:
-        return [Packed([buffer], len(buffer)) for buffer in buffers]
+        return [Packed([memoryview(buffer)], len(buffer)) for buffer in buffers]
     if flags & _SORTED_SETS:
         return _SetUnpickler(stream, buffers).load()
     return pickle.loads(stream, buffers=buffers)
@@ -125,8 +124,9 @@ def pickle_bytes(view: memoryview) -> int:
     return length
 
 
-def is_plain_array(view: memoryview) -> bool:
-    return bool(_HEADER.unpack_from(view)[1] & _PLAIN_ARRAY)
+def is_plain_data(view: memoryview) -> bool:
+    """An array or a bundle: loading and indexing it runs no code that might write to it."""
+    return bool(_HEADER.unpack_from(view)[1] & (_PLAIN_ARRAY | _BUNDLE))
 
 
 def fingerprint(value: Any) -> int | None:

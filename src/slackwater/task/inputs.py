@@ -18,7 +18,7 @@ from typing import Any, NoReturn
 
 from slackwater.limits import KIB
 from slackwater.protocol.slots import Placed
-from slackwater.serialization import deserialize, is_plain_array, pickle_bytes
+from slackwater.serialization import deserialize, is_plain_data, pickle_bytes
 from slackwater.task import libc
 from slackwater.task.outputs import SpillFile
 from slackwater.task.snapshot import Snapshot
@@ -72,7 +72,7 @@ class Inputs:
             costly = parsed >= max(COSTLY_PICKLE_BYTES, placed.size // MAX_BUFFER_RATIO)
             if costly and (placed.hot or (placed.key, placed.checksum) in self._kept):
                 return self._load_costly(placed, self._arena[span])
-        if not (placed.shared or (only_read and is_plain_array(self._arena[span]))):
+        if not (placed.shared or (only_read and is_plain_data(self._arena[span]))):
             return deserialize(self._arena[span], copy=True)
         window = None if self._window is None else self._window()
         if window is None:
