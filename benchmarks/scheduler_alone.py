@@ -45,7 +45,7 @@ class StandIn:
         machine, port = divmod(number, WORKERS_A_MACHINE)
         self.address = f"127.1.{machine // 250}.{machine % 250 + 1}:{port + 1}"
         self.held: set[int] = set()
-        self.fetching: dict[int, int] = {}
+        self.fetching: dict[int, link.Fetched] = {}
         self.queue: list[link.Run] = []
         self.beaten = time.monotonic()
         self.health = link.Health(room=12 * GIB)
@@ -87,7 +87,7 @@ class StandIn:
                     self.fetch(message, replies)
                 case link.Source() if message.key in self.fetching:
                     self.held.add(message.key)
-                    replies.append(link.Fetched(message.key, 1, self.fetching.pop(message.key)))
+                    replies.append(self.fetching.pop(message.key))
         waiting = []
         for run in self.queue:
             if self.fetching and any(each.key in self.fetching for each in run.inputs):
@@ -100,13 +100,13 @@ class StandIn:
 
     def fetch(self, wanted: link.Input | link.Acquire, replies: list[link.FromWorker]) -> None:
         if wanted.key not in self.held and wanted.key not in self.fetching:
-            self.fetching[wanted.key] = wanted.checksum
+            self.fetching[wanted.key] = link.Fetched(wanted.key, 1, wanted.checksum, wanted.size)
             replies.append(link.Locate(wanted.key, wanted.checksum))
 
     def finish(self, run: link.Run) -> link.Done:
         self.held.add(run.key)
         basis = basis_of(each.checksum for each in run.inputs)
-        if b"summary" in run.payload or b"total" in run.payload:
+        if (b"summary" in run.payload or b"total" in run.payload) and b"fit" not in run.payload:
             return link.Done(run.key, 1, SUMMARY.size, SUMMARY_CHECKSUM, basis, 1e-4, SUMMARY_BYTES)
         return link.Done(run.key, 1, MIB, as_checksum(run.key), basis, 1e-4)
 

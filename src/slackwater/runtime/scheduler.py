@@ -55,7 +55,7 @@ _FROM_CLIENT = Decoder(list[clients.FromClient])
 def run_scheduler(
     settings: SchedulerSettings, token: str, ready: Callable[[int, int], None]
 ) -> None:
-    # Tasks are untracked, but their lists are not: only the young are collected while they are many.
+    # Tasks are untracked, but their lists are not, so only the young are collected routinely.
     gc.set_threshold(2_000, 1 << 30, 1 << 30)
     journal = Journal(settings.state_dir)
 
