@@ -161,3 +161,16 @@ def test_a_result_that_no_full_disk_takes_fails_however_long_it_takes_to_make(se
         yield from client.collect([large])
 
     assert run(world, program).failures == {Cause.NO_ROOM: 1}
+
+
+@pytest.mark.parametrize("steps", [1, 2])
+def test_a_crash_for_lack_of_memory_is_not_taken_for_a_write_for_good(steps):
+    def program(client):
+        source = client.task("source", size=125 * MIB)
+        # How the simulated library dies depends on the key, so these cover every way.
+        habits = Habits(scratch=80 * MIB, steps=steps, native=True)
+        readers = [client.task("read", [source], habits=habits) for _ in range(3)]
+        client.submit([source, *readers], readers)
+        yield from client.collect(readers)
+
+    assert not run(cluster_of("a"), program).failures

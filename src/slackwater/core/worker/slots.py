@@ -11,6 +11,7 @@ from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.store import Store
 from slackwater.limits import KIB, MIB
 from slackwater.protocol import slots as process
+from slackwater.protocol.base import Failure
 from slackwater.protocol.workers import Input, Run
 
 FRESH_PROCESS = 18 * MIB  # reserved while a task process starts
@@ -36,6 +37,7 @@ class Job:
     reserved: int = 0  # of the ledger's heap, for a bulky Run
     had_everything: bool = False  # it was once granted all that this worker has
     from_disk: bool = False  # its inputs don't fit both stored and unpickled
+    verdict: Failure | None = None  # stands unless its last try, on mapped inputs, succeeds
     abandoned: bool = False
 
     def shares(self, wanted: Input, crowded: bool) -> bool:

@@ -145,7 +145,7 @@ class Tasks:
         elif short_of_memory:
             too_large = self._too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
-            self._fail(job, too_large)
+            self._fail_or_map_again(job, too_large)
         else:
             self._fail(job, failure)
 
@@ -160,6 +160,8 @@ class Tasks:
         elif code == process.DISK_FAILED_EXIT and to_disk:
             self._store.disk_failed("a result could not be written")
             self._end(job, Cause.NO_ROOM)
+        elif job.verdict is not None:
+            self._fail(job, job.verdict)
         elif -code in (SIGSEGV, SIGBUS) and slot.mapped:
             job.writes_inputs = True
             self._retry(job)
@@ -178,7 +180,7 @@ class Tasks:
         else:
             how = f"signal {-code}" if code < 0 else f"exit code {code}"
             text = f"ended its process {MOST_CRASHES} times, last with {how}"
-            self._fail(job, Failure(Cause.CRASHED, text))
+            self._fail_or_map_again(job, Failure(Cause.CRASHED, text))
 
     def end_abandoned(self) -> None:
         now = self._store.now
@@ -218,9 +220,20 @@ class Tasks:
         else:
             self.admission.queue.insert(0, job)
 
+    def _fail_or_map_again(self, job: Job, failure: Failure) -> None:
+        """What looked like a write may have been a failed allocation, which copies make worse."""
+        copied = job.writes_inputs and not job.from_disk and self._has_large_inputs(job)
+        if copied and job.verdict is None:
+            job.verdict, job.writes_inputs, job.scratch = failure, False, self._ledger.usable
+            self._retry(job)
+        else:
+            self._fail(job, failure)
+
     def _may_read_from_disk(self, job: Job) -> bool:
-        size = sum(each.size for each in job.stored)
-        return not (job.from_disk or job.stepwise) and size > self._ledger.usable // 16
+        return not (job.from_disk or job.stepwise) and self._has_large_inputs(job)
+
+    def _has_large_inputs(self, job: Job) -> bool:
+        return sum(each.size for each in job.stored) > self._ledger.usable // 16
 
     def _leave(self, slot: Slot, usage: process.Usage, replace: bool) -> None:
         if replace:
