@@ -150,4 +150,4 @@ def test_small_inputs_that_fit_only_from_disk_are_read_right():
         parts = rig.client.map(chores.block, range(1_000), size=40_000)
         checks = rig.client.submit(chores.are_blocks, parts)
         assert checks.result() == 1_000
-        assert rig.workers()["0"]["spilled"] >= 1_000 * 40_000
+        eventually(lambda: rig.workers()["0"]["spilled"] >= 1_000 * 40_000, 5)  # by heartbeat
