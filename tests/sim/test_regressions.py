@@ -5,6 +5,7 @@ import pytest
 from slackwater.limits import KIB, MIB
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Options, Publish, Unpublish
+from slackwater.protocol.workers import Returned
 from slackwater.sim import Faults, Habits, World
 from slackwater.sim.workloads import persist
 
@@ -174,3 +175,24 @@ def test_a_crash_for_lack_of_memory_is_not_taken_for_a_write_for_good(steps):
         yield from client.collect(readers)
 
     assert not run(cluster_of("a"), program).failures
+
+
+def test_an_outline_that_is_no_longer_assigned_does_not_block_its_worker():
+    world = cluster_of("a")
+    machine = world.workers["a"].machine
+    reserve_heap = machine.store.reserve_heap
+
+    def after_a_late_return(key, size):
+        """As when a task was given back just as it was stopped and sent again."""
+        machine.store.reserve_heap = reserve_heap
+        machine.outbox.append(Returned([key]))
+        reserve_heap(key, size)
+
+    machine.store.reserve_heap = after_a_late_return
+
+    def program(client):
+        bulky = client.task("bulky", habits=Habits(payload=100 * KIB))
+        client.submit([bulky], [bulky])
+        yield from client.collect([bulky])
+
+    assert not run(world, program).failures

@@ -110,8 +110,10 @@ class SchedulerMachine:
                         self.placement.unassign(task, worker)
                         self.stealing.returned(task)
                 case workers.Describe():
-                    if described := worker.assigned.get(message.key):
-                        self.cluster.tell(worker, describe(described))
+                    # Always answered, as the worker's whole queue waits behind it.
+                    described = worker.assigned.get(message.key)
+                    recall = workers.Recall([message.key], stop=True)
+                    self.cluster.tell(worker, describe(described) if described else recall)
                 case workers.Declined():
                     outcomes.fetch_ended(worker, message.key)
                 case workers.Offer():
