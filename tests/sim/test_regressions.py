@@ -196,3 +196,15 @@ def test_an_outline_that_is_no_longer_assigned_does_not_block_its_worker():
         yield from client.collect([bulky])
 
     assert not run(world, program).failures
+
+
+def test_a_job_finishes_beside_a_worker_that_nobody_can_read_from():
+    world = cluster_of("ab")
+    Faults(world).block_data("a")
+
+    def program(client):
+        parts = [client.task("part", size=4 * MIB, seconds=0.1) for _ in range(64)]
+        client.submit(parts, parts)
+        yield from client.collect(parts)
+
+    assert not run(world, program).failures

@@ -130,7 +130,7 @@ class Scheduler(Process):
         if intact:
             self._send(transfer, size)
         else:
-            self.watch.excused = holder, transfer.key
+            self.watch.excused = holder
             self.machine.outcomes.unreachable(holder, transfer.key)
             transfer.sent(self, False)
 

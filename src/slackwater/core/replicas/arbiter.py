@@ -98,7 +98,8 @@ class Arbiter:
             return False
         if self._spare_copies(task, worker) < len(dropping):
             return False
-        others = (w for w in holders if w is not worker and w not in dropping and not w.retiring)
+        staying = (w for w in holders if not (w.retiring or w.shunned))
+        others = (w for w in staying if w is not worker and w not in dropping)
         voucher = max(islice(others, SAMPLE), key=lambda other: other.heard, default=None)
         if voucher is None:
             return False

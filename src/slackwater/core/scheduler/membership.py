@@ -17,6 +17,8 @@ from slackwater.protocol import workers as link
 REMEMBERED_PROCESSES = 10_000
 RESEND_SECONDS = 0.1
 CLIENT_WAIT_SECONDS = 1.0
+SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever its length
+SHUN_REASON = "nobody can read its results"
 
 
 class Membership:
@@ -49,6 +51,7 @@ class Membership:
         self._roster_changed = False
         self._attentive_at = self._patient_until = cluster.now
         self._expected_back: dict[Worker, float] = {}  # until when
+        self._shunned: dict[Worker, float] = {}  # until when
         self._dismissed: deque[int] = deque(maxlen=REMEMBERED_PROCESSES)  # told to retire
         self._counted: dict[int, link.Health] = {}  # by process, across its incarnations
 
@@ -173,8 +176,28 @@ class Membership:
             self._cluster.retiring.pop(worker, None)
             self.reconsider(worker)
 
+    def shun(self, worker: Worker) -> None:
+        """Or else what was lost would be made again in the same place, and lost again."""
+        cluster = self._cluster
+        if any(each.worth_waiting_for and each is not worker for each in cluster.workers.values()):
+            self._shunned[worker] = cluster.now + SHUN_SECONDS * 2**worker.times_shunned
+            worker.shunned = True
+            worker.times_shunned += 1
+            cluster.note("pause", None, worker, SHUN_REASON)
+            cluster.tell(worker, link.Recall(list(worker.assigned)))
+            self.reconsider(worker)
+
+    def _pardon(self) -> None:
+        cluster = self._cluster
+        needed = not any(each.worth_waiting_for for each in cluster.workers.values())
+        for worker, until in list(self._shunned.items()):
+            if needed or until < cluster.now or not worker.alive:
+                del self._shunned[worker]
+                worker.shunned = False
+                self.reconsider(worker)
+
     def reconsider(self, worker: Worker) -> None:
-        is_open = worker.alive and not worker.retiring and not worker.health.paused
+        is_open = worker.alive and not (worker.retiring or worker.shunned or worker.health.paused)
         was_open, worker.open = worker.open, is_open
         if not is_open:
             self._placement.closed(worker)
@@ -213,6 +236,8 @@ class Membership:
         for worker in [w for w, until in self._expected_back.items() if until < cluster.now]:
             del self._expected_back[worker]
             self.leave(worker, "its connection closed")
+        if self._shunned:
+            self._pardon()
         timeout = cluster.settings.worker_timeout
         self._quiet = 0.0 if self.heard_any else self._quiet + elapsed
         self.heard_any = False

@@ -137,7 +137,11 @@ class Outcomes:
             self._unreachable[worker, key] = first, now
             if now - first >= UNREACHABLE_SECONDS:
                 del self._unreachable[worker, key]
-                self._lose(task, worker, "its copy could not be reached")
+                # One copy may have been unlucky. After a second, the worker is as good as cut off.
+                for lost in list(worker.held.values()) if worker.shunned else [task]:
+                    self._lose(lost, worker, "its copy could not be reached")
+                if not worker.shunned:
+                    self._membership.shun(worker)
 
     def tick(self, elapsed: float) -> None:
         """Fails the largest user's work once the whole cluster has been out of room for long."""

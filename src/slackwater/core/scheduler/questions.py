@@ -16,7 +16,7 @@ from slackwater.core.replicas.orders import Order, OrderFailed, Orders
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.intake import Intake
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.membership import Membership
+from slackwater.core.scheduler.membership import SHUN_REASON, Membership
 from slackwater.core.scheduler.records import DONE, RUNNING, STATE_NAMES, WAITING, Job, Task, Worker
 from slackwater.protocol import views
 from slackwater.protocol.base import Cause, Failure
@@ -194,12 +194,13 @@ class Questions:
     @staticmethod
     def _worker_view(worker: Worker) -> views.WorkerView:
         health = worker.health
+        paused = health.paused or (SHUN_REASON if worker.shunned else "")
         return views.WorkerView(
             worker.name,
             worker.address,
             worker.host,
-            "retiring" if worker.retiring else "paused" if health.paused else "running",
-            health.paused,
+            "retiring" if worker.retiring else "paused" if paused else "running",
+            paused,
             worker.slots,
             len(worker.assigned),
             len(worker.held),

@@ -163,8 +163,10 @@ class Worker:
     health: Health
     heard: float = 0.0  # on the clock of time spent listening
     alive: bool = True
-    open: bool = True  # alive, and neither paused nor retiring
+    open: bool = True  # alive, and not paused, retiring or shunned
     retiring: bool = False
+    shunned: bool = False  # nobody can read its results, so it is given no work for a while
+    times_shunned: int = 0
     outbox: list[ToWorker] = field(default_factory=list)
     struck: list[tuple[int, int]] = field(default_factory=list)  # not yet sent
     held: dict[int, Task] = field(default_factory=dict)  # oldest first
@@ -188,7 +190,7 @@ class Worker:
     @property
     def worth_waiting_for(self) -> bool:
         """Open, or paused only until its disk catches up."""
-        return self.alive and not self.retiring and not self.health.out_of_room
+        return self.alive and not (self.retiring or self.shunned or self.health.out_of_room)
 
     @property
     def queued(self) -> int:
