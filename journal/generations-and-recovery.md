@@ -88,11 +88,17 @@ time, and both orders must agree. A wrong clock can then fail to fence, but can'
 | A key is enough to ask for a source | A worker fetched an old generation for ever (seeds 1498, 2308) | The checksum goes with it |
 | A count protects the copies that a user asked for | New copies on the named workers were dropped as they came, for ever (seeds 32068, 35493) | Nothing is dropped while the order runs |
 | Whoever asks for a retirement will give it up | The order had ended, and the only worker stayed closed (seed 37700) | The scheduler gives it up itself |
+| A request for a task that is no longer assigned needs no answer | Its outline stayed at the head of the worker's queue for ever (seeds 112335, 115452) | Every `Describe` is answered |
+| Calling an unreadable copy lost is enough | It was made again on the same worker. With one of two workers unreadable, a job of 8 chains had not ended after 600 s | That worker gets no work for a while, and the job takes 52 s |
 | A full worker should give back its whole queue | Fetching a task's input was what filled it, so it paused, dropped the input and resumed, for ever (seed 31859) | One task is seen through |
 
 The last was first blamed on two `replicate` orders that happened to be running. The first fix for
 its neighbour, never to fail a task while some worker seemed to have room, hung in turn (seed
 43758), because nothing sent the task to that worker.
+
+Line coverage showed that 400 clean seeds had never given a worker a stale input or made it
+unreadable. A quarter of the seeds now have a 1 s timeout, 40 more faults and mostly unstable tasks,
+and a test checks that the seeds reach each rare mechanism.
 
 The two checkers found different things. The simulator found the hangs and the mixing, some as rare
 as 1 seed in 10,000. It missed the redone work, because under faults it allows any recomputation,
