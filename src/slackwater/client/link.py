@@ -240,8 +240,13 @@ class Link:
         while frame := self.session.next_frame():
             self._channel.send(frame)
             self._spoke = True
-        if self._uploading is None and (item := self.session.next_upload()):
-            self._uploading = self._loop.create_task(self._upload(item))
+        if self._uploading is None and (items := self.session.next_uploads()):
+            self._uploading = self._loop.create_task(self._upload_all(items))
+
+    async def _upload_all(self, items: list[Outgoing]) -> None:
+        await asyncio.gather(*map(self._upload, items))
+        self._uploading = None
+        self._flush()
 
     async def _upload(self, item: Outgoing) -> None:
         """Retries for as long as the control link lasts. A new one starts the upload again."""
@@ -252,5 +257,3 @@ class Link:
                 item.uploaded = True
             except OSError:
                 await asyncio.sleep(LONGEST_RETRY_SECONDS)
-        self._uploading = None
-        self._flush()

@@ -17,6 +17,7 @@ from concurrent.futures import CancelledError
 from concurrent.futures import Future as Reply
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Any, ClassVar, TypeVar
 
 import msgspec
@@ -47,6 +48,7 @@ FRAME_BYTES = 512 * KIB  # a frame takes no further message past this
 MAX_MESSAGE_BYTES = MAX_FRAME_BYTES - 8 * MIB
 KEYS_PER_MESSAGE = 100_000
 KEY_BYTES = 9
+UPLOADS_AT_ONCE = 64  # messages whose literals are Put together, so that disk syncs are shared
 UNNUMBERED = 0
 
 T = TypeVar("T")
@@ -62,6 +64,10 @@ class Outgoing:
     uploaded: bool = False  # on the present connection
     values: list[Value] = field(default_factory=list)
     seen: list[tuple[int, int]] = field(default_factory=list)  # delivered, and being released
+
+    @property
+    def is_sendable(self) -> bool:
+        return self.uploaded or not self.uploads
 
 
 def pieces(keys: list[T]) -> Iterator[list[T]]:
@@ -217,16 +223,14 @@ class Session:
         self._admit()
         frame: list[Message] = []
         size = 0
-        while self._unsent and size < FRAME_BYTES and self.next_upload() is None:
+        while self._unsent and size < FRAME_BYTES and self._unsent[0].is_sendable:
             item = self._unsent.popleft()
             frame.append(item.message)
             size += item.size or KEY_BYTES * len(getattr(item.message, "keys", ()))
         return frame
 
-    def next_upload(self) -> Outgoing | None:
-        if self._unsent and self._unsent[0].uploads and not self._unsent[0].uploaded:
-            return self._unsent[0]
-        return None
+    def next_uploads(self) -> list[Outgoing]:
+        return [item for item in islice(self._unsent, UPLOADS_AT_ONCE) if not item.is_sendable]
 
     def refuse(self, item: Outgoing, reason: str) -> None:
         """Gives up on a change whose upload was turned down. Its number goes to an empty one."""

@@ -15,6 +15,7 @@ from slackwater.net.blobs import receive_result
 from slackwater.net.links import Pool
 from slackwater.protocol.clients import Value
 from slackwater.protocol.transfers import Get, Put, PutDone
+from slackwater.serialization import Serialized
 
 PEERS_AT_ONCE = 8
 VALUES_PER_GET = 256
@@ -30,6 +31,7 @@ class Transfers:
         self._scheduler = scheduler
         self._token = ""
         self._pool = Pool(self._token, PEERS_AT_ONCE)
+        self._putting = asyncio.Semaphore(PEERS_AT_ONCE)
         self._avoid_until: dict[str, float] = {}
 
     def use_token(self, token: str) -> None:
@@ -42,15 +44,19 @@ class Transfers:
 
     async def put(self, uploads: Uploads) -> str:
         """Returns the scheduler's reason if it refuses one."""
-        async with self._pool.channel(self._scheduler) as channel:
-            for key, value in uploads:
-                channel.send(Put(key, value.size, value.checksum()))
-                for part in value.parts:
-                    await channel.send_bytes(part)
-                if error := (await channel.receive(_PUT_DONE)).error:
-                    channel.close()
-                    return error
-        return ""
+        puts = [asyncio.ensure_future(self._put(*upload)) for upload in uploads]
+        try:
+            return max(await asyncio.gather(*puts))
+        finally:
+            for put in puts:
+                put.cancel()
+
+    async def _put(self, key: int, value: Serialized) -> str:
+        async with self._putting, self._pool.channel(self._scheduler) as channel:
+            channel.send(Put(key, value.size, value.checksum()))
+            for part in value.parts:
+                await channel.send_bytes(part)
+            return (await channel.receive(_PUT_DONE)).error
 
     async def fetch(self, values: list[Value], fetched: Fetched) -> None:
         """Adds to `fetched` each value that can be had now and passes its checksum."""

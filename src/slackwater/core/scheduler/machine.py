@@ -67,7 +67,7 @@ class SchedulerMachine:
         )
         self.questions = Questions(cluster, lifecycle, members, self.intake, manager, self.orders)
         self._asked: list[tuple[Session, int, Order]] = []
-        self._cycled = now
+        self._cycled = self._pursued = now
         cluster.recovering = True
         members.await_workers(self.intake.restore(rows))
         cluster.recovering = bool(cluster.tasks or cluster.sessions)
@@ -185,6 +185,8 @@ class SchedulerMachine:
         self.placement.dispatch()
         self.stealing.balance()
         self.delivery.advance()
+        if self._asked and self.cluster.now - self._pursued > 1e-4 * len(self.cluster.workers):
+            self._pursue_all()  # a scatter should not wait for the next tick
         self.arbiter.advance()
 
     def tick(self) -> None:
@@ -193,7 +195,7 @@ class SchedulerMachine:
             self.orders.tick(cluster.weakened.values())
             self.manager.changed.extend(cluster.weakened.values())
             cluster.weakened.clear()
-        self._asked = [each for each in self._asked if self._pursue(*each)]
+        self._pursue_all()
         self.membership.end_recovery_if_ready()
         if (elapsed := cluster.now - self._cycled) >= cluster.settings.policy_interval:
             self._cycled = cluster.now
@@ -236,6 +238,10 @@ class SchedulerMachine:
         if (excess := len(cluster.jobs) - REMEMBERED_JOBS) > 0:
             for job in list(islice((job for job in cluster.jobs.values() if not job.live), excess)):
                 del cluster.jobs[job.id], job.session.jobs[job.number]
+
+    def _pursue_all(self) -> None:
+        self._pursued = self.cluster.now
+        self._asked = [each for each in self._asked if self._pursue(*each)]
 
     def _pursue(self, session: Session, request: int, order: Order) -> bool:
         """Takes an order one step on. True while it has more to do."""
