@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future as Reply
 from contextlib import contextmanager
+from copy import copy
 from typing import Any, Self
 
 from dask.base import get_annotations
@@ -14,7 +15,7 @@ from slackwater.client.errors import as_exception
 from slackwater.client.futures import Future
 from slackwater.client.holds import Lease
 from slackwater.client.results import collect
-from slackwater.client.session import UNNUMBERED, Session
+from slackwater.client.session import UNNUMBERED, WINDOW_BYTES, Session
 from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, compile_literal
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, Submit
@@ -33,12 +34,14 @@ class Job:
         self._first_id = session.next_id
         self._held: set[int] = set()
         self._borrowed: list[Lease] = []
+        self._uploading: list[tuple[Reply[None], int]] = []  # with their sizes
 
     def want(self, batches: Iterable[Batch], client: Connection) -> dict[Hashable, Future[Any]]:
         futures: dict[Hashable, Future[Any]] = {}
         try:
             for batch in batches:
                 futures |= self._want(batch, client)
+            self._await_uploads()
         except BaseException:
             futures.clear()  # or the traceback would keep the work running
             raise
@@ -51,6 +54,7 @@ class Job:
                 raise as_exception(failed.result())
             outputs |= batch.outputs
             self._send(batch, [], list(dict.fromkeys([*batch.hold, *batch.outputs.values()])))
+        self._await_uploads()
         return outputs
 
     def _want(self, batch: Batch, client: Connection) -> dict[Hashable, Future[Any]]:
@@ -79,11 +83,23 @@ class Job:
             hold,
             batch.release,
         )
-        if batch.uploads:  # they are views of the user's objects, which may change once we return
-            session.commit(submit, batch.uploads)
+        if batch.uploads:
+            self._uploading.append((Reply(), sum(value.size for _, value in batch.uploads)))
+            session.send(submit, batch.uploads, self._uploading[-1][0])
+            if (
+                len(self._uploading) > 256
+                or sum(size for _, size in self._uploading) > WINDOW_BYTES
+            ):
+                self._await_uploads()
         else:
             session.send(submit)
         self._held.difference_update(batch.release)
+
+    def _await_uploads(self) -> None:
+        """They are views of the user's objects, which may change once the user's call returns."""
+        uploading, self._uploading = self._uploading, []
+        for reply, _ in uploading:
+            reply.result()
 
     def __enter__(self) -> Self:
         return self
@@ -138,14 +154,20 @@ def submit_literals(
     client: Connection, values: Iterable[tuple[Hashable, Any]], reuse: bool
 ) -> list[Future[Any]]:
     session = client.session
-    futures: list[Future[Any]] = []
-    with Job(session) as job:
+    keys: list[Hashable] = []
+    futures: dict[Hashable, Future[Any]] = {}
+
+    def batches() -> Iterator[Batch]:
         for key, value in values:
+            keys.append(key)
             if reuse and (lease := session.holds.with_key(key)) and lease.hold.failure is None:
-                futures.append(Future(key, lease, session, client))
+                futures[key] = Future(key, lease, session, client)
             else:
-                futures += job.want([compile_literal(key, value, session.reserve)], client).values()
-    return futures
+                yield compile_literal(key, value, session.reserve)
+
+    with Job(session) as job:
+        futures |= job.want(batches(), client)
+    return [copy(futures[key]) for key in keys]
 
 
 def submit_graph(
