@@ -12,6 +12,7 @@ from heapq import heappop, heappush
 from itertools import islice
 
 from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.lanes import SAMPLE, Lanes, missing_bytes, order_of
 from slackwater.core.scheduler.records import (
     QUEUED,
     RUNNING,
@@ -22,7 +23,7 @@ from slackwater.core.scheduler.records import (
     Worker,
 )
 from slackwater.core.scheduler.runs import first_run
-from slackwater.limits import KIB, MIB
+from slackwater.limits import KIB
 from slackwater.protocol.base import KEY_MASK
 from slackwater.protocol.workers import Recall
 
@@ -30,25 +31,8 @@ HOT_USES = 48  # a result is hot when this many tasks want it at once
 WIDELY_HELD = 8
 NEGLIGIBLE = 16 * KIB  # of input: not worth waiting for a particular worker
 LANE_INPUT = 256 * KIB  # smaller hot inputs don't get a lane of their own
-LONGEST_RUN = 48  # of neighbouring tasks that one worker takes from a lane
-SHORTEST_RUN_SECONDS = 0.001
-TASKS_A_ROOT = 16  # assumed of the part of a graph that is still streaming in
 MOST_OUT = 8_000  # tasks sent ahead in all, which bounds what one turn of the scheduler can bring
-SAMPLE = 16  # workers, lanes or sessions looked at for one choice
 FILLING = 0.6  # the load past which growing work moves to an emptier, idle worker
-
-
-def order_of(task: Task) -> int:
-    return task.key if task.options is None else task.key - (task.options.priority << 63)
-
-
-def missing_bytes(inputs: tuple[Task, ...], worker: Worker) -> int:
-    held, incoming = worker.held, worker.incoming
-    return sum(
-        each.size
-        for each in inputs
-        if each.key not in held and each.key not in incoming and each.data is None
-    )
 
 
 class Placement:
@@ -59,8 +43,7 @@ class Placement:
         self.loaded: dict[Worker, None] = {}  # may have more tasks than slots
         self.hungry: dict[Worker, None] = {}  # may have room in their windows
         self._by_memory = by_memory
-        self._sharing: dict[Session, None] = {}  # sessions with lanes
-        self._fresh_lanes: dict[Lane, Session] = {}
+        self._lanes = Lanes(cluster)
         self._parked: list[Task] = []  # no open worker may run them
         self._active_sessions = 0
         self._rotation: deque[Worker] = deque()
@@ -87,7 +70,7 @@ class Placement:
         """Tasks that are tied to workers which are all out of room."""
         self._parked = [task for task in self._parked if task.state == QUEUED and not task.worker]
         stuck = []
-        for task in self._parked[:LONGEST_RUN]:
+        for task in self._parked[: 3 * SAMPLE]:
             allowed = self._cluster.find_workers(task.options.workers) if task.options else []
             if allowed and all(worker.health.out_of_room for worker in allowed):
                 stuck.append(task)
@@ -101,8 +84,7 @@ class Placement:
             turn[worker.host] += 1
             ranked.append((worker.load > FILLING / 2, turn[worker.host], place, worker))
         self.idle = dict.fromkeys(each[-1] for each in sorted(ranked))
-        for session in self._sharing:
-            self._fresh_lanes.update(dict.fromkeys(islice(session.lanes.values(), SAMPLE), session))
+        self._lanes.show_again()
 
     def queued_at(self, order: int, worker: Worker | None) -> Task | None:
         """Queues are never searched: an entry counts only while its task still agrees."""
@@ -164,8 +146,8 @@ class Placement:
                 self._fill(worker, ahead=False)
                 if len(worker.assigned) < worker.slots:
                     self.idle[worker] = None
-        if self._fresh_lanes:
-            lanes, self._fresh_lanes = self._fresh_lanes, {}
+        if self._lanes.fresh:
+            lanes, self._lanes.fresh = self._lanes.fresh, {}
             for lane, session in lanes.items():
                 self._offer(lane, session, hungry)
         for worker in hungry:
@@ -202,14 +184,8 @@ class Placement:
                 return
         if worker is not None:
             self.enqueue(task, worker)
-            return
-        signature = tuple(hot)
-        if (lane := session.lanes.get(signature)) is None:
-            lane = session.lanes[signature] = Lane(signature)
-            self._sharing[session] = None
-        heappush(lane.orders, order_of(task))
-        lane.added += 1
-        self._fresh_lanes[lane] = session
+        else:
+            self._lanes.add(task, tuple(hot))
 
     def _home(self, task: Task, largest: Task) -> Worker | None:
         """The worker that has most of a task's inputs, unless the task would overfill it."""
@@ -285,72 +261,16 @@ class Placement:
                 hungry[worker] = None
         while lane.orders and self.idle:
             worker = next(iter(self.idle))
-            if not self._is_worth_joining(lane, worker):
+            if not self._lanes.is_worth_joining(lane, worker):
                 break
             self._take_run(lane, session, worker)
             self._fill(worker, ahead=False)
             hungry[worker] = None
 
-    def _is_worth_joining(self, lane: Lane, worker: Worker) -> bool:
-        """Whether a lane's tasks would wait longer for its holders than its inputs take to copy."""
-        missing = missing_bytes(lane.hot, worker)
-        head = self._cluster.tasks.get(lane.orders[0] & KEY_MASK)
-        if missing < MIB or head is None:
-            return True
-        holders = min((each.holders or {} for each in lane.hot), key=len)
-        sample = [each for each in islice(holders, SAMPLE) if each.open]
-        if not sample:
-            return True
-        now = self._cluster.now
-        wait = min(abs(each.due - now) + len(each.assigned) * head.group.seconds for each in sample)
-        wait += len(lane.orders) * head.group.seconds / len(holders)
-        return wait > missing / self._cluster.network_rate
-
     def _take_run(self, lane: Lane, session: Session, worker: Worker) -> None:
-        orders = lane.orders
-        for _ in range(min(self._run_length(lane), LONGEST_RUN, len(orders))):
-            if task := self.queued_at(heappop(orders), None):
+        for order in self._lanes.take_run(lane, session):
+            if task := self.queued_at(order, None):
                 self.enqueue(task, worker)
-        if not orders and session.lanes.get(lane.hot) is lane:
-            del session.lanes[lane.hot]
-            if not session.lanes:
-                del self._sharing[session]
-
-    def _run_length(self, lane: Lane) -> int:
-        """A worker's share of the lane, but at least enough to be worth a message."""
-        head = self._cluster.tasks.get(lane.orders[0] & KEY_MASK) if lane.orders else None
-        if head is None:
-            return 1
-        job = head.group.job
-        to_come = max(job.declared - job.received, 0) // TASKS_A_ROOT
-        share = (lane.added + to_come) // len(self._cluster.workers)
-        return max(share, int(SHORTEST_RUN_SECONDS / (head.group.seconds + 5e-5)), 1)
-
-    def _choose_lane(self, session: Session, worker: Worker) -> Lane | None:
-        """The earliest lane whose inputs are here; failing that, the one shortest of workers."""
-        lanes = list(islice(session.lanes.values(), SAMPLE))
-        if len(lanes) > 1:
-            lanes.sort(key=lambda lane: lane.orders[0])
-            top = lanes[0].orders[0] >> 63
-            lanes = [lane for lane in lanes if lane.orders[0] >> 63 == top]
-        for lane in lanes:
-            if all(each.key in worker.held and each.key not in worker.on_disk for each in lane.hot):
-                return lane
-        if len(worker.assigned) >= worker.slots:
-            # A busy worker only queues for inputs that are already on their way.
-            lanes = [lane for lane in lanes if self._is_expecting(worker, lane)] or [
-                lane for lane in lanes if len(lane.orders) > 2 * len(self._cluster.workers)
-            ]
-        lanes = [lane for lane in lanes if self._is_worth_joining(lane, worker)]
-        return max(
-            lanes,
-            key=lambda lane: len(lane.orders) / (1 + len(lane.hot[0].holders or ())),
-            default=None,
-        )
-
-    def _is_expecting(self, worker: Worker, lane: Lane) -> bool:
-        latest = next(reversed(worker.assigned.values()))
-        return all(each in latest.deps for each in lane.hot)
 
     def _fill(self, worker: Worker, ahead: bool) -> None:
         assigned, backlog = worker.assigned, worker.backlog
@@ -371,7 +291,7 @@ class Placement:
 
     def _next_session(self, worker: Worker) -> Session | None:
         """The session with the fewest tasks out that has one in this worker's backlog."""
-        backlog, sharing = worker.backlog, self._sharing
+        backlog, sharing = worker.backlog, self._lanes.sessions
         if len(backlog) == 1:
             (session,) = backlog
             if not sharing or (
@@ -383,7 +303,7 @@ class Placement:
         candidates = [*islice(backlog, SAMPLE), *islice(sharing, SAMPLE)]
         for session in sorted(candidates, key=lambda each: each.running):
             while session.lanes and (session not in backlog or session.prioritised):
-                lane = self._choose_lane(session, worker)
+                lane = self._lanes.choose(session, worker)
                 if lane is None:
                     break
                 if session in backlog and lane.orders[0] >> 63 >= backlog[session][0] >> 63:

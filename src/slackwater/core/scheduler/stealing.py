@@ -11,7 +11,8 @@ from heapq import heapify, heappop, heapreplace
 from itertools import islice
 
 from slackwater.core.scheduler.cluster import Cluster
-from slackwater.core.scheduler.placement import Placement, missing_bytes
+from slackwater.core.scheduler.lanes import missing_bytes
+from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.records import QUEUED, Task, Worker
 from slackwater.protocol.workers import Recall
 
