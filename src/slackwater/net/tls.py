@@ -9,11 +9,11 @@ from __future__ import annotations
 import asyncio
 import functools
 import hashlib
-import os
 import ssl
 from typing import cast
 
 from slackwater.limits import KIB
+from slackwater.linux import memfd_create
 
 _RECORD_BYTES = 16 * KIB  # a MemoryBIO never shrinks, so it is given no more than this at once
 _HANDSHAKE_BYTES = 8 * KIB  # several times what an honest peer sends
@@ -27,7 +27,7 @@ class Certificate:
         self.context.minimum_version = ssl.TLSVersion.TLSv1_3
         self.context.num_tickets = 0
         # `ssl` only loads keys from a path, and this key must never reach a disk.
-        with open(os.memfd_create("certificate"), "wb", buffering=0) as file:
+        with open(memfd_create("certificate"), "wb", buffering=0) as file:
             file.write(pem)
             self.context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
         text = pem.decode()

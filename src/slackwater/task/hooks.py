@@ -61,12 +61,12 @@ class Hooks:
     def install(self) -> None:
         libc.set_thread_stack_size(THREAD_STACK_BYTES)
         bootstrap: Any = importlib._bootstrap
-        load, memfd_create = bootstrap._load_unlocked, os.memfd_create
+        load = bootstrap._load_unlocked
         start_thread = threading.Thread.start
 
-        def create_file_in_memory(*args: Any, **kwargs: Any) -> int:
+        def create_file_in_memory(create: Callable[..., int], /, *args: Any, **kwargs: Any) -> int:
             self._announce_unguarded()
-            return memfd_create(*args, **kwargs)
+            return create(*args, **kwargs)
 
         def audit(event: str, args: tuple[Any, ...]) -> None:
             if event not in _EVENTS:
@@ -82,7 +82,8 @@ class Hooks:
             start_thread(thread)
 
         bootstrap._load_unlocked = lambda spec: self._import(load, spec)
-        os.memfd_create = create_file_in_memory
+        if hasattr(os, "memfd_create"):  # conda's Python has none
+            os.memfd_create = partial(create_file_in_memory, os.memfd_create)
         for module, name in _SPAWNERS:
             setattr(module, name, partial(self._spawn, getattr(module, name)))
         threading.Thread.start = start  # type: ignore[method-assign, assignment]

@@ -1,0 +1,28 @@
+"""System calls that conda's Python leaves out of `os`, because it is built for old systems."""
+
+from __future__ import annotations
+
+import ctypes
+import os
+
+_MFD_CLOEXEC = 1
+_SYS_PIDFD_OPEN = 434  # since Linux 5.3; glibc has wrapped it only since 2.36
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def memfd_create(name: str) -> int:
+    """A file that lives in memory and has no path."""
+    return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def pidfd_open(pid: int) -> int:
+    """A descriptor that becomes readable when the process ends."""
+    return _checked(_libc.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
+
+
+def _checked(descriptor: int) -> int:
+    if descriptor < 0:
+        number = ctypes.get_errno()
+        raise OSError(number, os.strerror(number))
+    return descriptor
