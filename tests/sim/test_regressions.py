@@ -208,3 +208,27 @@ def test_a_job_finishes_beside_a_worker_that_nobody_can_read_from():
         yield from client.collect(parts)
 
     assert not run(world, program).failures
+
+
+def test_a_task_that_is_tied_to_an_unreadable_worker_does_not_wait_for_it_to_be_pardoned():
+    world = cluster_of("ab")
+
+    def program(client):
+        yield from client.sleep(1.0)
+        members = world.scheduler.machine.membership
+        members.shun(world.scheduler.machine.cluster.workers["a"])
+        yield from persist(client, [client.task("tied", options=on("a"))])
+        assert world.clock.now < 5.0
+
+    run(world, program)
+
+
+def test_a_leak_does_not_fail_a_later_task_that_takes_its_inputs_step_by_step():
+    def program(client):
+        parts = yield from persist(client, [client.task("part", size=170 * MIB) for _ in range(2)])
+        yield from persist(client, [client.task("leak", habits=Habits(leak=80 * MIB))])
+        total = client.task("sum", parts, habits=Habits(steps=2))
+        client.submit([total], [total])
+        yield from client.collect([total])
+
+    assert not run(cluster_of("a"), program).failures

@@ -23,7 +23,7 @@ _SCHEDULER = [
     "transfers._trees",
     "transfers._tried",
     "placement._active_sessions",
-    "placement._sharing",
+    "placement._lanes.sessions",
     "orders._short",
 ]
 _RECORD = [

@@ -18,6 +18,7 @@ REMEMBERED_PROCESSES = 10_000
 RESEND_SECONDS = 0.1
 CLIENT_WAIT_SECONDS = 1.0
 SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever its length
+MOST_DOUBLINGS = 12
 SHUN_REASON = "nobody can read its results"
 
 
@@ -182,7 +183,7 @@ class Membership:
         if any(each.worth_waiting_for and each is not worker for each in cluster.workers.values()):
             self._shunned[worker] = cluster.now + SHUN_SECONDS * 2**worker.times_shunned
             worker.shunned = True
-            worker.times_shunned += 1
+            worker.times_shunned = min(worker.times_shunned + 1, MOST_DOUBLINGS)
             cluster.note("pause", None, worker, SHUN_REASON)
             cluster.tell(worker, link.Recall(list(worker.assigned)))
             self.reconsider(worker)
@@ -190,8 +191,9 @@ class Membership:
     def _pardon(self) -> None:
         cluster = self._cluster
         needed = not any(each.worth_waiting_for for each in cluster.workers.values())
+        wanted = {worker for _, workers in self._placement.tied() for worker in workers}
         for worker, until in list(self._shunned.items()):
-            if needed or until < cluster.now or not worker.alive:
+            if needed or worker in wanted or until < cluster.now or not worker.alive:
                 del self._shunned[worker]
                 worker.shunned = False
                 self.reconsider(worker)

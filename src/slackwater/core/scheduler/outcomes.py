@@ -154,7 +154,8 @@ class Outcomes:
         workers = cluster.workers.values()
         full = workers and all(w.health.out_of_room and not w.assigned for w in workers)
         self._full_for = self._full_for + elapsed if full else 0.0
-        stuck = self._placement.stuck_on_full_workers()
+        tied = self._placement.tied()
+        stuck = [task for task, to in tied if to and all(w.health.out_of_room for w in to)]
         if self._full_for > cluster.settings.full_timeout:
             self._full_for = cluster.settings.full_timeout - 2
             ready = [task for task in cluster.tasks.values() if WAITING < task.state <= RUNNING]

@@ -66,15 +66,11 @@ class Placement:
                 if task := self.queued_at(order, worker):
                     self.requeue(task)
 
-    def stuck_on_full_workers(self) -> list[Task]:
-        """Tasks that are tied to workers which are all out of room."""
+    def tied(self) -> list[tuple[Task, list[Worker]]]:
+        """The first tasks that wait for particular workers to open, with those workers."""
         self._parked = [task for task in self._parked if task.state == QUEUED and not task.worker]
-        stuck = []
-        for task in self._parked[: 3 * SAMPLE]:
-            allowed = self._cluster.find_workers(task.options.workers) if task.options else []
-            if allowed and all(worker.health.out_of_room for worker in allowed):
-                stuck.append(task)
-        return stuck
+        find, first = self._cluster.find_workers, self._parked[: 3 * SAMPLE]
+        return [(task, find(task.options.workers)) for task in first if task.options]
 
     def spread_idle(self) -> None:
         """Puts the emptiest idle workers first, taking machines in turn."""

@@ -231,6 +231,8 @@ class Admission:
                 return True
             if (rest := slot.allowance - (target - self._ledger.available)) >= least:
                 self._slots.allow(slot, rest)
+            elif slot.base > slot.fresh_size + self._ledger.usable // 16:
+                self._start_again(slot, job, 0)  # without what earlier tasks left behind
             else:
                 self._abort(slot, job, Cause.MEMORY)
         elif self._arrived(job):
@@ -245,6 +247,11 @@ class Admission:
         slot.need = None
         self._slots.allow(slot, granted.allowance)
         self._slots.tell(slot, granted)
+
+    def _start_again(self, slot: Slot, job: Job, place: int) -> None:
+        job.staged_at = -1
+        self.queue.insert(place, job)
+        self._slots.respawn(slot)
 
     def _abort(self, slot: Slot, job: Job, cause: Cause | None) -> None:
         self._slots.respawn(slot)
@@ -285,9 +292,7 @@ class Admission:
             youngest = max(others, key=lambda slot: slot.started)
             assert youngest.job is not None
             youngest.job.scratch = 2 * (youngest.allowance - youngest.base)
-            youngest.job.staged_at = -1
-            self.queue.append(youngest.job)
-            slots.respawn(youngest)
+            self._start_again(youngest, youngest.job, len(self.queue))
             return True
         self.blocked = False
         return False
