@@ -102,7 +102,8 @@ class Lanes:
     def _run_length(self, lane: Lane) -> int:
         """A worker's share of the lane, but at least enough to be worth a message."""
         head = self._cluster.tasks.get(lane.orders[0] & KEY_MASK) if lane.orders else None
-        if head is None:
+        # Partitions of a shuffle go singly, so neighbours end together and their pieces can go.
+        if head is None or head.divided:
             return 1
         job = head.group.job
         to_come = max(job.declared - job.received, 0) // TASKS_A_ROOT

@@ -206,6 +206,9 @@ class Placement:
                 for holder in local if hot else ():
                     local[holder] -= missing_bytes(hot, holder)
                 worker = max(local, key=lambda each: (each.open, local[each], -each.queued))
+                is_piece = bool(largest.deps) and largest.deps[0].divided
+                if is_piece and 2 * local[worker] < sum(local.values()):
+                    return None  # its siblings would all choose this worker too, and wait there
         if not worker.worth_waiting_for:
             return None
         if self.idle and self._by_memory and worker.load > FILLING:
