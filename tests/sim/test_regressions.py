@@ -232,3 +232,16 @@ def test_a_leak_does_not_fail_a_later_task_that_takes_its_inputs_step_by_step():
         yield from client.collect([total])
 
     assert not run(cluster_of("a"), program).failures
+
+
+def test_a_result_that_is_tied_to_an_unreadable_worker_fails_in_the_end():
+    world = cluster_of("ab")
+    Faults(world).block_data("a")
+
+    def program(client):
+        part = client.task("part", size=MIB, options=on("a"))
+        reader = client.task("read", [part], options=on("b"))
+        client.submit([part, reader], [reader])
+        yield from client.collect([reader])
+
+    assert run(world, program).failures == {Cause.LOST: 1}

@@ -12,7 +12,7 @@ from slackwater.core.scheduler import records
 from slackwater.core.scheduler.history import Row
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.protocol import clients, workers
-from slackwater.protocol.base import Ping
+from slackwater.protocol.base import Cause, Ping
 from slackwater.sim.client import Client
 from slackwater.sim.clock import Action, Process, Violation
 from slackwater.sim.network import Socket
@@ -131,6 +131,8 @@ class Scheduler(Process):
             self._send(transfer, size)
         else:
             self.watch.excused = holder
+            if (made := self.world.work.tasks[transfer.key]).options and made.options.workers:
+                made.excuse(Cause.LOST)
             self.machine.outcomes.unreachable(holder, transfer.key)
             transfer.sent(self, False)
 

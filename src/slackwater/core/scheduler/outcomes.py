@@ -21,6 +21,7 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options
 
 UNREACHABLE_SECONDS = 12.0  # of failed relays from a live worker, before its copy is called lost
+MOST_SHUNS = 4  # of a worker, before a result that only it may make is given up
 MOST_REFUSERS = 64  # workers that must lack room for a task before the rest are assumed to
 
 
@@ -137,6 +138,10 @@ class Outcomes:
             self._unreachable[worker, key] = first, now
             if now - first >= UNREACHABLE_SECONDS:
                 del self._unreachable[worker, key]
+                if worker.times_shunned >= MOST_SHUNS and self._is_tied_to_unreadable(task):
+                    text = f"is tied to {worker.name}, and nobody can read results from there"
+                    self._lifecycle.fail(task, Failure(Cause.LOST, text))
+                    return
                 # One copy may have been unlucky. After a second, the worker is as good as cut off.
                 for lost in list(worker.held.values()) if worker.shunned else [task]:
                     self._lose(lost, worker, "its copy could not be reached")
@@ -169,6 +174,13 @@ class Outcomes:
             if self._roomless_for_long(task):
                 reason = "every worker that it may run on is out of room"
                 self._lifecycle.fail(task, Failure(Cause.NO_ROOM, reason))
+
+    def _is_tied_to_unreadable(self, task: Task) -> bool:
+        options = task.options
+        if options is None or not options.workers or options.allow_other_workers:
+            return False
+        sources = [*self._cluster.find_workers(options.workers), *(task.holders or ())]
+        return all(each.times_shunned for each in sources)
 
     def _roomless_for_long(self, task: Task) -> bool:
         """Tasks of one group share a clock, so that they don't each wait their turn to fail."""
