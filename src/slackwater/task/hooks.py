@@ -73,7 +73,7 @@ class Hooks:
                 return
             if event.startswith("os.fork"):
                 self._make_room_for_a_fork()
-            elif _is_memory_path(args[0]) if event == "open" else _is_memory(descriptor=args[0]):
+            elif _is_shared_memory(args[0]):
                 self._announce_unguarded()
 
         def start(thread: threading.Thread) -> None:
@@ -198,12 +198,11 @@ def _is_user_code(spec: ModuleSpec) -> bool:
     return isinstance(spec.loader, SourceFileLoader) and not installed
 
 
-def _is_memory_path(path: object) -> bool:
-    return isinstance(path, str | os.PathLike) and str(path).startswith(SHARED_MEMORY_FILES)
-
-
-def _is_memory(descriptor: int) -> bool:
-    try:
-        return os.readlink(f"/proc/self/fd/{descriptor}").startswith(SHARED_MEMORY_FILES)
-    except OSError:
-        return descriptor == -1
+def _is_shared_memory(file: object) -> bool:
+    """Takes a path or a descriptor."""
+    if isinstance(file, int):
+        try:
+            file = os.readlink(f"/proc/self/fd/{file}")
+        except OSError:
+            return file == -1  # an anonymous map
+    return isinstance(file, str | os.PathLike) and str(file).startswith(SHARED_MEMORY_FILES)
