@@ -14,12 +14,13 @@ import resource
 import time
 from collections.abc import Callable, Iterator
 
-from slackwater.limits import MIB
+from slackwater.limits import KIB, MIB
 from slackwater.protocol.slots import FromSlot, Granted, NeedMemory, Usage
 from slackwater.task import libc
 from slackwater.task.link import Link
 
 ELBOW_ROOM = 3 * MIB  # address space for our own messages when a task has used up the rest
+SPARE_BYTES = 64 * KIB  # of heap, given up when even raising the limit finds no memory
 HEAP_SURVEY_SECONDS = 0.05
 
 
@@ -30,6 +31,7 @@ class Allowance:
         self._hard_limit = resource.getrlimit(resource.RLIMIT_DATA)[1]
         self._soft_limit = self._hard_limit
         self._lifts = 0
+        self._spare = bytes(SPARE_BYTES)
         self._untouched = 0  # what was charged but not touched when the limit was lifted
         self._survey = (0, 0.0, 0)  # resident bytes, time and free heap at the last look
         reserved, touched = self._measure()
@@ -83,7 +85,14 @@ class Allowance:
 
     def relax(self, frame_bytes: int = 0) -> None:
         """Makes sure that a message can be built or read, until the next `enforce`."""
-        self.enforce(ELBOW_ROOM + (8 * frame_bytes if frame_bytes > mmap.PAGESIZE else 0))
+        try:
+            self.enforce(ELBOW_ROOM + (8 * frame_bytes if frame_bytes > mmap.PAGESIZE else 0))
+        except MemoryError:
+            if not self._spare:
+                raise
+            self._spare = b""
+            self.relax(frame_bytes)
+            self._spare = bytes(SPARE_BYTES)
 
     def ask(self, need: Callable[[Usage], FromSlot]) -> Granted:
         with self._link.lock:

@@ -37,6 +37,8 @@ RESTORED_SCRATCH = 16 * MIB  # most of a task's headroom that is asked for again
 _STANDARD_LIBRARY = os.path.dirname(os.__file__)
 _THREAD_STARVED = signal.SIGRTMIN + 3
 _EVENTS = frozenset({"os.fork", "os.forkpty", "mmap.__new__", "open"})
+# It takes the buffer even for one number. numpy 2.6 hides the allocator itself.
+_CHOLESKY = ("scipy_dpotrf_64_", "scipy_dpotrf_", "dpotrf_64_", "dpotrf_")
 _SPAWNERS = (
     (_posixsubprocess, "fork_exec"),
     *product((os, posix), ("posix_spawn", "posix_spawnp", "system")),
@@ -185,11 +187,13 @@ def _reserve_blas_buffer(path: str) -> None:
     """OpenBLAS maps 32 MiB or more on first use, keeps it, and exits if it is refused."""
     try:
         library = ctypes.CDLL(path, os.RTLD_NOLOAD)
-        allocate, free = library.blas_memory_alloc, library.blas_memory_free
-    except (OSError, AttributeError):
+        factorise = next(getattr(library, name) for name in _CHOLESKY if hasattr(library, name))
+    except (OSError, StopIteration):
         return  # some other file with that word in its path
-    allocate.restype = ctypes.c_void_p
-    free(ctypes.c_void_p(allocate(0)))
+    size, matrix, status = map(
+        ctypes.byref, (ctypes.c_long(1), ctypes.c_double(1), ctypes.c_long())
+    )
+    factorise(b"L", size, matrix, size, status)
 
 
 def _is_user_code(spec: ModuleSpec) -> bool:
