@@ -190,9 +190,7 @@ def _reserve_blas_buffer(path: str) -> None:
         factorise = next(getattr(library, name) for name in _CHOLESKY if hasattr(library, name))
     except (OSError, StopIteration):
         return  # some other file with that word in its path
-    size, matrix, status = map(
-        ctypes.byref, (ctypes.c_long(1), ctypes.c_double(1), ctypes.c_long())
-    )
+    size, matrix, status = (ctypes.c_long * 1)(1), (ctypes.c_double * 1)(1), (ctypes.c_long * 1)()
     factorise(b"L", size, matrix, size, status)
 
 
