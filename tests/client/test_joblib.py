@@ -1,0 +1,21 @@
+import os
+
+import numpy as np
+import pytest
+from joblib import Parallel, delayed, parallel_config
+from sklearn.linear_model import Ridge
+from sklearn.model_selection import cross_val_score
+
+import slackwater.joblib  # noqa: F401
+
+
+def test_joblib_runs_its_calls_on_the_cluster(client):
+    x = np.random.default_rng(0).random((20_000, 10))
+    y = np.sin(x).sum(axis=1)
+    expected = cross_val_score(Ridge(), x, y)
+    with parallel_config(backend="slackwater", client=client):
+        assert os.getpid() not in Parallel()(delayed(os.getpid)() for _ in range(4))
+        assert Parallel()(delayed(pow)(n, exp=2) for n in range(500)) == [n * n for n in range(500)]
+        with pytest.raises(ZeroDivisionError):
+            Parallel()(delayed(divmod)(1, n) for n in range(20))
+        assert cross_val_score(Ridge(), x, y, n_jobs=-1) == pytest.approx(expected)
