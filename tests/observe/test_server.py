@@ -130,6 +130,14 @@ def test_history_stays_bounded_and_ordered():
     assert [sample.time for sample in history.since(times[-3])] == times[-2:]
 
 
+def test_history_starts_with_the_scheduler():
+    history, status = History(), make_status(200)
+    history.record(status)
+    first, second = history.since(0)
+    assert (first.time, first.spilled) == (status.started, 0)
+    assert second.spilled == status.totals.bytes_spilled
+
+
 def test_findings_name_the_cause_and_are_empty_when_all_is_well():
     assert findings(make_status(1)) == []
     assert findings(make_status(0)) == ["No worker is connected."]

@@ -31,6 +31,8 @@ class History:
 
     def record(self, status: Status) -> None:
         totals = status.totals
+        if not self._detailed and status.started < status.time:
+            self._detailed.append(Sample(status.started, 0, 0, 0, 0, 0, 0.0))
         self._detailed.append(
             Sample(
                 status.time,
