@@ -1,5 +1,8 @@
+import signal
 import sys
 
-from slackwater.cli import main
+signal.signal(signal.SIGINT, signal.SIG_DFL)  # stopped while importing, it prints no traceback
+
+from slackwater.cli import main  # noqa: E402
 
 sys.exit(main())

@@ -161,7 +161,7 @@ def test_an_operator_finds_explains_cancels_and_reports(say, cluster, client, mo
     for spelling in ("('lookup', 3)", '("lookup",3)', " (lookup, 3) "):
         (explanation,) = json.loads(say("explain", spelling, "--json"))
         assert explanation["holders"]
-    assert "Held by" in say("explain", "('lookup', 3)")
+    assert "Held by" in say("explain", "lookup,", "3")
 
     def jobs():
         return {job["id"]: job for job in json.loads(say("status", "--json"))["jobs"]}
@@ -180,6 +180,7 @@ def test_an_operator_finds_explains_cancels_and_reports(say, cluster, client, mo
 
 def test_the_printed_link_opens_the_metrics(say, cluster):
     assert cluster.dashboard_link in say("status", "--address", cluster.scheduler_address)
+    assert cluster.dashboard_link in say("status", cluster.scheduler_address)
     base, key = cluster.dashboard_link.split("#key=")
     request = urllib.request.Request(f"{base}metrics", headers={"Authorization": f"Bearer {key}"})
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:

@@ -24,7 +24,8 @@ fork = os.fork()  # as multiprocessing does; it inherits the owner's pipes
 if not fork:
     time.sleep(600)
 print(cluster.scheduler_address, fork, flush=True)
-time.sleep(600)
+for _ in range(6000):  # a signal that comes just before a sleep is acted on after it
+    time.sleep(0.1)
 """
 
 

@@ -36,7 +36,10 @@ def test_sizes_as_people_type_them(text, size):
         ("spill_at", "0.99"),
         ("pause_at", "nan"),
         ("drain_timeout", "-1"),
+        ("drain_timeout", "soon"),
         ("host", " "),
+        ("host", "tcp://127.0.0.1"),
+        ("host", "127.0.0.1:8786"),
         ("policy_interval", "0"),
         ("worker_timeout", "0.1"),
     ],
@@ -45,6 +48,19 @@ def test_impossible_values_are_refused_by_name(name, value):
     with pytest.raises(SettingError, match=name):
         load(WorkerSettings, {name: value})
         load(SchedulerSettings, {name: value})
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "value"),
+    [
+        *(("drain_timeout", text, 120) for text in ("120", "120 s", "2min", "2 Minutes", "2m")),
+        ("drain_timeout", "500ms", 0.5),
+        ("spill_at", "80 %", 0.8),
+        ("host", "[::1]", "::1"),
+    ],
+)
+def test_times_shares_and_hosts_as_people_type_them(name, text, value):
+    assert getattr(load(WorkerSettings, {name: text}), name) == value
 
 
 def test_flags_beat_the_environment_which_beats_the_file(tmp_path, monkeypatch):

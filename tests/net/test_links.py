@@ -99,7 +99,8 @@ async def test_a_server_that_echoes_the_proof_is_refused(net):
     async def serve(reader, writer):
         await reader.readexactly(PREAMBLE.size)
         writer.write(GREETING.pack(MAGIC, PROTOCOL_VERSION, Verdict.PLAIN, bytes(16)))
-        writer.write(await reader.read(PROOF_BYTES))
+        if proof := await reader.read(PROOF_BYTES):
+            writer.write(proof)
 
     address = await net.relay(serve)
     with pytest.raises(WrongToken):

@@ -14,6 +14,12 @@ from slackwater.settings import SchedulerSettings, SettingError, WorkerSettings
 
 ADDRESS_HELP = "the scheduler, as tcp://HOST:PORT (default: SLACKWATER_ADDRESS, else this machine)"
 METAVARS: dict[type, str] = {int: "N", float: "NUMBER", str: "TEXT"}
+DASK_FLAGS = {
+    "--nthreads": "--slots",
+    "--nworkers": "--nodes",
+    "--local-directory": "--spill-dir",
+    "--dashboard-address": "--dashboard-port",
+}
 UP_HELP = {"state_dir": "folder where accepted jobs are kept (default: a temporary one)"}
 MANY_HELP = {
     "name": "start of the workers' names",
@@ -34,8 +40,11 @@ class Parser(argparse.ArgumentParser):
     def parse_known_args(self, args: Any = None, namespace: Any = None) -> Any:
         options, extra = super().parse_known_args(args, namespace)
         for word in extra:
+            flag = word.partition("=")[0]
+            if DASK_FLAGS.get(flag) in self._option_string_actions:
+                raise SettingError(f"unknown option {flag}; did you mean {DASK_FLAGS[flag]}?")
             if word.startswith("--"):
-                raise unknown("option", word.partition("=")[0], self._option_string_actions)
+                raise unknown("option", flag, self._option_string_actions)
         return options, extra
 
 
@@ -82,13 +91,16 @@ def build_parser() -> Parser:
         many.add_argument("--nodes", type=int, metavar="N", help=meaning)
 
     status = question("status", "show workers, jobs, and the largest and hottest results")
+    status.add_argument("address", nargs="?", default=argparse.SUPPRESS, help="as --address")
     status.add_argument("--all", action="store_true", help="list every worker")
     explain = question("explain", "show who holds and waits for a result, and what befell it")
-    explain.add_argument("key", metavar="KEY")
+    explain.add_argument("key", metavar="KEY", nargs="+", help="as `status` shows it, or x,0,1")
     retire = question("retire", "move workers' results elsewhere, then stop them")
-    retire.add_argument("names", metavar="NAME", nargs="+")
-    question("cancel", "cancel a job").add_argument("job", metavar="JOB")
-    question("report", "show what a job cost, by task group").add_argument("job", metavar="JOB")
+    retire.add_argument("names", metavar="NAME", nargs="+", help="a name, an address or a host")
+    cancel = question("cancel", "cancel a job")
+    report = question("report", "show what a job cost, by task group")
+    for about_a_job in (cancel, report):
+        about_a_job.add_argument("job", metavar="JOB", help="from the JOB column of `status`")
 
     commands.add_parser("demo", help="run a nightly job on a local cluster, and check it")
     commands.add_parser("bench", help="compare with dask.distributed on this machine")

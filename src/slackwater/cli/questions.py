@@ -28,10 +28,11 @@ def status(options: argparse.Namespace) -> None:
 
 
 def explain(options: argparse.Namespace) -> None:
+    key = " ".join(options.key)  # a shell splits one that is not quoted
     with _connected(options) as client:
-        answer = client.ask("explain", name=options.key)
+        answer = client.ask("explain", name=key)
     if not answer:
-        raise CommandError(f"the scheduler knows no task named {options.key!r}")
+        raise CommandError(f"the scheduler knows no task named {key!r}; give its whole key")
     if not _printed_as_json(options, answer):
         tables.show_explanations(msgspec.convert(answer, list[Explanation]))
 

@@ -60,6 +60,7 @@ class LocalCluster:
         config: str | None = None,
         **settings: Any,
     ) -> None:
+        host = settings.pop("ip", None) or host  # Dask's older name
         _refuse_unsupported(settings)
         given = {
             "host": host,
@@ -213,7 +214,7 @@ def _refuse_unsupported(arguments: dict[str, Any]) -> None:
         if name not in _ONLY:
             raise TypeError(f"LocalCluster does not support the argument {name!r}")
         if value not in _ONLY[name]:
-            raise TypeError(f"LocalCluster does not support {name}={value!r}")
+            raise TypeError(f"LocalCluster does not support {name}={value!r}; leave it out")
 
 
 def _dask_memory_limit(limit: str | float | None) -> str | float | None:
@@ -227,7 +228,7 @@ def _dask_memory_limit(limit: str | float | None) -> str | float | None:
 
 
 def _dashboard_port(address: str | int | None, host: str | None) -> dict[str, str]:
-    if address is None:
+    if address is None or address is False:
         return {}
     place, _, port = str(address).strip().rpartition(":")
     if place and parse_address(f"{place}:1")[0] not in (host or "127.0.0.1", host or "localhost"):

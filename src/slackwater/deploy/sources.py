@@ -17,6 +17,8 @@ PREFIX = "SLACKWATER_"
 OTHER_VARIABLES = [PREFIX + name for name in ("ADDRESS", "CONFIG", "LOG_LEVEL", "TOKEN")]
 
 _SIZE = re.compile(r"(\d[\d_]*\.?\d*(?:e[+-]?\d+)?|\.\d+)\s*(?:([kmgtp])(i?))?(?:b|bytes?)?")
+_SECONDS = {"ms": 0.001, "s": 1, "sec": 1, "second": 1, "m": 60, "min": 60, "minute": 60}
+_SECONDS |= {"h": 3600, "hour": 3600}
 # Kubernetes sets these for any Service whose name starts with "slackwater".
 _SERVICE_LINK = re.compile(r"_SERVICE_(HOST|PORT)|_PORT_\d+_|_PORT=tcp://")
 
@@ -29,6 +31,22 @@ def parse_size(text: str) -> int:
     number, unit, binary = match.groups()
     power = "kmgtp".index(unit) + 1 if unit else 0
     return int(float(number) * (1024 if binary else 1000) ** power)
+
+
+def _parse_seconds(text: str) -> float:
+    match = re.fullmatch(rf"(.*?)(?:({'|'.join(_SECONDS)})s?)?", text.lower(), re.DOTALL)
+    assert match
+    return float(match[1]) * _SECONDS[match[2] or "s"]
+
+
+def _parse_share(text: str) -> float:
+    return float(text[:-1]) / 100 if text.endswith("%") else float(text)
+
+
+def _parse_host(text: str, label: str) -> str:
+    if "/" in text or text.count(":") == 1 or "]:" in text:
+        raise SettingError(f"{label} must be a name or IP address alone, not {text!r}")
+    return text.removeprefix("[").removesuffix("]")
 
 
 def flag_of(name: str) -> str:
@@ -86,18 +104,25 @@ def _convert(setting: Field[Any], value: Any, label: str) -> Any:
             return ",".join(map(str, value))
         if isinstance(value, bool) or not isinstance(value, str | int | os.PathLike):
             raise SettingError(f"{label} must be text, not {value!r}")
+        if setting.name == "host":
+            return _parse_host(text, label)
         return os.path.expanduser(text) if setting.name.endswith("_dir") else text
     try:
         if setting.metadata["size"]:
+            expected = "a size such as 256MiB, 4GB or 1048576"
             size = 0 if text.lower() == "auto" else parse_size(text)
             if not size and re.search("[1-9]", text):
                 raise ValueError  # 0 has a meaning of its own, which "0.5" does not intend
             return size
-        return kind(text)
+        if kind is int:
+            expected = "a whole number"
+            return int(text)
+        if setting.name.endswith("_at"):
+            expected = "a number such as 0.8 or 80%"
+            return _parse_share(text)
+        expected = "a number of seconds, or a time such as 2min"
+        return _parse_seconds(text)
     except (ValueError, OverflowError):
-        expected = "a whole number" if kind is int else "a number"
-        if setting.metadata["size"]:
-            expected = "a size such as 256MiB, 4GB or 1048576"
         raise SettingError(f"{label} must be {expected}, not {value!r}") from None
 
 

@@ -19,7 +19,7 @@ def parse_address(text: str) -> tuple[str, int]:
         raise refuse(f"the scheme {scheme!r:.20} is not supported (encryption is automatic)")
     host, colon, port = (part.strip() for part in rest.rstrip("/").rpartition(":"))
     if not colon or not port or port.endswith("]"):
-        raise refuse("it has no port")
+        raise refuse("it has no host" if rest.isdecimal() else "it has no port")
     if not re.fullmatch(r"[0-9]{1,5}", port) or not 0 < int(port) < 65536:
         raise refuse("the port must be a number from 1 to 65535")
     if not host:
