@@ -39,7 +39,8 @@ def test_memory_is_anonymous_plus_shared_files_counted_once():
     with node() as (pid, do), Audit([pid]) as audit:
         do("heap = b'x' * 30 * MIB")
         assert growth_mib(audit, pid) == 30
-        do("file = os.memfd_create('store'); os.posix_fallocate(file, 0, 40 * MIB)")
+        do("from slackwater.linux import memfd_create")
+        do("file = memfd_create('store'); os.posix_fallocate(file, 0, 40 * MIB)")
         do("os.ftruncate(file, 900 * MIB); again = os.dup(file)")
         assert growth_mib(audit, pid) == 70
         do("mapped = mmap.mmap(file, 40 * MIB); mapped.find(b'x')")

@@ -4,6 +4,8 @@ import os
 import time
 import zlib
 
+from slackwater.linux import memfd_create
+
 MIB = 1 << 20
 
 
@@ -156,7 +158,7 @@ def fork_while_holding(mib):
 
 
 def in_a_memory_file(mib):
-    with open(os.memfd_create("scratch"), "wb") as file:
+    with open(memfd_create("scratch"), "wb") as file:
         for _ in range(mib):
             file.write(b"\1" * MIB)
         time.sleep(0.05)

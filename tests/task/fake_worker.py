@@ -14,6 +14,7 @@ import xxhash
 
 from slackwater import program
 from slackwater.limits import GIB, INLINE_BYTES, MIB, PAGE
+from slackwater.linux import memfd_create
 from slackwater.protocol.base import Output, as_checksum
 from slackwater.protocol.slots import (
     Execute,
@@ -64,7 +65,7 @@ class FakeWorker:
         self.files.mkdir(exist_ok=True)
         self.spill = Path(folder, "spill")
         self.spill.touch()
-        self.arena = os.memfd_create("arena")
+        self.arena = memfd_create("arena")
         os.ftruncate(self.arena, ARENA_BYTES)
         self.top = PAGE
         self.keys = itertools.count(1)

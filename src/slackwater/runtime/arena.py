@@ -8,6 +8,7 @@ import os
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from slackwater.limits import MIB
+from slackwater.linux import memfd_create
 from slackwater.runtime.measures import ARENA_NAME
 
 WARM_BYTES = 16 * MIB
@@ -20,7 +21,7 @@ class Arena:
 
     def __init__(self, span: int) -> None:
         self.span = span
-        self.descriptor = os.memfd_create(ARENA_NAME)
+        self.descriptor = memfd_create(ARENA_NAME)
         os.ftruncate(self.descriptor, span)
         self._map = mmap.mmap(self.descriptor, span)
         self._view = memoryview(self._map)

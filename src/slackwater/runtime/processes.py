@@ -13,6 +13,7 @@ from collections.abc import Callable
 
 from msgspec.msgpack import Decoder
 
+from slackwater.linux import pidfd_open
 from slackwater.net.channel import Channel, wrap
 from slackwater.protocol.slots import FromSlot, ToSlot
 from slackwater.runtime.measures import command_line, process_tree
@@ -103,7 +104,7 @@ class TaskProcess:
         self.pid = child.pid
         self._channel = channel = await wrap(ours)
         # Its own children may keep the link open, so its end is watched apart from the link.
-        loop, handle, exited = asyncio.get_running_loop(), os.pidfd_open(child.pid), asyncio.Event()
+        loop, handle, exited = asyncio.get_running_loop(), pidfd_open(child.pid), asyncio.Event()
         loop.add_reader(handle, exited.set)
         pumping = asyncio.create_task(channel.pump(_FROM_SLOT, self._hear))
         exiting = asyncio.create_task(exited.wait())
