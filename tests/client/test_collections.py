@@ -140,3 +140,8 @@ def test_the_loser_of_a_race_to_publish_is_told(client, monkeypatch):
         client.publish_dataset(raced=2)
     monkeypatch.undo()
     assert client.datasets.pop("raced") == 1
+
+
+def test_a_job_is_named_after_what_was_asked_for(client):
+    da.ones(4, chunks=2).sum().compute(scheduler=client.get)
+    assert client.report()["job"]["name"] == "sum-aggregate"

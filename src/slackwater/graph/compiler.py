@@ -18,7 +18,7 @@ from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
 from slackwater.graph.encoding import EncodedStep, Encoder, Resolve, Scope, unpicklable
-from slackwater.graph.expressions import Annotations, materialise, persisted_handles
+from slackwater.graph.expressions import Annotations, first_output, materialise, persisted_handles
 from slackwater.graph.fusion import fuse
 from slackwater.graph.groups import group_of
 from slackwater.graph.nodes import name_of
@@ -53,12 +53,14 @@ def compile_graph(
             graph = HLGExpr(dsk=graph, output_keys=list(keys))
         by_key: Annotations = {}
         persisted: dict[Hashable, Handle] = {}
+        namesake = keys[0] if keys else "empty"
         if not isinstance(graph, Mapping):
             persisted = persisted_handles(graph)
+            namesake = first_output(graph) or namesake
             graph, by_key = materialise(graph, keys)
         topology = Topology(ensure_dict(graph), keys, persisted, {} if known is None else known)
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
-        return Compiled(topology, keys, choices, kinds, reserve)
+        return Compiled(group_of(namesake), topology, keys, choices, kinds, reserve)
 
 
 @contextmanager
@@ -78,6 +80,7 @@ class Compiled:
 
     def __init__(
         self,
+        name: str,
         topology: Topology,
         keys: Sequence[Hashable],
         choices: list[Options | None],
@@ -85,7 +88,7 @@ class Compiled:
         reserve: Reserve,
     ) -> None:
         self.steps = int(topology.live.sum())
-        self.name = group_of(keys[0]) if keys else "empty"
+        self.name = name
         self.existing: dict[Hashable, Handle] = {}
         if self.steps > MAX_SESSION_TASKS:
             raise GraphError(

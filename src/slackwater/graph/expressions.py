@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Hashable, Iterator, Sequence
+from itertools import chain
 from typing import Any
 
 from dask._expr import Expr, HLGExpr
@@ -47,6 +48,12 @@ def persisted_handles(expr: Any) -> dict[Hashable, Handle]:
         for value in layer.mapping.values()
         if isinstance(value, Handle)
     }
+
+
+def first_output(expr: Any) -> Hashable | None:
+    """A key of the user's own, where Dask asks for that of a step that it has added."""
+    outputs = (flatten(list(part.output_keys or ())) for part in _layered_parts(expr))
+    return next(chain.from_iterable(outputs), None)
 
 
 def _reroute_disk_shuffles(expr: Any, graph: dict[Hashable, Any]) -> None:
