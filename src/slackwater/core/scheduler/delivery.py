@@ -12,7 +12,7 @@ from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, basis_of
 
 VALUES_AT_ONCE = 10_000
-_RELEASED = Failure(Cause.LOST, "is not held at the scheduler")
+_RELEASED = Failure(Cause.LOST, "it or an input was released, or belongs to another cluster")
 
 
 def _watch(task: Task, watcher: Watcher) -> None:
