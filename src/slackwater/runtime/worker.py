@@ -105,11 +105,13 @@ class Worker:
             self._step()
             gc.freeze()
             duties: asyncio.Future[Any] = asyncio.gather(self._stay_connected(), self._keep_time())
-            await asyncio.wait([duties, self._stopped], return_when=asyncio.FIRST_COMPLETED)
-            (duties if duties.done() else self._stopped).result()
-            duties.cancel()
-            with contextlib.suppress(asyncio.CancelledError):
-                await duties
+            try:
+                await asyncio.wait([duties, self._stopped], return_when=asyncio.FIRST_COMPLETED)
+                (duties if duties.done() else self._stopped).result()
+            finally:
+                duties.cancel()
+                with contextlib.suppress(asyncio.CancelledError):
+                    await duties
         finally:
             for process in self._processes.values():
                 process.kill()
