@@ -65,21 +65,25 @@ def run_load(options: argparse.Namespace) -> bool:
         if outcome.ended is not None:
             times = f"{outcome.began - began:6.1f} to {outcome.ended - began:6.1f} s"
             verdict = judge(outcome, allowed) or outcome.error or "ok"
-            print(times, outcome.job, outcome.kind, verdict, flush=True)
+            shown = "ended" if outcome.expected is None else verdict
+            print(f"{times} {outcome.job} {outcome.kind} {shown}\n", end="", flush=True)
 
     loader = Loader(Load([options.address] * options.clients, options.seed, nodes), tell)
     thread = threading.Thread(target=loader.run, daemon=True)
     thread.start()
     thread.join(options.seconds)
     loader.stopping.set()
-    if loader.jobs_ended.wait(options.patience):
-        thread.join()
+    thread.join(options.patience)
+    hung = thread.is_alive()
+    late = {job: each for job, each in outcomes.copy().items() if each.ended is None}
+    loader.check_answers()
+    outcomes.update(late)  # ending while the others were checked is too late
     violations = [found for each in list(outcomes.values()) if (found := judge(each, allowed))]
     for check, text in violations:
         print(f"{check}: {text}")
-    clean = "kept" in outcomes and not violations and not thread.is_alive()
+    clean = "kept" in outcomes and not violations and not hung
     print("ok:" if clean else "FAIL:", f"{len(outcomes)} jobs, {len(violations)} violations")
-    if thread.is_alive():  # its threads would keep the interpreter from exiting
+    if hung:  # its threads would keep the interpreter from exiting
         sys.stdout.flush()
         os._exit(1)
     return clean

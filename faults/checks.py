@@ -32,6 +32,8 @@ def judge(outcome: Outcome, allowed: set[str]) -> Violation | None:
     name = f"{outcome.job} ({outcome.kind}, seed {outcome.seed})"
     if outcome.ended is None:
         return Violation("hang", f"{name} never ended")
+    if outcome.expected is None:
+        return Violation("unchecked", f"{name} ended, but its answer was never checked")
     if outcome.got != outcome.expected:
         return Violation("wrong-answer", f"{name} gave {outcome.got}, not {outcome.expected}")
     diverged = outcome.error == "ResultDiverged"

@@ -1,7 +1,7 @@
 """Several clients, each running jobs until told to stop, and checking their answers.
 
-As a program it takes a Load as JSON, prints each Outcome as it begins and ends, and stops when
-its input closes.
+As a program it takes a Load as JSON, prints each Outcome as it begins, ends and is checked, and
+stops when its input closes.
 """
 
 from __future__ import annotations
@@ -46,10 +46,9 @@ class TooFewCopies(Exception):
 class Loader:
     def __init__(self, load: Load, tell: Callable[[Outcome], None]) -> None:
         self.stopping = threading.Event()
-        self.jobs_ended = threading.Event()  # though their answers may not be checked yet
         self._load = load
         self._tell = tell
-        self._checker = ThreadPoolExecutor(len(load.addresses))
+        self._unchecked: list[tuple[Outcome, Callable[[], str]]] = []
         self._kept: list[Future[Any]] = []
 
     def run(self) -> None:
@@ -65,10 +64,14 @@ class Loader:
         with ThreadPoolExecutor(len(clients)) as pool:
             list(pool.map(self._work, count(), clients))
         self._attempt(self.kept, Job(clients[-1], "kept", load.seed, load.nodes))
-        self.jobs_ended.set()
-        self._checker.shutdown()
         for client in clients:
             client.close()
+
+    def check_answers(self) -> None:
+        """Call it after the load, since the references would compete with clients for the GIL."""
+        with ThreadPoolExecutor(len(self._load.addresses)) as pool:
+            for check in [pool.submit(self._check, *each) for each in self._unchecked[:]]:
+                check.result()
 
     def keep(self, job: Job) -> Answer:
         """Leaves a scattered value and a replicated result on the cluster for the whole run."""
@@ -100,18 +103,19 @@ class Loader:
 
     def _attempt(self, kind: Kind, job: Job) -> None:
         outcome = Outcome(job.name, kind.__name__, job.seed, time.monotonic())
-        self._tell(replace(outcome))
-        reference: Callable[[], str] = str
+        self._tell(outcome)
         try:
-            outcome.got, reference = kind(job)
+            got, reference = kind(job)
         except Exception as error:
-            outcome.error, outcome.text = type(error).__name__, traceback.format_exc()
-        outcome.ended = time.monotonic()
-        self._checker.submit(self._check, outcome, reference)
+            name, text = type(error).__name__, traceback.format_exc()
+            self._tell(replace(outcome, ended=time.monotonic(), error=name, text=text))
+        else:
+            outcome = replace(outcome, ended=time.monotonic(), got=got, expected=None)
+            self._tell(outcome)
+            self._unchecked.append((outcome, reference))
 
     def _check(self, outcome: Outcome, reference: Callable[[], str]) -> None:
-        outcome.expected = reference()
-        self._tell(outcome)
+        self._tell(replace(outcome, expected=reference()))
 
 
 def _require_two_machines(client: Client, future: Future[Any], patience: float) -> None:
@@ -141,6 +145,7 @@ def _main() -> None:
 
     threading.Thread(target=await_end_of_input, daemon=True).start()
     loader.run()
+    loader.check_answers()
 
 
 if __name__ == "__main__":

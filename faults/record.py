@@ -59,7 +59,7 @@ class Outcome(msgspec.Struct):
     began: float
     ended: float | None = None  # None: it never did
     got: str = ""
-    expected: str = ""
+    expected: str | None = ""  # None: not computed yet
     error: str = ""  # the exception's class
     text: str = ""
 

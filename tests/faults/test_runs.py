@@ -3,6 +3,8 @@ import sys
 
 import pytest
 
+from faults.checks import judge
+from faults.load import Load, Loader
 from faults.plan import MIXED, make_plan
 from faults.processes import ROOT
 from faults.run import run_seed
@@ -23,6 +25,19 @@ def test_the_load_alone_runs_on_any_cluster(cluster, monkeypatch):
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     assert done.stdout.splitlines()[-1].startswith("ok:")
+
+
+def test_a_job_ends_at_once_but_passes_only_when_it_is_checked(cluster, monkeypatch):
+    monkeypatch.setenv("SLACKWATER_TOKEN", cluster.token)
+    monkeypatch.setattr("faults.jobs.HEAVY", [lambda job: ("wrong", lambda: "right")])
+    outcomes = {}
+    loader = Loader(Load([cluster.scheduler_address], 0, 2), lambda o: outcomes.update({o.job: o}))
+    loader.stopping.set()
+    loader.run()
+    assert [judge(each, set()).check for each in outcomes.values()] == ["unchecked"] * 3
+    loader.check_answers()
+    found = {job: broken.check for job, each in outcomes.items() if (broken := judge(each, set()))}
+    assert found == {"c0j0": "wrong-answer"}
 
 
 def test_seeds_repeat_and_cover_every_fault():
