@@ -22,6 +22,7 @@ class Needs:
         self._sent: defaultdict[int, list[tuple[Said, int]]] = defaultdict(list)
         self._welcomed: dict[tuple[str, int], int] = {}  # the seq that a scheduler began with
         made: dict[int, float] = {}
+        released: dict[int, float] = {}
         checksums: defaultdict[int, set[int]] = defaultdict(set)
         sessions: dict[Link, int] = {}
         for said in record.said:
@@ -36,9 +37,12 @@ class Needs:
                     for task in message.tasks:
                         self.tasks[task.key] = task
                         self._sent[task.key].append((said, message.seq))
+                case clients.Release():
+                    released.update(dict.fromkeys(message.keys, said.at))
                 case clients.Collected():
+                    # After a reconnection, a second answer can follow the client's release.
                     for value in message.values:
-                        self._until[value.key] = said.at
+                        self._until[value.key] = released.get(value.key, said.at)
             for result in _reported(message):
                 made.setdefault(result.key, said.at)
                 checksums[result.key].add(result.checksum)

@@ -71,8 +71,10 @@ class Observer:
                 welcomed = any(isinstance(s.message, workers.WorkerWelcome) for s in link.said)
                 waiting = (await self.ask("status"))["recovering"]
                 if waiting or not (welcomed or known_process):
-                    start, queued = time.monotonic(), self._queued()
-                elif welcomed:
+                    queued, start = self._queued(), time.monotonic()
+                    await asyncio.sleep(POLL_SECONDS)
+                    continue  # the clock has not started
+                if welcomed:
                     wrong = _difference(hello, await self.ask("has_what")) or ""
                 seconds = self._running_since(start) - (self._queued() - queued)
                 if seconds > DEFAULTS.policy_interval and not link.ended_by:

@@ -3,6 +3,7 @@
 import pytest
 
 from faults.checks import check
+from faults.copies import check_copies
 from faults.plan import Fault, Plan
 from faults.record import Injected, Link, Outcome, Record, Said
 from slackwater.protocol import clients, workers
@@ -54,6 +55,17 @@ def test_dropping_the_only_copy():
     story = Story()
     story.tell(story.a, workers.Free([(SOURCE, 1)]))
     assert story.broken() == ["last-copy"]
+
+
+@pytest.mark.parametrize(("released", "expected"), [(True, []), (False, ["last-copy"])])
+def test_an_answer_that_is_sent_again_is_needed_until_it_is_released(released, expected):
+    story = Story()
+    answer = clients.Collected(1, [clients.Value(SOURCE, 10, 77, None, "a")])
+    story.tell(story.client, answer)
+    story.say(story.client, clients.Release(2, [SOURCE] * released))
+    story.tell(story.a, workers.Free([(SOURCE, 1)]))
+    story.tell(story.client, answer)
+    assert [violation.check for violation in check_copies(story.record)] == expected
 
 
 @pytest.mark.parametrize("vouched", [True, False])
