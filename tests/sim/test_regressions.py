@@ -245,3 +245,18 @@ def test_a_result_that_is_tied_to_an_unreadable_worker_fails_in_the_end():
         yield from client.collect([reader])
 
     assert run(world, program).failures == {Cause.LOST: 1}
+
+
+def test_a_copy_that_left_with_a_drained_worker_is_restored_when_another_joins():
+    world = cluster_of("ab")
+
+    def program(client):
+        value = yield from client.scatter(MIB)
+        yield from client.sleep(1.0)
+        assert not (yield from client.ask("retire", workers=["a"])).error
+        assert holders(world, value) == {"b"}
+        world.add_worker("c", host="b")
+        yield from client.sleep(5.0)
+        assert holders(world, value) == {"b", "c"}
+
+    run(world, program)

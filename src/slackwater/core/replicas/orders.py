@@ -206,6 +206,8 @@ class Orders:
     def _drain(self, worker: Worker, targets: _Targets) -> None:
         cluster, reason = self._cluster, f"{worker.name} is retiring"
         for task in list(islice(worker.held.values(), AT_ONCE)):
+            if task.key in cluster.requested_copies:
+                self._short[task.key] = task  # too few workers may be staying for all its copies
             wanted = max(min(cluster.requested_copies.get(task.key, 1), cluster.staying), 1)
             if self._top_up(task, wanted, targets, reason):
                 self._arbiter.drop(task, worker, reason)
