@@ -122,7 +122,7 @@ def test_a_worker_that_must_overfill_sends_results_to_idle_ones():
     ("program", "most_read_back"),
     [
         (workloads.scans, 8 * 140),  # plain LRU reads all 260 MiB in every pass
-        (workloads.slow_scans, 6 * 140),
+        (workloads.slow_scans, 6 * 130),
         (workloads.replaced, 200),  # the old set must not stay while the new is read 8 times
         (workloads.kept, 135),
     ],

@@ -2,11 +2,12 @@
 
 import pytest
 
-from slackwater.limits import KIB, MIB
+from slackwater.limits import KIB, MIB, STALL_SECONDS
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Options, Publish, Unpublish
 from slackwater.protocol.workers import Returned
 from slackwater.sim import Faults, Habits, World
+from slackwater.sim.transfers import Transfer
 from slackwater.sim.workloads import persist
 
 
@@ -260,3 +261,25 @@ def test_a_copy_that_left_with_a_drained_worker_is_restored_when_another_joins()
         assert holders(world, value) == {"b", "c"}
 
     run(world, program)
+
+
+def test_a_job_finishes_beside_a_worker_that_can_fetch_from_nobody(monkeypatch):
+    world, start = cluster_of("ab"), Transfer.start
+
+    def start_unless_deaf(transfer, address):
+        if transfer.receiver is world.workers["a"]:
+            transfer.end(False, STALL_SECONDS)
+        else:
+            start(transfer, address)
+
+    monkeypatch.setattr(Transfer, "start", start_unless_deaf)
+
+    def program(client):
+        parts = [client.task("part", size=100 * MIB, options=on("b")) for _ in range(2)]
+        yield from persist(client, parts)
+        rather_a = Options(workers=["a"], allow_other_workers=True)
+        total = client.task("sum", parts, habits=Habits(steps=2), options=rather_a)
+        client.submit([total], [total])
+        yield from client.collect([total])
+
+    assert not run(world, program).failures

@@ -118,7 +118,7 @@ class WorkerWatch:
 class SchedulerWatch:
     def __init__(self, cluster: Cluster) -> None:
         self.processes: dict[records.Worker, Worker] = {}
-        self.excused: records.Worker | None = None  # it has just proved to be out of reach
+        self.excused: set[tuple[records.Worker, int]] = set()  # copies that are out of reach
         self._cluster = cluster
         self._heard: dict[records.Worker, dict[int, int]] = {}
         self._touched: list[tuple[records.Worker, int]] = []
@@ -162,7 +162,7 @@ class SchedulerWatch:
                 raise Violation(f"promise 1: {worker.name} dropped the last copy of {task.name}")
         self._orphaned.clear()
         self._vouched.clear()
-        self.excused = None
+        self.excused.clear()
 
     def check_record(self) -> None:
         if self._cluster.recovering:
@@ -180,7 +180,7 @@ class SchedulerWatch:
         holders = task.holders or {}
         if task.refs and task.data is None and not task.literal and worker.alive:
             real = self._heard[worker].get(task.key) == holders[worker]
-            if real and self.excused is not worker:
+            if real and (worker, task.key) not in self.excused:
                 others = (each for each in holders.items() if each[0] is not worker)
                 if not any(self._stands_in(task.key, *other) for other in others):
                     self._orphaned.append((task, task.checksum, worker))

@@ -11,6 +11,7 @@ import msgspec
 from slackwater.core.scheduler import records
 from slackwater.core.scheduler.history import Row
 from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.scheduler.outcomes import MOST_SHUNS
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Ping
 from slackwater.sim.client import Client
@@ -130,8 +131,10 @@ class Scheduler(Process):
         if intact:
             self._send(transfer, size)
         else:
-            self.watch.excused = holder
-            if (made := self.world.work.tasks[transfer.key]).options and made.options.workers:
+            keys = holder.held if holder.shunned else [transfer.key]
+            self.watch.excused = {(holder, key) for key in keys}
+            made = self.world.work.tasks[transfer.key]
+            if made.options and made.options.workers and holder.times_shunned >= MOST_SHUNS:
                 made.excuse(Cause.LOST)
             self.machine.outcomes.unreachable(holder, transfer.key)
             transfer.sent(self, False)

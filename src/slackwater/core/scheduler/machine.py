@@ -100,7 +100,7 @@ class SchedulerMachine:
                 case workers.Health():
                     self.membership.health(worker, message)
                 case workers.Locate():
-                    self.transfers.locate(worker, message.key, message.checksum, message.failed)
+                    outcomes.locate(worker, message)
                 case workers.Fetched():
                     outcomes.fetched(worker, message)
                 case workers.Spilled():

@@ -19,7 +19,7 @@ RESEND_SECONDS = 0.1
 CLIENT_WAIT_SECONDS = 1.0
 SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever its length
 MOST_DOUBLINGS = 12
-SHUN_REASON = "nobody can read its results"
+SHUN_REASON = "results can't be copied from it, or to it"
 
 
 class Membership:

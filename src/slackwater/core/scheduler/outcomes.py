@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
-from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.replicas.transfers import SCHEDULER, Transfers
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.history import History
 from slackwater.core.scheduler.lifecycle import Lifecycle
@@ -47,6 +47,8 @@ class Outcomes:
         self._recent = history.recent
         self._roomless: dict[Group, tuple[float, float]] = {}  # first and latest wait for room
         self._unreachable: dict[tuple[Worker, int], tuple[float, float]] = {}  # first, latest
+        self._unfetched: dict[tuple[Worker, int], float] = {}  # since when even relays have failed
+        self._holders_suspect_until = cluster.now
         self._full_for = 0.0
         self._refusals: dict[Group, tuple[float, set[str]]] = {}  # since when, and by whom
 
@@ -97,6 +99,19 @@ class Outcomes:
         else:
             self._lifecycle.fail(task, failure)
 
+    def locate(self, worker: Worker, locate: link.Locate) -> None:
+        """A worker that can't fetch even from the scheduler is told to give up, and is shunned."""
+        cluster, key = self._cluster, locate.key
+        if locate.failed == SCHEDULER and cluster.now >= self._holders_suspect_until:
+            since = self._unfetched.setdefault((worker, key), cluster.now)
+            if cluster.now - since >= UNREACHABLE_SECONDS:
+                self._transfers.end(worker, key)
+                cluster.tell(worker, link.Source(key, None))
+                if not worker.shunned:
+                    self._membership.shun(worker)
+                return
+        self._transfers.locate(worker, key, locate.checksum, locate.failed)
+
     def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
         cluster, key = self._cluster, fetched.key
         task, size = cluster.tasks.get(key), fetched.size
@@ -132,6 +147,9 @@ class Outcomes:
 
     def unreachable(self, worker: Worker, key: int) -> None:
         """The scheduler could not read a copy from a worker that is otherwise alive."""
+        # One such holder fails a fetcher's whole request, so meanwhile no fetcher is blamed.
+        self._holders_suspect_until = self._cluster.now + STALL_SECONDS
+        self._unfetched.clear()
         if task := worker.held.get(key):
             now = self._cluster.now
             first, _ = self._unreachable.get((worker, key), (now, now))
@@ -156,6 +174,7 @@ class Outcomes:
         self._refusals = {group: each for group, each in self._refusals.items() if group.active}
         recently = cluster.now - UNREACHABLE_SECONDS - STALL_SECONDS
         self._unreachable = {k: t for k, t in self._unreachable.items() if t[1] > recently}
+        self._unfetched = {(w, k): at for (w, k), at in self._unfetched.items() if k in w.incoming}
         workers = cluster.workers.values()
         full = workers and all(w.health.out_of_room and not w.assigned for w in workers)
         self._full_for = self._full_for + elapsed if full else 0.0

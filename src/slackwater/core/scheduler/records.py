@@ -165,7 +165,7 @@ class Worker:
     alive: bool = True
     open: bool = True  # alive, and not paused, retiring or shunned
     retiring: bool = False
-    shunned: bool = False  # nobody can read its results, so it is given no work for a while
+    shunned: bool = False  # its data links fail, so it is given no work for a while
     times_shunned: int = 0
     outbox: list[ToWorker] = field(default_factory=list)
     struck: list[tuple[int, int]] = field(default_factory=list)  # not yet sent
