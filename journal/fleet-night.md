@@ -56,3 +56,8 @@ Every message, task, copy and disk write is simulated. Only periodic events are 
 
 So faults are noticed later than they would be. On the other side, the scheduler's CPU time is not
 modelled beyond turns of 20 ms, and the network has no shared core that could fill up.
+
+## A second seed
+
+Seed 2, after writing ahead was bounded, 132 faults: no broken
+promise, 0.00% of 12.2 TB refetched, slots held up 0.57% of the time, 1.091 times the floor.

@@ -83,3 +83,12 @@ until the backlog is empty and hands seats over directly. With 2,000 peers conne
 
 The first listener also served the TLS queue oldest first, which kept the honest peer behind a
 flood out for over 12 s.
+
+## TLS beside a client's busy threads
+
+Each 16 KiB record gives up the GIL several times. Between real machines, fetching a 2 MiB result
+took 56 ms from an otherwise idle client. A job that fetched 600 results one by one took 300 s from
+a client whose other threads were computing. A first 200-node run in network namespaces, on a loaded
+machine, failed its hang check on such a job. We believe that this was the cause, but did not show
+it: the same seed then passed on real machines, slowly. Moving a client's transfers to a helper
+process would avoid it, and is not built.
