@@ -41,8 +41,7 @@ PING_SECONDS = 2.0
 CLIENT_SILENCE_PINGS = 15
 ACK_SECONDS = 0.005  # for which changes are gathered into one write
 RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
-HEAVY_SECONDS = 0.001
-INTAKE_REST = 1.0  # after a heavy frame, as a multiple of the time that it took
+HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as it took
 FEW_TASKS = 20_000  # with which a full garbage collection is quick
 MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
 LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error"})
@@ -122,8 +121,12 @@ class Scheduler:
         return time.monotonic() + self._epoch
 
     def _stop(self, error: Exception | None = None) -> None:
-        if not self._stopped.done():
-            self._stopped.set_exception(error) if error else self._stopped.set_result(None)
+        if self._stopped.done():
+            return
+        if error:
+            self._stopped.set_exception(error)
+        else:
+            self._stopped.set_result(None)
 
     def _log(self, action: str, worker: str, reason: str) -> None:
         if action in LOGGED_ACTIONS:
@@ -168,8 +171,7 @@ class Scheduler:
         self._wake()
 
         def hear(messages: list[workers.FromWorker]) -> None:
-            if not self._awake:
-                self._wake()
+            self._wake()
             machine.worker_said(worker, messages)
 
         await channel.pump(_FROM_WORKER, hear)
@@ -213,7 +215,7 @@ class Scheduler:
                 machine.client_said(session, messages)
                 # However fast a client submits, workers and other clients get most of the time.
                 if (spent := time.thread_time() - began) > HEAVY_SECONDS:
-                    await asyncio.sleep(spent * INTAKE_REST)
+                    await asyncio.sleep(spent)
         finally:
             if self._channels.get(session) is channel:
                 del self._channels[session], self._silence[session]
