@@ -7,6 +7,7 @@ from collections.abc import Callable
 from heapq import nlargest
 from itertools import islice
 
+from slackwater.core.scheduler.keymap import KeyMap
 from slackwater.core.scheduler.records import Job, Session, Task, Worker
 from slackwater.protocol.clients import ToClient
 from slackwater.protocol.views import Totals
@@ -24,7 +25,7 @@ class Cluster:
         self.settings = settings
         self.now = self.started = now
         self.recovering = False
-        self.tasks: dict[int, Task] = {}
+        self.tasks: KeyMap[Task] = KeyMap()
         self.workers: dict[str, Worker] = {}  # by name
         self.addresses: dict[str, Worker] = {}
         self.hosts: Counter[str] = Counter()

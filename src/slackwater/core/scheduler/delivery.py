@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 
+from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.history import History
 from slackwater.core.scheduler.lifecycle import Lifecycle
@@ -68,8 +69,13 @@ class Delivery:
     def connected(self, session: Session) -> None:
         self._reporters[session] = _Reporter(self._cluster, session)
         self._open[session] = {}
-        for key in sorted(session.wanted):
-            self.report_end(session, session.held[key])
+        self._lifecycle.chores.start(self._report_wanted(session))
+
+    def _report_wanted(self, session: Session) -> Chore:
+        for tasks in session.wanted.pages():
+            for task in tasks:
+                self.report_end(session, task)
+            yield
 
     def disconnected(self, session: Session) -> None:
         self._reporters.pop(session, None)

@@ -8,6 +8,7 @@ from itertools import count
 
 import msgspec
 
+from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.delivery import Delivery
 from slackwater.core.scheduler.history import Fact, History, Shelf
@@ -66,7 +67,7 @@ class Intake:
                 self._history.replace(Shelf.FILE, self._add_file(change), change)
 
     def end_session(self, session: Session) -> None:
-        self._release(session, list(session.held))
+        self._lifecycle.chores.start(self._release_all(session))
         self._cluster.sessions.pop(session.number, None)
         self.departed.append(session.number)
         self._history.left(session)
@@ -105,7 +106,9 @@ class Intake:
             self._publish(publish, name)
         self._row_numbers = count(last_row + 1)
         for number in cluster.sessions.keys() - present:
-            self.end_session(cluster.sessions[number])
+            session = cluster.sessions[number]
+            self._release(session, list(session.held))  # at once, or they would be run again
+            self.end_session(session)
         return workers
 
     def _session(self, number: int) -> Session:
@@ -239,7 +242,7 @@ class Intake:
             session.held[task.key] = task
             self._lifecycle.hold(task)
         if wanted:
-            session.wanted.add(task.key)
+            session.wanted[task.key] = task
             self._delivery.report_end(session, task)
 
     def _want(self, session: Session, keys: list[int]) -> None:
@@ -251,8 +254,10 @@ class Intake:
             self._cluster.reply(session, link.Failed(gone, Failure(Cause.LOST, "was released")))
 
     def _let_go(self, session: Session, key: int) -> Task | None:
-        if (task := session.held.pop(key, None)) is not None:
-            session.wanted.discard(key)
+        if (task := session.held.get(key)) is not None:
+            del session.held[key]
+            if key in session.wanted:
+                del session.wanted[key]
             self._lifecycle.let_go(task)
         return task
 
@@ -260,6 +265,11 @@ class Intake:
         for key in keys:
             if task := self._let_go(session, key):
                 self._history.fact(task, Fact.RELEASED, session.number)
+
+    def _release_all(self, session: Session) -> Chore:
+        for tasks in session.held.pages():
+            self._release(session, [task.key for task in tasks])
+            yield
 
     def _detach(self, task: Task, record: bool = True) -> None:
         if task.state < DONE and task.key not in self._detached:

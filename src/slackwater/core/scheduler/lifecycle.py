@@ -6,9 +6,12 @@ little at a time, so that no event stalls the scheduler.
 
 from __future__ import annotations
 
+import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.chores import Chore, Chores, consume, some_of
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.history import Fact, History
 from slackwater.core.scheduler.placement import Placement
@@ -26,7 +29,6 @@ from slackwater.core.scheduler.records import (
 from slackwater.protocol.base import Cause, Failure, basis_of
 from slackwater.protocol.clients import JobFailed
 
-STEPS_AT_ONCE = 2_000
 CROWD = 4_000
 _CHECKSUM = int(Fact.CHECKSUM)
 
@@ -50,28 +52,35 @@ class Lifecycle:
         self._crowd: deque[Task] = deque()
         self.unneeded: deque[Task] = deque()
         self._childless: deque[Task] = deque()
-        self._failing: deque[tuple[Task, Failure]] = deque()
+        self._failing: deque[tuple[Iterator[Task], Failure]] = deque()
+        self._reviving: list[Task] = []  # needed ancestors that are still idle
+        self._revivals_left = chores.INPUTS_AT_ONCE  # until the next advance
+        self._compacting: set[Task] = set()
+        self.chores = Chores()
 
     @property
     def busy(self) -> bool:
         queues = self.unchecked, self._crowd, self.unneeded, self._childless, self._failing
-        return any(queues)
+        return any(queues) or bool(self._reviving or self.chores.pending)
 
     def advance(self) -> None:
-        for _ in range(min(len(self.unneeded), STEPS_AT_ONCE)):
-            self._release(self.unneeded.popleft())
-        steps = STEPS_AT_ONCE
-        while self._failing and (steps := steps - 1):
-            task, failure = self._failing.popleft()
-            if WAITING <= task.state <= RUNNING:
-                self._fail(task, failure)
-        steps = STEPS_AT_ONCE
-        while self._childless and (steps := steps - 1):
-            self._forget(self._childless.popleft())
+        self._revivals_left = chores.INPUTS_AT_ONCE
+        if self._reviving:
+            self._revive(self._reviving)  # first, or inputs that are still here would be let go
+        elif self.unneeded:
+            for task in some_of(self.unneeded):
+                self._release(task)
+        if self._failing:
+            self._spread_failures()  # first, since chores take lists of dependents apart
+        else:
+            self.chores.advance()
+        if self._childless:
+            for task in some_of(self._childless):
+                self._forget(task)
         if self.unchecked:
-            self._check(self.unchecked, STEPS_AT_ONCE)
+            self._check(self.unchecked)
         if self._crowd:
-            self._check(self._crowd, 3 * STEPS_AT_ONCE)
+            self._check(self._crowd)
 
     def hold(self, task: Task) -> None:
         task.refs += 1
@@ -87,19 +96,39 @@ class Lifecycle:
         """Makes a needed task run, and whichever of its ancestors that takes."""
         if task.state != IDLE or self._cluster.recovering:
             return
-        task.state = WAITING
-        stack, queue = [task], self._crowd if len(self.unchecked) > CROWD else self.unchecked
-        while stack:
+        stack: list[Task] = []
+        self._start_waiting(task, stack)
+        if stack:
+            self._revive(stack)
+            self._reviving += stack
+
+    def activate_all(self) -> None:
+        """After a restart. All at once, so that tasks that are still running are found needed."""
+        tasks = self._cluster.tasks
+        self._revivals_left = sys.maxsize
+        for task in tasks.values():
+            if task.refs:
+                self.activate(task)
+        self.unneeded.extend(task for task in tasks.values() if not task.refs)
+
+    def _revive(self, stack: list[Task]) -> None:
+        while stack and self._revivals_left > 0:
             task = stack.pop()
-            task.unchecked = len(task.deps)
-            task.group.active += 1
-            task.group.job.active += 1
-            queue.append(task)
-            for dep in task.deps:
-                dep.refs += 1
-                if dep.state == IDLE:
-                    dep.state = WAITING
-                    stack.append(dep)
+            self._revivals_left -= 1
+            if task.state == IDLE and task.refs:
+                self._revivals_left -= len(task.deps)
+                self._start_waiting(task, stack)
+
+    def _start_waiting(self, task: Task, idle_inputs: list[Task]) -> None:
+        task.state, task.unchecked = WAITING, len(task.deps)
+        group = task.group
+        group.active += 1
+        group.job.active += 1
+        (self._crowd if len(self.unchecked) > CROWD else self.unchecked).append(task)
+        for dep in task.deps:
+            dep.refs += 1
+            if dep.state == IDLE:
+                idle_inputs.append(dep)
 
     def made_from_current_inputs(self, task: Task, basis: int) -> bool:
         checksums = [dep.checksum for dep in task.deps]
@@ -122,7 +151,10 @@ class Lifecycle:
         task.state, task.size = DONE, size
         self._cluster.record(task, worker, copy)
         if task.waiters:
-            (self._crowd if len(task.waiters) > CROWD else self.unchecked).extend(task.waiters)
+            if len(task.waiters) > chores.TASKS_AT_ONCE:
+                self.chores.start(self._wake_crowd(task.waiters))
+            else:
+                self.unchecked.extend(task.waiters)
             task.waiters = None
         if task.watchers:
             self._notify(task)
@@ -162,10 +194,14 @@ class Lifecycle:
             task.delivered = True
             self._history.fact(task, Fact.DELIVERED, 1)
 
-    def _check(self, unchecked: deque[Task], steps: int) -> None:
+    def _wake_crowd(self, waiters: list[Task]) -> Chore:
+        for piece in consume(waiters):
+            self._crowd.extend(piece)
+            yield
+
+    def _check(self, unchecked: deque[Task]) -> None:
         ready = []
-        for _ in range(min(len(unchecked), steps)):
-            task = unchecked.popleft()
+        for task in some_of(unchecked):
             if task.state != WAITING:
                 continue
             deps, left = task.deps, task.unchecked
@@ -216,7 +252,8 @@ class Lifecycle:
         self._clear(task)
         if task.state != FAILED and not task.literal:
             task.state = IDLE
-        task.waiters = None
+        if task.waiters:
+            self._drop_waiters(task)
         if not task.children:
             self._childless.append(task)
 
@@ -224,7 +261,8 @@ class Lifecycle:
         if task.refs or task.children or task.state == FORGOTTEN:
             return
         cluster = self._cluster
-        self._clear(task)
+        if task.state != IDLE:
+            self._clear(task)
         task.state = FORGOTTEN
         del cluster.tasks[task.key]
         for dep in task.deps:
@@ -232,12 +270,15 @@ class Lifecycle:
                 self.deliver(dep)
             dep.children -= 1
             if not dep.children:
-                dep.dependents = None
+                dependents, dep.dependents = dep.dependents, None
+                self._throw_away(dependents or [])
                 if not dep.refs:
                     self._childless.append(dep)
             elif dep.dependents and len(dep.dependents) > 16 * dep.children + 64:
-                dep.dependents = [each for each in dep.dependents if each.state != FORGOTTEN]
-        task.deps, task.payload, task.waiters, task.watchers = (), b"", None, None
+                self.chores.start(self._compact(dep, dep.dependents))
+        if task.waiters:
+            self._drop_waiters(task)
+        task.deps, task.payload, task.watchers = (), b"", None
         if task.hot:
             del cluster.hot[task.key]
         if task.literal:
@@ -252,14 +293,55 @@ class Lifecycle:
         if not task.batch.live:
             self._history.emptied(task.batch)
 
+    def _compact(self, task: Task, dependents: list[Task]) -> Chore:
+        """Leaves the forgotten out of a task's dependents, which may gain more meanwhile."""
+        if task in self._compacting:
+            return
+        self._compacting.add(task)
+        kept, start = [], 0
+        while task.dependents is dependents:
+            piece = dependents[start : start + chores.TASKS_AT_ONCE]
+            kept += [each for each in piece if each.state != FORGOTTEN]
+            start += len(piece)
+            if start < len(dependents):
+                yield
+            else:
+                task.dependents = kept
+                self._throw_away(dependents)
+        self._compacting.remove(task)
+
+    def _drop_waiters(self, task: Task) -> None:
+        waiters, task.waiters = task.waiters, None
+        self._throw_away(waiters or [])
+
+    def _throw_away(self, tasks: list[Task]) -> None:
+        """A list may be the last to refer to millions of tasks, and freeing those takes long."""
+        if len(tasks) > chores.TASKS_AT_ONCE:
+            self.chores.pending.append(None for _ in consume(tasks))
+
+    def _spread_failures(self) -> None:
+        inputs = 0
+        for _ in range(chores.TASKS_AT_ONCE):
+            if not self._failing or inputs >= chores.INPUTS_AT_ONCE:
+                return
+            dependents, failure = self._failing[0]
+            if (task := next(dependents, None)) is None:
+                self._failing.popleft()
+            elif WAITING <= task.state <= RUNNING:
+                inputs += len(task.deps)
+                self._fail(task, failure)
+
     def _fail(self, task: Task, failure: Failure) -> None:
         self._clear(task)
-        task.state, task.failure, task.waiters = FAILED, failure, None
+        task.state, task.failure = FAILED, failure
+        if task.waiters:
+            self._drop_waiters(task)
         job = task.group.job
         if job.number and not job.outcome:
             job.outcome = "cancelled" if failure.cause is Cause.CANCELLED else "failed"
             self._cluster.reply(job.session, JobFailed(job.number, failure))
-        self._failing.extend((each, failure) for each in task.dependents or ())
+        if task.dependents:
+            self._failing.append((iter(task.dependents), failure))
         self._notify(task)
 
     def _notify(self, task: Task) -> None:

@@ -89,8 +89,7 @@ class SchedulerMachine:
         if not worker.alive:
             return
         outcomes = self.outcomes
-        worker.heard = self.membership.listening
-        self.membership.heard_any = True
+        self.membership.hear(worker)
         if self.cluster.recovering:
             self.membership.overhear(worker, messages)
         for message in messages:

@@ -63,6 +63,9 @@ class Membership:
     def unclaim(self, worker: Worker, key: int) -> None:
         self._claims = [(w, held) for w, held in self._claims if w is not worker or held.key != key]
 
+    def hear(self, worker: Worker) -> None:
+        worker.heard, self.heard_any = self.listening, True
+
     def overhear(self, worker: Worker, messages: list[link.FromWorker]) -> None:
         """A task that ends during recovery must not be adopted as running afterwards."""
         ended = {each.key for each in messages if isinstance(each, link.Done | link.Erred)}
@@ -310,10 +313,7 @@ class Membership:
             if worker.alive:
                 self.claim(worker, held, needs_known=False)
         self._claims = []
-        for task in cluster.tasks.values():
-            if task.refs:
-                lifecycle.activate(task)
-        lifecycle.unneeded.extend(task for task in cluster.tasks.values() if not task.refs)
+        lifecycle.activate_all()
         for key in cluster.requested_copies:
             cluster.weakened[key] = cluster.tasks[key]
         self._adopt_running()

@@ -5,6 +5,7 @@ A verb that takes time is a generator, which is resumed every tick until it retu
 
 from __future__ import annotations
 
+from collections.abc import Callable, Generator
 from heapq import nlargest
 from itertools import islice
 from typing import Any
@@ -24,7 +25,6 @@ from slackwater.protocol.base import Cause, Failure
 SHOWN = 12
 SHOWN_JOBS = 100
 SHOWN_DECISIONS = 50
-SCANNED_AT_ONCE = 200_000
 _PUNCTUATION = str.maketrans("", "", "()[]'\" ")
 
 
@@ -100,12 +100,16 @@ class Questions:
             raise
         return described
 
-    def cancel_job(self, job: str) -> None:
+    def cancel_job(self, job: str) -> Order:
         found = self._job(job)
         failure = Failure(Cause.CANCELLED, f"job {found.id} was cancelled by an operator")
-        for task in list(self._cluster.tasks.values()):
-            if task.holds and task.group.job is found and task.state < DONE:
-                self._lifecycle.fail(task, failure)
+
+        def cancel(tasks: list[Task]) -> None:
+            for task in tasks:
+                if task.holds and task.group.job is found and task.state < DONE:
+                    self._lifecycle.fail(task, failure)
+
+        return self._scan(cancel)
 
     def report(self, job: str) -> views.Report:
         found = self._job(job)
@@ -145,18 +149,21 @@ class Questions:
         def matches(text: str) -> bool:
             return text == name or (stem in text and text.translate(_PUNCTUATION) == wanted)
 
-        tasks = list(self._cluster.tasks.values())
         found: list[Task] = []
-        for start in range(0, len(tasks), SCANNED_AT_ONCE):
-            if start:
-                yield
-            found += [t for t in tasks[start : start + SCANNED_AT_ONCE] if matches(t.name)]
+        yield from self._scan(lambda tasks: found.extend(t for t in tasks if matches(t.name)))
         decisions = [views.Decision(*each) for each in self._cluster.decisions if matches(each[2])]
         if decisions and wanted and not found:
             return [
                 views.Explanation(decisions[0].name, "", "", "forgotten", 0, [], 0, [], decisions)
             ]
         return [self._explanation(task, decisions) for task in found[-SHOWN:]]
+
+    def _scan(self, visit: Callable[[list[Task]], None]) -> Generator[None, None, None]:
+        """Shows every task to `visit`, as a chore."""
+        chore = map(visit, self._cluster.tasks.pages())
+        self._lifecycle.chores.start(chore)
+        while chore in self._lifecycle.chores.pending:
+            yield
 
     def _explanation(self, task: Task, decisions: list[views.Decision]) -> views.Explanation:
         waiters = (each.name for each in task.dependents or () if WAITING <= each.state <= RUNNING)

@@ -7,6 +7,7 @@ from typing import Final, Protocol
 
 from msgspec import Struct
 
+from slackwater.core.scheduler.keymap import KeyMap
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
 from slackwater.protocol.views import GroupReport
@@ -139,8 +140,8 @@ class Session:
     joined: float = 0.0
     absent: float = 0.0  # seconds since it was last connected
     outbox: list[ToClient] = field(default_factory=list)
-    held: dict[int, Task] = field(default_factory=dict)
-    wanted: set[int] = field(default_factory=set)
+    held: KeyMap[Task] = field(default_factory=KeyMap)
+    wanted: KeyMap[Task] = field(default_factory=KeyMap)
     jobs: dict[int, Job] = field(default_factory=dict)
     latest_groups: dict[str, Group] = field(default_factory=dict)
     lanes: dict[tuple[Task, ...], Lane] = field(default_factory=dict)

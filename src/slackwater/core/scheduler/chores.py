@@ -1,0 +1,50 @@
+"""Work that grows with a graph, cut into slices so that no turn of the scheduler is long."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Iterator
+from typing import TypeVar
+
+from slackwater.core.scheduler.records import Task
+
+T = TypeVar("T")
+Chore = Iterator[None]  # yields between slices
+
+TASKS_AT_ONCE = 2_000
+INPUTS_AT_ONCE = 20_000  # of those tasks, though one task's are never divided
+
+
+class Chores:
+    def __init__(self) -> None:
+        self.pending: deque[Chore] = deque()
+
+    def start(self, chore: Chore) -> None:
+        """Does the first slice now, which is all that most have."""
+        for _ in chore:
+            self.pending.append(chore)
+            break
+
+    def advance(self) -> None:
+        if self.pending:
+            self.start(self.pending.popleft())
+
+
+def some_of(queue: deque[Task]) -> Iterator[Task]:
+    """Takes one slice from the front of a queue, which may grow meanwhile."""
+    inputs = 0
+    for _ in range(TASKS_AT_ONCE):
+        if not queue or inputs >= INPUTS_AT_ONCE:
+            return
+        task = queue.popleft()
+        inputs += len(task.deps)
+        yield task
+
+
+def consume(items: list[T]) -> Iterator[list[T]]:
+    """Empties a list a slice at a time, first items first."""
+    items.reverse()
+    while items:
+        piece = items[: -TASKS_AT_ONCE - 1 : -1]
+        del items[-TASKS_AT_ONCE:]
+        yield piece

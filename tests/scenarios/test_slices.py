@@ -1,0 +1,147 @@
+"""However large a graph is, the scheduler works on it a slice at a time."""
+
+import random
+import sys
+
+import pytest
+
+from slackwater.core.scheduler import chores, keymap
+from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.limits import GIB, MIB
+from slackwater.protocol import clients, workers
+from slackwater.protocol.base import basis_of
+from slackwater.settings import SchedulerSettings
+from slackwater.sim import chaos
+
+SLICE = 8
+TASKS = 3_000
+FIRST = 1 << 32
+
+
+@pytest.fixture
+def small_slices(monkeypatch):
+    monkeypatch.setattr(chores, "TASKS_AT_ONCE", SLICE)
+    monkeypatch.setattr(chores, "INPUTS_AT_ONCE", 2 * SLICE)
+    monkeypatch.setattr(keymap, "PAGE_BITS", 3)
+
+
+class Driver:
+    """Plays one client and one worker, and counts the lines that each event runs."""
+
+    def __init__(self, graph, held):
+        self.machine = machine = SchedulerMachine(SchedulerSettings(), 0.0, [], [])
+        self.session = machine.client_joined(clients.ClientHello(1, "user"))
+        self.longest, self.runs, self.joined = 0, [], 0
+        self.join()
+        specs = [
+            clients.TaskSpec(FIRST + key, str(key), 0, [FIRST + dep for dep in deps], b"")
+            for key, deps in enumerate(graph)
+        ]
+        want = [FIRST + key for key in held]
+        machine.client_said(self.session, [clients.Submit(1, 1, "job", 0, ["all"], specs, want)])
+        self.settle()
+
+    def join(self):
+        self.joined += 1
+        name = f"host:{self.joined}"
+        self.worker = self.machine.worker_joined(
+            workers.Register(name, name, self.joined, 1, GIB, {}, [], [], [], workers.Health())
+        )
+
+    def do(self, event, *arguments):
+        lines = 0
+
+        def count(frame, what, argument):
+            nonlocal lines
+            lines += 1
+            return count
+
+        former = sys.gettrace()
+        sys.settrace(count)
+        try:
+            event(*arguments)
+        finally:
+            sys.settrace(former)
+        self.longest = max(self.longest, lines)
+
+    def say(self, message):
+        self.do(self.machine.client_said, self.session, [message])
+        self.settle()
+
+    def settle(self):
+        self.do(self.machine.advance)
+        while self.machine.busy:
+            self.do(self.machine.advance)
+        for _, mail in self.machine.take_mail():
+            self.runs += [message for message in mail if isinstance(message, workers.Run)]
+
+    def finish_all(self):
+        while self.runs:
+            run = self.runs.pop()
+            basis = basis_of(each.checksum for each in run.inputs)
+            done = workers.Done(run.key, 1, MIB, run.key, basis, 1.0)
+            self.do(self.machine.worker_said, self.worker, [done])
+            self.settle()
+
+    def check_tidy(self):
+        self.say(clients.Goodbye())
+        assert not self.machine.cluster.tasks
+        assert self.longest < TASKS
+
+
+STAR = [[], *[[0]] * TASKS], range(1, TASKS + 1)
+CHAIN = [[], *([key] for key in range(TASKS))], [TASKS]
+SHAPES = pytest.mark.parametrize("shape", [STAR, CHAIN], ids=["star", "chain"])
+
+
+@SHAPES
+def test_a_job_is_run_and_forgotten_in_slices(small_slices, shape):
+    driver = Driver(*shape)
+    driver.finish_all()
+    assert driver.machine.cluster.totals.tasks_finished == TASKS + 1
+    driver.check_tidy()
+
+
+@SHAPES
+def test_a_cancellation_spreads_in_slices(small_slices, shape):
+    driver = Driver(*shape)
+    driver.say(clients.Cancel(2, [FIRST]))
+    assert all(task.failure for task in driver.session.held.values())
+    driver.check_tidy()
+
+
+@SHAPES
+def test_a_client_leaves_its_unfinished_job_in_slices(small_slices, shape):
+    Driver(*shape).check_tidy()
+
+
+def test_a_long_lineage_is_revived_in_slices(small_slices):
+    driver = Driver(*CHAIN)
+    driver.finish_all()
+    driver.do(driver.machine.worker_left, driver.worker)
+    driver.join()
+    driver.settle()
+    driver.finish_all()
+    assert driver.machine.cluster.totals.tasks_recomputed == TASKS + 1
+    driver.check_tidy()
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_faults_between_the_thinnest_slices_break_no_promise(monkeypatch, seed):
+    monkeypatch.setattr(chores, "TASKS_AT_ONCE", 1 + seed % 3)
+    monkeypatch.setattr(chores, "INPUTS_AT_ONCE", 1 + seed % 5)
+    monkeypatch.setattr(keymap, "PAGE_BITS", seed % 4)
+    chaos.run(chaos.build(seed))
+
+
+def test_a_key_map_agrees_with_a_dict(small_slices):
+    rng, paged, plain = random.Random(0), keymap.KeyMap(), {}
+    for value in range(1, 2_000):
+        key = rng.randrange(40)
+        if rng.random() < 0.3:
+            paged[key] = plain[key] = value
+        else:
+            assert paged.pop(key, None) == plain.pop(key, None)
+        assert (paged.get(key), key in paged) == (plain.get(key), key in plain)
+        assert (dict(paged), len(paged), bool(paged)) == (plain, len(plain), bool(plain))
+        assert sorted(each for page in paged.pages() for each in page) == sorted(plain.values())
