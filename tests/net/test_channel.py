@@ -66,6 +66,25 @@ async def test_pump_delivers_all_that_was_sent_before_a_close(net, tls):
     assert len(far.get_buffer(-1)) == BUFFER_BYTES
 
 
+async def test_a_watcher_takes_frames_when_it_likes_and_few_wait_meanwhile(net, tls):
+    near, far = await net.pair(tls)
+    sent, got, arrived = [bytes([size]) * size for size in range(256)] * 20, [], asyncio.Event()
+    watching = asyncio.create_task(far.watch(arrived.set))
+    for data in sent + samples(3, 30):
+        near.send(data)
+    await arrived.wait()
+    await asyncio.sleep(0.05)
+    got += far.frames(BYTES)
+    assert sum(map(len, got)) < MIB // 8
+    while len(got) < len(sent) + 30:
+        await arrived.wait()
+        arrived.clear()
+        got += far.frames(BYTES)
+    near.close()
+    await watching
+    assert got == sent + samples(3, 30)
+
+
 async def test_frames_may_arrive_a_byte_at_a_time_and_receive_may_be_cancelled(net):
     near, far = await net.pair(False)
     payload = msgspec.msgpack.encode(b"slowly")

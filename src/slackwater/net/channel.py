@@ -9,7 +9,7 @@ import os
 import socket
 import struct
 import termios
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -22,6 +22,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 BUFFER_BYTES = 4 * KIB  # a larger frame gets a buffer of its own, freed once it is decoded
+_WAITING_BYTES = 64 * KIB  # of frames that a watcher has yet to take, before reading pauses
 _DIRECT_BYTES = MIB  # most raw bytes written in one turn of the loop
 _COPIED_BYTES = 64 * KIB  # most raw bytes that wait in the transport
 _STALL_CHECKS = 4  # counted, not timed, so that a pause of this process is not blamed on the peer
@@ -56,7 +57,7 @@ class Channel(asyncio.BufferedProtocol):
         self._paused = False
         self._target: memoryview | None = None
         self._filled = 0
-        self._pumping: tuple[Decoder[Any], Callable[[Any], None], int] | None = None
+        self._arrived: Callable[[], None] | None = None
         self._handler_error: Exception | None = None
         self._awaiting_frame_since: float | None = None
         self._reader: asyncio.Future[None] | None = None
@@ -152,17 +153,39 @@ class Channel(asyncio.BufferedProtocol):
         self, decoder: Decoder[T], handle: Callable[[T], None], limit: int = MAX_FRAME_BYTES
     ) -> None:
         """Calls `handle` with each frame until the link closes or sends garbage."""
-        self._pumping = (decoder, handle, limit)
+
+        def deliver() -> None:
+            for message in self.frames(decoder, limit):
+                handle(message)
+
+        await self.watch(deliver)
+
+    async def watch(self, arrived: Callable[[], None]) -> None:
+        """Calls `arrived` as bytes come, until the link closes. They wait here for `frames`."""
+        self._arrived = arrived
         try:
-            self._deliver(decoder, handle, limit)
+            self._announce(arrived)
             while self._failure is None:
                 await self._wait_for_bytes()
         except OSError:
             pass  # the link closed
         finally:
-            self._pumping = None
+            self._arrived = None
         if self._handler_error is not None:
             raise self._handler_error
+
+    def frames(self, decoder: Decoder[T], limit: int = MAX_FRAME_BYTES) -> Iterator[T]:
+        """The whole frames that have arrived. Garbage closes the link."""
+        while self._start < self._end:
+            try:
+                message = self._take_frame(decoder, limit)
+            except ConnectionError:
+                return
+            if message is _INCOMPLETE:
+                break
+            yield message
+        if self._paused:
+            self._resume_reading()
 
     async def receive_into(self, view: memoryview) -> None:
         """Fills `view` with raw bytes. However this ends, nothing refers to it afterwards."""
@@ -215,19 +238,12 @@ class Channel(asyncio.BufferedProtocol):
             self._start = end
         return message
 
-    def _deliver(self, decoder: Decoder[T], handle: Callable[[T], None], limit: int) -> None:
-        while self._start < self._end:
-            try:
-                message = self._take_frame(decoder, limit)
-            except ConnectionError:
-                return
-            if message is _INCOMPLETE:
-                return
-            try:
-                handle(message)
-            except Exception as error:
-                self._handler_error = error
-                self.abort()
+    def _announce(self, arrived: Callable[[], None]) -> None:
+        try:
+            arrived()
+        except Exception as error:
+            self._handler_error = error
+            self.abort()
 
     def _make_room(self, size: int) -> None:
         """Moves the unread bytes to the front of a buffer of at least `size` bytes."""
@@ -337,13 +353,15 @@ class Channel(asyncio.BufferedProtocol):
                 _wake(self._reader)
             return
         self._end += nbytes
-        if self._pumping is not None:
-            self._deliver(*self._pumping)
-            return
+        if self._arrived is None:
+            _wake(self._reader)
+        else:
+            self._announce(self._arrived)
+            if self._end == len(self._buffer) < _WAITING_BYTES:
+                self._make_room(_WAITING_BYTES)
         if self._end == len(self._buffer):
             self._paused = True
             (self._tls or self._transport).pause_reading()
-        _wake(self._reader)
 
     def resume_writing(self) -> None:
         for writer in self._writers:

@@ -7,6 +7,7 @@ import gc
 import logging
 import signal
 import time
+from collections import OrderedDict
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -26,6 +27,7 @@ from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output, Ping, Rejected
 from slackwater.runtime import StartError
 from slackwater.runtime.journal import Journal
+from slackwater.runtime.mail import frames_of
 from slackwater.runtime.policies import TimeLimit, load_policies
 from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
@@ -42,6 +44,8 @@ CLIENT_SILENCE_PINGS = 15
 ACK_SECONDS = 0.005  # for which changes are gathered into one write
 RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
 HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as it took
+TURN_SECONDS = 0.01  # of deciding, after which sockets and timers have theirs
+REPORTS_AT_ONCE = 256
 FEW_TASKS = 20_000  # with which a full garbage collection is quick
 MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
 LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error"})
@@ -87,6 +91,8 @@ class Scheduler:
         self._machine.cluster.on_decision = self._log
         self._relay = Relay(self._machine, journal, token, self._wake)
         self._channels: dict[Worker | Session, Channel] = {}
+        self._unread: OrderedDict[Worker, float] = OrderedDict()  # since when reports have waited
+        self._mailed: set[Worker | Session] = set()  # workers, since their last turn for a ping
         self._silence: dict[Session, int] = {}
         self._unpinged: list[tuple[Worker | Session, Channel]] = []
         self._dashboard_port = 0
@@ -170,15 +176,18 @@ class Scheduler:
         self._channels[worker] = channel
         self._wake()
 
-        def hear(messages: list[workers.FromWorker]) -> None:
+        def arrived() -> None:
             self._wake()
-            machine.worker_said(worker, messages)
+            self._unread.setdefault(worker, machine.cluster.now)
 
-        await channel.pump(_FROM_WORKER, hear)
-        self._channels.pop(worker, None)
+        await channel.watch(arrived)
+        self._unread.pop(worker, None)
         if not self._stopped.done():
             self._wake()
+            self._read(worker)
             machine.worker_left(worker)
+        del self._channels[worker]
+        self._mailed.discard(worker)
 
     async def _is_name_free(self, hello: workers.Register) -> bool:
         """A namesake may be this worker's own dead predecessor: its next heartbeat tells."""
@@ -213,9 +222,10 @@ class Scheduler:
                 self._silence[session] = 0
                 began = time.thread_time()
                 machine.client_said(session, messages)
-                # However fast a client submits, workers and other clients get most of the time.
+                # However fast a client submits, workers and other clients get most of the time,
+                # and all of it while their reports pile up.
                 if (spent := time.thread_time() - began) > HEAVY_SECONDS:
-                    await asyncio.sleep(spent)
+                    await asyncio.sleep(spent + self._backlog())
         finally:
             if self._channels.get(session) is channel:
                 del self._channels[session], self._silence[session]
@@ -229,49 +239,54 @@ class Scheduler:
             self._loop.call_soon(self._step)
 
     def _step(self) -> None:
-        machine, channels = self._machine, self._channels
+        """Answers a few workers at a time, while their records are still in the CPU's cache."""
+        machine, unread = self._machine, self._unread
         self._awake = False
-        machine.advance()
+        deadline = self._now() + TURN_SECONDS
+        while True:
+            reports = 0
+            while unread and reports < REPORTS_AT_ONCE:
+                reports += self._read(unread.popitem(last=False)[0])
+            machine.advance()
+            self._post()
+            if not (more := bool(unread) or machine.busy) or (now := self._now()) > deadline:
+                break
+            machine.cluster.now = now
+        if machine.history.urgent:
+            self._record()
+        elif machine.history.awaited and self._recording is None:
+            self._recording = self._loop.call_later(ACK_SECONDS, self._record)
+        if more:
+            self._wake()
+
+    def _read(self, worker: Worker) -> int:
+        reports = 1
+        for messages in self._channels[worker].frames(_FROM_WORKER):
+            self._machine.worker_said(worker, messages)
+            reports += len(messages)
+        return reports
+
+    def _backlog(self) -> float:
+        """For how long the oldest unread report has waited."""
+        return next((self._now() - since for since in self._unread.values()), 0.0)
+
+    def _post(self) -> None:
+        machine, channels = self._machine, self._channels
         self._recent.add(machine.history.recent)
         machine.history.recent.clear()
         for peer, mail in machine.take_mail():
             if (channel := channels.get(peer)) is None:
                 continue
             if isinstance(peer, Session):
-                self._send_to_client(channel, mail)
+                if channel.unsent > MOST_UNSENT:
+                    mail = [message for message in mail if not isinstance(message, Output)]
             elif peer.alive:
-                self._send_to_worker(channel, mail)
+                self._mailed.add(peer)
             else:
                 channel.abort()
-        if machine.history.urgent:
-            self._record()
-        elif machine.history.awaited and self._recording is None:
-            self._recording = self._loop.call_later(ACK_SECONDS, self._record)
-        if machine.busy:
-            self._wake()
-
-    @staticmethod
-    def _send_to_worker(channel: Channel, mail: list[workers.ToWorker]) -> None:
-        """Each file ends a frame, because a worker holds a whole frame outside its ledger."""
-        start = 0
-        for end, message in enumerate(mail, 1):
-            if type(message) is workers.File or end == len(mail):
-                channel.send(mail[start:end])
-                start = end
-
-    @staticmethod
-    def _send_to_client(channel: Channel, mail: list[clients.ToClient]) -> None:
-        if channel.unsent > MOST_UNSENT:
-            mail = [message for message in mail if not isinstance(message, Output)]
-        start = 0
-        for end, message in enumerate(mail, 1):
-            # These can be large, so each ends a frame.
-            large = isinstance(message, clients.Failed | clients.Answer) or (
-                isinstance(message, clients.Collected) and len(message.values) > 16
-            )
-            if large or end == len(mail) or end - start == 512:
-                channel.send(mail[start:end])
-                start = end
+                continue
+            for frame in frames_of(mail):
+                channel.send(frame)
 
     def _record(self) -> None:
         if self._recording is not None:
@@ -294,10 +309,12 @@ class Scheduler:
         cluster = self._machine.cluster
         self._wake()
         cluster.now = began = self._now()
+        for worker in self._unread:
+            self._machine.membership.hear(worker)  # the delay is ours
         self._machine.tick()
         cluster.longest_cycle = max(cluster.longest_cycle, self._now() - began)
         cluster.longest_stall = max(cluster.longest_stall, began - due)
-        cluster.lag = 0.8 * cluster.lag + 0.2 * min(max(began - due, 0), 1)
+        cluster.lag = 0.8 * cluster.lag + 0.2 * min(max(began - due, self._backlog()), 1)
         if number % round(RECORD_SECONDS / TICK_SECONDS) == 0:
             self._record()
         self._ping(number % round(PING_SECONDS / TICK_SECONDS))
@@ -308,10 +325,13 @@ class Scheduler:
         self._loop.call_later(TICK_SECONDS, self._tick, self._now() + TICK_SECONDS, number + 1)
 
     def _ping(self, turn: int) -> None:
-        """Pings a share of the peers, so that each hears something every PING_SECONDS."""
+        """Pings a share of the peers, so that none goes two rounds without hearing something."""
         if turn == 0:
             self._unpinged = list(self._channels.items())
         for peer, channel in self._unpinged[turn :: round(PING_SECONDS / TICK_SECONDS)]:
+            if peer in self._mailed:
+                self._mailed.remove(peer)
+                continue
             channel.send([Ping()])
             if isinstance(peer, Session) and self._channels.get(peer) is channel:
                 self._silence[peer] += 1
