@@ -56,6 +56,33 @@ def test_spilling_2_gb_at_20_mb_a_second_slows_tasks_without_a_pause():
     assert stage.totals.workers_lost == stage.totals.paused_seconds == 0
 
 
+@pytest.mark.parametrize("stalls", [False, True])
+def test_a_disk_pauses_its_worker_by_stalling_and_not_by_being_slow(stalls):
+    stage = Stage(1, disk_rate=2.5 * MIB)  # a write takes 3.2 s
+    if stalls:
+        stage.after(20.0, stage.cause.slow_disk, "w0", 10.0, 10.0)
+
+    def program(client):
+        tasks = [client.task("part", size=8 * MIB, seconds=0.5) for _ in range(40)]
+        yield from workloads.persist(client, tasks)
+
+    stage.play(program)
+    assert (stage.totals.paused_seconds > 0) == stalls
+
+
+def test_passes_over_data_that_does_not_fit_write_only_a_part_of_it_once():
+    stage = Stage(1)
+    stage.play(workloads.scans)
+    assert 0 < stage.totals.bytes_spilled < 130 * MIB  # of 260
+
+
+def test_a_lagging_disk_is_not_given_writes_that_the_next_phase_makes_needless():
+    quick, slow = Stage(1), Stage(1, disk_rate=5 * MIB)
+    for stage in (quick, slow):
+        stage.play(workloads.kept)
+    assert 0 < slow.totals.bytes_spilled < 115 * MIB < quick.totals.bytes_spilled
+
+
 def test_fifty_fetches_of_500_mb_never_overfill_a_10_gb_worker():
     """dask/distributed#6208"""
     stage = Stage(11, cap=10 * GB)
@@ -121,9 +148,9 @@ def test_a_worker_that_must_overfill_sends_results_to_idle_ones():
 @pytest.mark.parametrize(
     ("program", "most_read_back"),
     [
-        (workloads.scans, 8 * 140),  # plain LRU reads all 260 MiB in every pass
-        (workloads.slow_scans, 6 * 130),
-        (workloads.replaced, 200),  # the old set must not stay while the new is read 8 times
+        (workloads.scans, 8 * 95),  # plain LRU reads all 260 MiB in every pass
+        (workloads.slow_scans, 6 * 95),
+        (workloads.replaced, 135),  # the old set must not stay while the new is read 8 times
         (workloads.kept, 135),
     ],
 )

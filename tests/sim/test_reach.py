@@ -18,7 +18,11 @@ def has_hint_for_a_freed_result(members):
 
 
 MECHANISMS = {
-    "a result written ahead": (Store, "written", lambda store, copy, _: copy.key in store._ahead),
+    "a result written ahead": (
+        Store,
+        "written",
+        lambda store, copy, _: copy.key in store._ahead.writing,
+    ),
     "a Run in outline": (Store, "reserve_heap", lambda *_: True),
     "inputs read from disk": (Store, "put_on_disk", lambda *_: True),
     "an answer that is not final": (

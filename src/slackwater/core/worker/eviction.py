@@ -2,6 +2,7 @@
 
 The least recently used goes first, unless it is likely to be needed before the newest. That
 is the case for data that is read in order, where plain LRU evicts each part just before its use.
+Then the newest that is already on disk goes, so each pass reads the same parts and writes none.
 """
 
 from __future__ import annotations
@@ -25,6 +26,7 @@ class _Share:
     """One session's unused results, least recently used first."""
 
     copies: OrderedDict[int, Copy] = field(default_factory=OrderedDict)
+    written: OrderedDict[int, Copy] = field(default_factory=OrderedDict)  # on disk too; not hot
     size: int = 0
     horizon: float = float("-inf")  # the latest last use of a result that was read back since
     gap: float = 0.0  # between two uses of such results
@@ -48,6 +50,8 @@ class Eviction:
         if copy.key not in share.copies:
             share.copies[copy.key] = copy
             share.size += copy.size
+            if copy.disk >= 0 and not copy.hot:
+                share.written[copy.key] = copy
             self._now = copy.touched
 
     def discard(self, copy: Copy) -> None:
@@ -56,6 +60,7 @@ class Eviction:
             return
         if share.copies.get(copy.key) is copy:
             del share.copies[copy.key]
+            share.written.pop(copy.key, None)
             share.size -= copy.size
             if not share.copies:
                 del self._shares[owner]
@@ -64,7 +69,7 @@ class Eviction:
             share.horizon = max(share.horizon, copy.touched)
             share.gap = max(0.9 * share.gap, self._now - copy.touched)
 
-    def pop(self, now: float) -> Copy | None:
+    def choose(self, now: float) -> Copy | None:
         share = max(self._shares.values(), key=lambda each: each.size, default=None)
         if share is None:
             return None
@@ -72,9 +77,9 @@ class Eviction:
         while (victim := next(iter(copies.values()))).lives:
             victim.lives -= 1
             copies.move_to_end(victim.key)
-        if not victim.hot and not share.is_stale(victim, now):
-            newest = next(reversed(copies.values()))
-            if not newest.hot and _distance(newest) > _distance(victim):
-                victim = newest
-        self.discard(victim)
-        return victim
+        if victim.hot or share.is_stale(victim, now):
+            return victim
+        if share.written:
+            return next(reversed(share.written.values()))
+        newest = next(reversed(copies.values()))
+        return newest if not newest.hot and _distance(newest) > _distance(victim) else victim

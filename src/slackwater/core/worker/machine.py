@@ -20,7 +20,8 @@ from slackwater.protocol import workers as link
 from slackwater.protocol.base import Output
 from slackwater.settings import WorkerSettings
 
-STUCK_SECONDS = 2.0  # waiting this long for memory, past `pause_at`, pauses the worker
+STUCK_SECONDS = 2.0  # waiting this much longer than its writes should take pauses a full worker
+LONGEST_WAIT = 15.0  # and so does this, whatever they should take
 SHORTEST_PAUSE = 1.0
 QUIET_SECONDS = 3.0
 REST_SECONDS = 10.0  # an idle process then gives its caches back
@@ -42,6 +43,7 @@ class WorkerMachine:
         self._wishes: list[tuple[link.Acquire, float]] = []
         self._files: dict[str, int] = {}
         self._moving_at = 0.0  # when the claimant last had the memory it needed
+        self._spilled_by_then = 0
         self._paused_at = 0.0
         self._ticked_at = 0.0
 
@@ -134,11 +136,11 @@ class WorkerMachine:
         self.admission.advance()
         store = self.store
         if not self.admission.blocked:
-            self._moving_at = store.now
+            self._moving_at, self._spilled_by_then = store.now, store.spilled
         if self._wishes:
             self._wishes = [wish for wish in self._wishes if not self._acquire(*wish)]
         if (excess := self._excess(self.settings.spill_at)) > 0:
-            store.evict(excess)
+            store.evict(excess, idly=True)
         self.ledger.settle()
 
     def tick(self) -> None:
@@ -192,8 +194,14 @@ class WorkerMachine:
         elif self._excess(self.settings.pause_at) > 0:
             if store.disk_error:
                 self._pause(f"memory is full, and {store.disk_error}", out_of_room=True)
-            elif now - self._moving_at > STUCK_SECONDS and store.leaving:
+            elif store.leaving and now - self._moving_at > self._patience():
                 self._pause("memory is full, and the disk is slow", out_of_room=False)
+
+    def _patience(self) -> float:
+        """A disk at its usual pace, however slow, only sets the pace of tasks."""
+        store, rate = self.store, self.health.disk_rate
+        usual = (store.spilled - self._spilled_by_then + store.leaving) / rate if rate else 0.0
+        return min(STUCK_SECONDS + 2 * usual, LONGEST_WAIT)
 
     def _pause(self, reason: str, out_of_room: bool) -> None:
         self.health.paused, self.health.out_of_room = reason, out_of_room

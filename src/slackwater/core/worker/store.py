@@ -18,7 +18,7 @@ OFFER_SECONDS = 0.5
 LEAST_OFFERED = 256 * KIB  # a smaller replica is cheaper to spill than to ask about
 DISK_RETRY_SECONDS = 1.0
 MOST_LIVES = 3
-AHEAD_SHARE = 10  # writing ahead waits while this fraction of the cap is on its way out
+IDLE_WRITE_SHARE = 64  # writes that no task waits for stop at this fraction of the cap under way
 REMEMBERED_EXITS = 256
 
 
@@ -43,6 +43,7 @@ class Store:
         self._outbox = outbox
         self._last_number = 0
         self._disk_retry = 0.0
+        self._reading = 0
         self._ahead = WriteAhead()
         self._offers: dict[int, tuple[Copy, float]] = {}
         self._exits: dict[int, int] = {}  # how often each hot key has been evicted
@@ -118,6 +119,8 @@ class Store:
         self.in_flight += 1
         if copy.busy is Busy.READING:
             self._effects.append(Read(copy))
+            self._reading += 1
+            self._ahead.due.clear()  # results are being used now, so the forecast has run out
         return copy
 
     def source(self, key: int, address: str | None) -> None:
@@ -145,6 +148,7 @@ class Store:
 
     def loaded(self, copy: Copy, intact: bool) -> None:
         self.in_flight -= 1
+        self._reading -= 1
         copy.busy, copy.ready = Busy.NO, intact
         if intact:
             self.read_back += copy.size
@@ -173,21 +177,26 @@ class Store:
         self.in_flight -= 1
         self.unpin(copy)
 
-    def evict(self, size: int, spare: Container[int] | None = None) -> bool:
+    def evict(self, size: int, spare: Container[int] | None = None, idly: bool = False) -> bool:
         """Starts freeing this much, counting what is already leaving. False if it can't.
 
-        With `spare`, inputs of queued tasks may go too, except those keys.
+        With `spare`, inputs of queued tasks may go too, except those keys. `idly` means that
+        no task waits for the memory, so only a disk with time to spare is written to.
         """
         target = self.ledger.available + size
-        while self.ledger.available < target and (victim := self._ahead.written(self.uses)):
-            self.eviction.discard(victim)
-            self._unload(victim)
-        while self.ledger.available + self.leaving < target:
-            if self._write_next():
-                continue
-            victim = self.eviction.pop(self.now) or self._queued_input(spare)
-            if victim is None:
+        while self.ledger.available < target:
+            victim = self.eviction.choose(self.now)
+            if victim is None or victim.disk < 0 or victim.hot:
+                if self.ledger.available + self.leaving >= target:
+                    break
+                needs_disk = victim is None or not (victim.elsewhere or victim.disk >= 0)
+                if idly and needs_disk and not self._disk_has_time():
+                    return False
+                if needs_disk and self._write_next():
+                    continue
+            if (victim := victim or self._queued_input(spare)) is None:
                 return False
+            self.eviction.discard(victim)
             if not self._push_out(victim):
                 self._rest(victim)
                 return False
@@ -197,9 +206,12 @@ class Store:
         self._ahead.consider(copy, share)
         self._keep_writing()
 
+    def _disk_has_time(self) -> bool:
+        """A write can't be called back, and by its turn the memory may have come free anyway."""
+        return not self._reading and self.leaving < self.ledger.cap // IDLE_WRITE_SHARE
+
     def _keep_writing(self) -> None:
-        """Only a few at a time, or on a slow disk tasks would wait behind them all."""
-        while self.leaving < self.ledger.cap // AHEAD_SHARE and self._write_next():
+        while self._disk_has_time() and self._write_next():
             pass
 
     def _write_next(self) -> bool:
@@ -220,15 +232,16 @@ class Store:
     def written(self, copy: Copy, error: str) -> None:
         self.leaving -= whole_pages(copy.size)
         copy.busy = Busy.NO
+        stays = copy.pins or copy.key in self.uses or copy.key in self._ahead.writing
+        self._ahead.forget(copy.key)
         if error:
             self.disk.free(copy.disk, copy.size)
             copy.disk = -1
-            self._ahead.forget(copy.key)
             self.disk_failed(error)
         else:
             self.disk_error = ""
             self.spilled += copy.size
-            if not copy.pins and copy.key not in self.uses and copy.key not in self._ahead:
+            if not stays:
                 self._unload(copy)
         self._rest(copy)
         self._keep_writing()
