@@ -70,6 +70,22 @@ def test_a_disk_pauses_its_worker_by_stalling_and_not_by_being_slow(stalls):
     assert (stage.totals.paused_seconds > 0) == stalls
 
 
+def test_writing_ahead_frees_memory_for_a_waiting_task_though_an_older_result_should_go_first():
+    stage = Stage(2, disk_rate=2.5 * MIB)
+
+    def program(client):
+        table = yield from make(client, "w0")
+        yield from workloads.compute(client, [client.task("query", [table]) for _ in range(200)])
+        yield from workloads.parts(client, 400)
+
+    client = stage.add_client(program)
+    while client.alive:
+        before = stage.work.finishes
+        assert stage.run_until(
+            lambda before=before: stage.work.finishes > before or not client.alive, 20.0
+        )
+
+
 def test_passes_over_data_that_does_not_fit_write_only_a_part_of_it_once():
     stage = Stage(1)
     stage.play(workloads.scans)

@@ -31,10 +31,8 @@ class _Share:
     horizon: float = float("-inf")  # the latest last use of a result that was read back since
     gap: float = 0.0  # between two uses of such results
 
-    def is_stale(self, copy: Copy, now: float) -> bool:
-        """Whether others have been used twice since it was used once, or it has long been idle."""
-        patience = max(PATIENCE_SECONDS, 2 * self.gap)
-        return copy.touched < self.horizon or (not copy.next_use and now - copy.touched > patience)
+    def seems_abandoned(self, copy: Copy, now: float) -> bool:
+        return not copy.next_use and now - copy.touched > max(PATIENCE_SECONDS, 2 * self.gap)
 
 
 class Eviction:
@@ -77,9 +75,11 @@ class Eviction:
         while (victim := next(iter(copies.values()))).lives:
             victim.lives -= 1
             copies.move_to_end(victim.key)
-        if victim.hot or share.is_stale(victim, now):
+        if victim.hot or victim.touched < share.horizon:  # others have been used twice since
             return victim
         if share.written:
             return next(reversed(share.written.values()))
         newest = next(reversed(copies.values()))
-        return newest if not newest.hot and _distance(newest) > _distance(victim) else victim
+        if newest.hot or share.seems_abandoned(victim, now):
+            return victim
+        return newest if _distance(newest) > _distance(victim) else victim

@@ -150,7 +150,8 @@ class WorkerMachine:
         store.report_residence()
         self._tasks.end_abandoned()
         for slot in self.slots.all:
-            if slot.phase is Phase.IDLE and not slot.shrunk and now - slot.started > REST_SECONDS:
+            resting = not self.admission.blocked and now - slot.started > REST_SECONDS
+            if slot.phase is Phase.IDLE and not slot.shrunk and resting:
                 self.slots.shrink(slot)
             elif slot.phase is Phase.IDLE and self.health.paused:
                 # No task will come to reclaim it, and a leak can't be spilled.

@@ -188,6 +188,7 @@ class Store:
             victim = self.eviction.choose(self.now)
             if victim is None or victim.disk < 0 or victim.hot:
                 if self.ledger.available + self.leaving >= target:
+                    self._ahead.writing.clear()  # counted on, so they may not stay after all
                     break
                 needs_disk = victim is None or not (victim.elsewhere or victim.disk >= 0)
                 if idly and needs_disk and not self._disk_has_time():
