@@ -1,0 +1,161 @@
+"""Times the scheduler's longest single event, on graphs of awkward shapes and with no sockets.
+
+python benchmarks/scheduler_stalls.py [--tasks 1000000] [CASE ...]
+"""
+
+import argparse
+import gc
+import time
+from collections import deque
+
+from msgspec.msgpack import Decoder, encode
+
+from slackwater.client.session import pieces
+from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.scheduler.records import Worker
+from slackwater.limits import GIB, MAX_BATCH_TASKS, MIB
+from slackwater.protocol import clients, workers
+from slackwater.protocol.base import basis_of
+from slackwater.settings import SchedulerSettings
+
+WORKERS = 2_000
+FIRST_KEY = 1 << 32
+BATCH_INPUTS = 50_000
+REPORTS_AT_ONCE = 256
+FROM_CLIENT = Decoder(list[clients.FromClient])
+
+
+class Run:
+    def __init__(self):
+        self.machine = machine = SchedulerMachine(SchedulerSettings(), 0.0, [], [])
+        for number in range(WORKERS):
+            name, health = f"m{number // 20}:{number}", workers.Health()
+            machine.worker_joined(
+                workers.Register(name, name, number, 1, GIB, {}, [], [], [], health)
+            )
+        self.session = machine.client_joined(clients.ClientHello(1, "user"))
+        self.next_key, self.longest, self.runs = FIRST_KEY, (0.0, ""), deque()
+
+    def time(self, what, event):
+        began = time.thread_time()
+        event()
+        self.longest = max(self.longest, (time.thread_time() - began, what))
+
+    def say(self, message):
+        frame, machine = encode([message]), self.machine
+        what = type(message).__name__
+        self.time(what, lambda: machine.client_said(self.session, FROM_CLIENT.decode(frame)))
+        self.settle()
+
+    def settle(self):
+        self.time("a step", self._step)
+        while self.machine.busy:
+            self.time("a step", self._step)
+
+    def _step(self):
+        self.machine.advance()
+        self.machine.tick()
+        self.machine.history.take()
+        for peer, mail in self.machine.take_mail():
+            encode(mail)
+            if isinstance(peer, Worker):
+                self.runs.extend((peer, run.key) for run in mail if type(run) is workers.Run)
+
+    def submit(self, inputs):
+        """Holds a task for each list of inputs, and returns their keys."""
+        first, specs, size = self.next_key, [], 0
+        for number, deps in enumerate(inputs, 1):
+            name = f"task-{self.next_key}"
+            specs.append(clients.TaskSpec(self.next_key, name, 0, deps, bytes(200)))
+            self.next_key, size = self.next_key + 1, size + len(deps)
+            if len(specs) == MAX_BATCH_TASKS or size > BATCH_INPUTS or number == len(inputs):
+                keys = [spec.key for spec in specs]
+                self.say(clients.Submit(self.session.seq + 1, 1, "job", 0, ["all"], specs, keys))
+                specs, size = [], 0
+        return list(range(first, self.next_key))
+
+    def release(self, keys):
+        for piece in pieces(keys):
+            self.say(clients.Release(self.session.seq + 1, piece))
+
+    def finish(self):
+        while self.runs:
+            for _ in range(min(len(self.runs), REPORTS_AT_ONCE)):
+                self._report(*self.runs.popleft())
+            self.settle()
+
+    def _report(self, worker, key):
+        if task := worker.assigned.get(key):
+            basis = basis_of(dep.checksum for dep in task.deps)
+            done = workers.Done(key, 1, MIB, key, basis, 1e-4)
+            self.time("a report", lambda: self.machine.worker_said(worker, [done]))
+
+    def star(self, size):
+        centre = self.submit([[]])
+        return centre, self.submit([centre] * size)
+
+
+def fan_out(run, size):
+    run.star(size)
+    run.finish()
+
+
+def fan_out_released(run, size):
+    run.release(run.star(size)[1])
+
+
+def fan_out_cancelled(run, size):
+    centre, _ = run.star(size)
+    run.say(clients.Cancel(run.session.seq + 1, centre))
+
+
+def job_cancelled(run, size):
+    run.star(size)
+    run.say(clients.Ask(1, "cancel_job", {"job": "1-1"}))
+
+
+def chain_lost(run, size):
+    keys = run.submit([[], *([FIRST_KEY + number] for number in range(size))])
+    run.release(keys[:-1])
+    run.finish()
+    (holder,) = run.machine.cluster.tasks[keys[-1]].holders
+    run.time("a lost worker", lambda: run.machine.worker_left(holder))
+    run.settle()
+
+
+def all_to_all(run, size):
+    side = int(size**0.5)
+    run.submit([run.submit([[]] * side)] * side)
+    run.finish()
+
+
+def fan_in(run, size):
+    run.submit([run.submit([[]] * size)])
+    run.finish()
+
+
+def gather(run, size):
+    run.say(clients.Collect(1, run.submit([[]] * size)))
+    run.finish()
+
+
+CASES = fan_out, fan_out_released, fan_out_cancelled, job_cancelled, chain_lost, all_to_all
+CASES = {case.__name__: case for case in (*CASES, fan_in, gather)}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--tasks", type=int, default=1_000_000)
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
+    options = parser.parse_args()
+    gc.disable()
+    for name in options.cases or CASES:
+        run = Run()
+        CASES[name](run, options.tasks)
+        run.say(clients.Goodbye())
+        seconds, what = run.longest
+        print(f"{name}: {seconds * 1e3:.0f} ms, in {what}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
