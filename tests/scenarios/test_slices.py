@@ -138,8 +138,11 @@ def test_a_key_map_agrees_with_a_dict(small_slices):
     rng, paged, plain = random.Random(0), keymap.KeyMap(), {}
     for value in range(1, 2_000):
         key = rng.randrange(40)
-        if rng.random() < 0.3:
+        if (choice := rng.random()) < 0.1:
             paged[key] = plain[key] = value
+        elif choice < 0.2:
+            paged.add_all(several := dict.fromkeys(range(key, key + value % 4), value))
+            plain |= several
         else:
             assert paged.pop(key, None) == plain.pop(key, None)
         assert (paged.get(key), key in paged) == (plain.get(key), key in plain)

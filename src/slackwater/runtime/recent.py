@@ -10,6 +10,7 @@ import mmap
 import os
 import struct
 from collections.abc import Iterable
+from itertools import starmap
 from pathlib import Path
 
 from slackwater.protocol.workers import Made
@@ -25,12 +26,14 @@ class Recent:
         os.posix_fallocate(descriptor, 0, ENTRIES * _ENTRY.size)
         self._ring = mmap.mmap(descriptor, ENTRIES * _ENTRY.size)
         os.close(descriptor)
-        self._next = 0
 
     def read(self) -> list[Made]:
         return [entry for entry in _ENTRY.iter_unpack(self._ring) if entry[0]]
 
     def add(self, entries: Iterable[Made]) -> None:
-        for entry in entries:
-            _ENTRY.pack_into(self._ring, self._next * _ENTRY.size, *entry)
-            self._next = (self._next + 1) % ENTRIES
+        packed = b"".join(starmap(_ENTRY.pack, entries))[-len(self._ring) :]
+        room = len(self._ring) - self._ring.tell()
+        self._ring.write(packed[:room])
+        if len(packed) > room:
+            self._ring.seek(0)
+            self._ring.write(packed[room:])

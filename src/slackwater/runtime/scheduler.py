@@ -272,8 +272,9 @@ class Scheduler:
 
     def _post(self) -> None:
         machine, channels = self._machine, self._channels
-        self._recent.add(machine.history.recent)
-        machine.history.recent.clear()
+        if recent := machine.history.recent:
+            self._recent.add(recent)
+            recent.clear()
         for peer, mail in machine.take_mail():
             if (channel := channels.get(peer)) is None:
                 continue

@@ -46,7 +46,7 @@ class History:
         self.recent: deque[Made] = deque(maxlen=1 << 15)  # the driver notes these before any mail
         self.dead_literals: list[int] = []
         self._rows: list[Row] = []
-        self._submits: dict[int, Submit] = {}
+        self._submits: dict[int, bytes] = {}
         self._changed: list[Batch] = []
         self._sessions: dict[Session, None] = {}
         self._withheld: list[tuple[Session, ToClient]] = []
@@ -57,7 +57,7 @@ class History:
         return bool(self._withheld)
 
     def submitted(self, batch: Batch, submit: Submit) -> None:
-        self._submits[batch.key] = submit
+        self._submits[batch.key] = encode(submit)
 
     def fact(self, task: Task, fact: int, value: int | Failure) -> None:
         facts = task.batch.facts
@@ -93,7 +93,7 @@ class History:
             acks.append((session, Ack(session.seq)))
             self.replace(Shelf.SESSION, session.number, (session.user, session.seq))
         rows, self._rows = self._rows, []
-        rows += [(Shelf.BATCH, key, encode(submit)) for key, submit in self._submits.items()]
+        rows += [(Shelf.BATCH, key, blob) for key, blob in self._submits.items()]
         for batch in self._changed:
             if batch.live:
                 rows.append((Shelf.FACTS, batch.key, encode(batch.facts)))

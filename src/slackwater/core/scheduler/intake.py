@@ -12,6 +12,7 @@ from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.delivery import Delivery
 from slackwater.core.scheduler.history import Fact, History, Shelf
+from slackwater.core.scheduler.keymap import KeyMap
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import HOT_USES
 from slackwater.core.scheduler.records import DONE, FAILED, Batch, Group, Job, Session, Task
@@ -23,6 +24,16 @@ from slackwater.protocol.workers import File
 
 MOST_GROUPS = 1_000  # of one job; tasks with further names share one group
 decode = msgspec.msgpack.decode
+
+
+class _NewTasks(dict[int, Task]):
+    """One batch's tasks. Most inputs are among them, and are found with no call in Python."""
+
+    def __init__(self, earlier: KeyMap[Task]) -> None:
+        self._earlier = earlier
+
+    def __missing__(self, key: int) -> Task:
+        return self._earlier[key]
 
 
 class Intake:
@@ -156,18 +167,18 @@ class Intake:
 
     def _add_batch(self, session: Session, submit: link.Submit, batch: Batch) -> bool:
         """False if some tasks were left out, because an input of theirs is forgotten."""
-        cluster, tasks = self._cluster, self._cluster.tasks
+        cluster, new = self._cluster, _NewTasks(self._cluster.tasks)
         job = self._job(session, submit)
         groups = [self._group(job, name) for name in submit.groups]
         hot_uses = max(HOT_USES, 4 * len(cluster.workers))
-        added, shared = [], set()
+        find, shared = new.__getitem__, set()
         for spec in submit.tasks:
             try:
-                deps = tuple([tasks[key] for key in spec.deps])
+                deps = tuple(map(find, spec.deps)) if spec.deps else ()
             except KeyError:
                 continue
             group = groups[spec.group]
-            task = tasks[spec.key] = Task(
+            task = new[spec.key] = Task(
                 spec.key,
                 spec.name,
                 group,
@@ -177,8 +188,9 @@ class Intake:
                 spec.uses,
                 spec.steps,
                 spec.options,
-                divided=spec.divided,
             )
+            if spec.divided:
+                task.divided = True
             for dep in deps:
                 dep.children += 1
                 if dep.dependents is None:
@@ -195,7 +207,8 @@ class Intake:
             group.live += 1
             group.last_key = spec.key
             job.received += spec.steps
-            added.append(task)
+        cluster.tasks.add_all(new)
+        added = new.values()
         batch.live = len(added)
         job.live += len(added)
         session.tasks += len(added)
@@ -208,7 +221,7 @@ class Intake:
         for task in added:
             if task.refs:
                 self._lifecycle.activate(task)
-        self._lifecycle.unneeded.extend(task for task in added if not task.refs)
+        self._lifecycle.unneeded.extend([task for task in added if not task.refs])
         for dep in sorted(shared, key=lambda each: each.key):
             # Partitions that many rounds read are not hot: their tasks should stay with them.
             uses = max(dep.uses, dep.refs)

@@ -48,6 +48,13 @@ class KeyMap(MutableMapping[int, V]):
     def __bool__(self) -> bool:
         return bool(self._pages)
 
+    def add_all(self, items: dict[int, V]) -> None:
+        if items and (number := min(items) >> PAGE_BITS) == max(items) >> PAGE_BITS:
+            self._pages.setdefault(number, {}).update(items)
+        else:
+            for key, value in items.items():
+                self[key] = value
+
     def values(self) -> Iterator[V]:  # type: ignore[override]
         return chain.from_iterable(map(dict.values, self._pages.values()))
 

@@ -124,11 +124,19 @@ class Lifecycle:
         group = task.group
         group.active += 1
         group.job.active += 1
-        (self._crowd if len(self.unchecked) > CROWD else self.unchecked).append(task)
+        awaited = None
         for dep in task.deps:
             dep.refs += 1
-            if dep.state == IDLE:
-                idle_inputs.append(dep)
+            if dep.state != DONE:
+                awaited = dep
+                if dep.state == IDLE:
+                    idle_inputs.append(dep)
+        if awaited is None or awaited.state == FAILED:
+            (self._crowd if len(self.unchecked) > CROWD else self.unchecked).append(task)
+        elif awaited.waiters is None:
+            awaited.waiters = [task]
+        else:
+            awaited.waiters.append(task)
 
     def made_from_current_inputs(self, task: Task, basis: int) -> bool:
         checksums = [dep.checksum for dep in task.deps]

@@ -97,7 +97,8 @@ class SchedulerMachine:
                 case workers.Done():
                     outcomes.done(worker, message)
                 case workers.Health():
-                    self.membership.health(worker, message)
+                    if message != worker.health or not worker.open:
+                        self.membership.health(worker, message)
                 case workers.Locate():
                     outcomes.locate(worker, message)
                 case workers.Fetched():

@@ -67,6 +67,11 @@ class Task(Struct, gc=False, eq=False):
         return f"<Task {self.name} {STATE_NAMES[self.state]}>"
 
 
+# A Struct's own setter is there for the collector's sake, and makes each store three times slower.
+for _method in ("__setattr__", "__delattr__"):
+    setattr(Task, _method, getattr(object, _method))
+
+
 @dataclass(slots=True, eq=False)
 class Batch:
     """One Submit. Its rows leave the journal when its last task is forgotten."""
@@ -94,10 +99,14 @@ class Group:
     writes_inputs: bool = False
 
     def learn(self, seconds: float, size: int) -> None:
-        self.seconds = seconds if not self.size else 0.75 * self.seconds + 0.25 * seconds
-        self.size = max(size, self.size - (self.size >> 3))
-        self.depth = min(2 + int(0.06 / (self.seconds + 1e-6)), 16)
-        self.scratch -= self.scratch >> 8  # one giant must not slow its siblings for ever
+        if self.size:
+            seconds = 0.75 * self.seconds + 0.25 * seconds
+        self.seconds = seconds
+        if size != self.size:
+            self.size = max(size, self.size - (self.size >> 3))
+        self.depth = 2 + int(0.06 / seconds) if seconds > 0.004 else 16
+        if self.scratch:
+            self.scratch -= self.scratch >> 8  # one giant must not slow its siblings for ever
 
 
 @dataclass(slots=True, eq=False, repr=False)
