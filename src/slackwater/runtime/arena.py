@@ -1,4 +1,9 @@
-"""The shared memory that a worker's results live in."""
+"""The shared memory that a worker's results live in.
+
+Large results get huge pages, which cost a tenth as much to make, map and give back. The kernel
+can't free part of a huge page while the disk is using another part, so none is ever shared:
+each lies wholly inside one result, or wholly in free space.
+"""
 
 from __future__ import annotations
 
@@ -7,13 +12,14 @@ import mmap
 import os
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from slackwater.limits import MIB
-from slackwater.linux import memfd_create
+from slackwater.core.worker.extents import whole_pages
+from slackwater.limits import MIB, PAGE
+from slackwater.linux import HUGE_PAGE, make_huge_pages, map_shared, memfd_create, remove_pages
 from slackwater.runtime.measures import ARENA_NAME
 
-WARM_BYTES = 16 * MIB
-WARMERS = 4
-_POPULATE_WRITE = 23  # Linux 5.14; an older kernel refuses it, which only costs speed
+LEAST_HUGE = 16 * MIB
+PAGES_AT_ONCE = 8
+MAKERS = 4
 
 
 class Arena:
@@ -23,13 +29,10 @@ class Arena:
         self.span = span
         self.descriptor = memfd_create(ARENA_NAME)
         os.ftruncate(self.descriptor, span)
-        self._map = mmap.mmap(self.descriptor, span)
-        self._view = memoryview(self._map)
-        self._address = ctypes.addressof(ctypes.c_char.from_buffer(self._map))
-        self._madvise = ctypes.CDLL(None).madvise  # `mmap.madvise` would hold the GIL
-        self._madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
-        self._warmers = ThreadPoolExecutor(WARMERS, "warmer")
-        self._warming: list[tuple[int, Future[int]]] = []
+        self._address = map_shared(self.descriptor, span, mmap.PROT_READ | mmap.PROT_WRITE)
+        self._view = memoryview((ctypes.c_ubyte * span).from_address(self._address)).cast("B")
+        self._makers = ThreadPoolExecutor(MAKERS, "page-maker")
+        self._huge: dict[int, Future[None]] = {}  # by number: pages that may be or become huge
 
     @property
     def resident(self) -> int:
@@ -38,19 +41,44 @@ class Arena:
     def view(self, offset: int, size: int) -> memoryview:
         return self._view[offset : offset + size]
 
+    def prepare(self, offset: int, size: int) -> None:
+        """Comes before a range is filled. Its pages are made on other cores meanwhile."""
+        end = offset + whole_pages(size)
+        if self._huge:
+            self._split(offset, offset)
+            self._split(end, end - PAGE)
+        if size < LEAST_HUGE:
+            return
+        inside = range(-(-offset // HUGE_PAGE), end // HUGE_PAGE)
+        for pages in _runs([page for page in inside if page not in self._huge]):
+            address = self._address + pages[0] * HUGE_PAGE
+            making = self._makers.submit(make_huge_pages, address, len(pages) * HUGE_PAGE)
+            self._huge.update(dict.fromkeys(pages, making))
+
+    def trim(self, offset: int, size: int, kept: int) -> None:
+        """Comes before the end of a prepared range is freed."""
+        if (cut := offset + whole_pages(kept)) < offset + size:
+            self._split(cut, cut)
+
     def punch(self, offset: int, size: int) -> None:
-        # Warming that is still under way must not bring these pages back.
-        for start, work in self._warming:
-            if start < offset + size and offset < start + WARM_BYTES and not work.cancel():
-                work.result()
-        self._map.madvise(mmap.MADV_REMOVE, offset, size)
+        if self._huge:
+            for page in range(offset // HUGE_PAGE, -(-(offset + size) // HUGE_PAGE)):
+                # A maker that is still to come must not bring these pages back.
+                if (making := self._huge.pop(page, None)) and not making.cancel():
+                    making.result()
+        remove_pages(self._address + offset, size)
 
-    def warm(self, offset: int, size: int) -> None:
-        """Has a large range's pages made on several cores, ahead of whoever is filling it.
+    def _split(self, boundary: int, spare: int) -> None:
+        """Breaks up a huge page that lies across a boundary, by punching a spare page of it."""
+        if boundary % HUGE_PAGE and boundary // HUGE_PAGE in self._huge:
+            self.punch(spare, PAGE)
 
-        Making pages costs several times what copying into them does.
-        """
-        self._warming = [each for each in self._warming if not each[1].done()]
-        for start in range(offset, offset + size - WARM_BYTES + 1, WARM_BYTES):
-            arguments = self._address + start, WARM_BYTES, _POPULATE_WRITE
-            self._warming.append((start, self._warmers.submit(self._madvise, *arguments)))
+
+def _runs(pages: list[int]) -> list[list[int]]:
+    runs: list[list[int]] = []
+    for page in pages:
+        if runs and runs[-1][-1] == page - 1 and len(runs[-1]) < PAGES_AT_ONCE:
+            runs[-1].append(page)
+        else:
+            runs.append([page])
+    return runs

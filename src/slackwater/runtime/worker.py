@@ -235,6 +235,8 @@ class Worker:
         if ended and self._watchdog.has_leftovers(self._processes[index].pid):
             assert isinstance(message, Result | Raised)
             slot.outdated, message.usage = True, Usage(slot.allowance, 0)
+        if isinstance(message, Result) and slot.output is not None and slot.output.offset >= 0:
+            self._arena.trim(slot.output.offset, slot.output.size, message.size)
         self._machine.slot_said(index, message)
         self._step()
 
@@ -259,6 +261,8 @@ class Worker:
                 self._perform(effect)
         machine.effects.clear()
         if writes or reads:
+            for copy in reads:
+                self._arena.prepare(copy.offset, copy.size)
             self._move(writes, self._spill.write, machine.store.written)
             self._move(reads, self._spill.read, machine.store.loaded)
         if not machine.outbox:
@@ -283,17 +287,22 @@ class Worker:
     def _perform(self, effect: effects.Effect) -> None:
         match effect:
             case effects.Tell():
+                slot = self._machine.slots.all[effect.slot]
+                if slot.output is not None and slot.output.offset >= 0:
+                    self._arena.prepare(slot.output.offset, slot.output.size)
                 self._processes[effect.slot].tell(effect.message)
-                if self._machine.slots.all[effect.slot].unguarded and not self._watching:
+                if slot.unguarded and not self._watching:
                     self._watching = True
                     self._loop.call_soon(self._watch_closely)
             case effects.Fetch():
+                self._arena.prepare(effect.copy.offset, effect.copy.size)
                 self._peers.fetch(effect.copy, effect.address)
             case effects.Punch():
                 (self._spill if effect.on_disk else self._arena).punch(effect.offset, effect.size)
             case effects.Warm():
-                self._arena.warm(effect.offset, effect.size)
+                self._arena.prepare(effect.offset, effect.size)
             case effects.Fill():
+                self._arena.prepare(effect.offset, len(effect.data))
                 self._arena.view(effect.offset, len(effect.data))[:] = effect.data
             case effects.Respawn():
                 self._respawn(effect.slot)

@@ -216,8 +216,8 @@ class Execution:
         kit.allowance.relax()
         if size <= INLINE_BYTES:
             return Stored(size, result.checksum(), result.tobytes())
-        checksum = result.checksum()
         if size <= self._order.output_size:
+            checksum = result.checksum()
             write_to_arena(kit.arena, self._order.output_offset, result)
             return Stored(size, checksum, None)
         self._carried = None
@@ -225,6 +225,7 @@ class Execution:
             libc.trim_heap()
         granted = kit.allowance.ask(lambda usage: NeedOutput(usage, size))
         kit.allowance.relax()
+        checksum = result.checksum()  # meanwhile the worker makes the pages
         if granted.to_disk:
             kit.spill_file.write(granted.offset, result)
         else:

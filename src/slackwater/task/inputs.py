@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import ctypes
 import gc
+import mmap
 import os
 import signal
 import time
@@ -17,9 +18,9 @@ from dataclasses import dataclass
 from typing import Any, NoReturn
 
 from slackwater.limits import KIB
+from slackwater.linux import map_shared
 from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, is_plain_data, pickle_bytes
-from slackwater.task import libc
 from slackwater.task.outputs import SpillFile
 from slackwater.task.snapshot import Snapshot
 
@@ -46,7 +47,7 @@ class Inputs:
     def __init__(self, arena: int, arena_bytes: int, spill_file: SpillFile) -> None:
         self._spill_file = spill_file
         self.may_keep = True
-        self._address = libc.map_read_only(arena, arena_bytes)
+        self._address = map_shared(arena, arena_bytes, mmap.PROT_READ)
         self._window_type = ctypes.c_ubyte * arena_bytes
         self._arena = memoryview(self._window_type.from_address(self._address)).cast("B")
         self._window: weakref.ref[Any] | None = None

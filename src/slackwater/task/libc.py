@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import ctypes
-import mmap
-import os
 import signal
 
 _PR_SET_PDEATHSIG = 1
@@ -17,7 +15,6 @@ class _MallocInfo(ctypes.Structure):
 
 _libc = ctypes.CDLL(None)
 _libc.mallinfo.restype = _MallocInfo
-_libc.mmap.restype = ctypes.c_ssize_t
 _libc.__errno_location.restype = ctypes.c_void_p
 
 errno = ctypes.c_int.from_address(_libc.__errno_location())  # the main thread's
@@ -39,16 +36,6 @@ def free_heap_bytes() -> int:
 
 def trim_heap() -> None:
     _libc.malloc_trim(ctypes.c_size_t(0))
-
-
-def map_read_only(descriptor: int, size: int) -> int:
-    """Returns the address. Python's own read-only maps would yield read-only arrays."""
-    address: int = _libc.mmap(
-        None, ctypes.c_size_t(size), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0)
-    )
-    if address == -1:
-        raise OSError(errno.value, f"can't map the store: {os.strerror(errno.value)}")
-    return address
 
 
 def set_thread_stack_size(size: int) -> None:
