@@ -1,38 +1,41 @@
 """The shared memory that a worker's results live in.
 
-Large results get huge pages, which cost a tenth as much to make, map and give back. The kernel
-can't free part of a huge page while the disk is using another part, so none is ever shared:
-each lies wholly inside one result, or wholly in free space.
+Large results get huge pages, which cost far less to make, map and give back. The kernel can't
+free part of one while the disk is using another part, so no two results may ever share one.
 """
 
 from __future__ import annotations
 
-import ctypes
-import mmap
 import os
 from concurrent.futures import Future, ThreadPoolExecutor
 
+from slackwater import pages
 from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.ledger import ARENA_SPAN
 from slackwater.limits import MIB, PAGE
-from slackwater.linux import HUGE_PAGE, make_huge_pages, map_shared, memfd_create, remove_pages
+from slackwater.linux import memfd_create
+from slackwater.pages import HUGE_PAGE, LEAST_HUGE
 from slackwater.runtime.measures import ARENA_NAME
 
-LEAST_HUGE = 16 * MIB
-PAGES_AT_ONCE = 8
-MAKERS = 4
+WARM_BYTES = 16 * MIB
+MOST_WARMERS = 4
+CAP_A_WARMER = 512 * MIB  # each may briefly hold a huge page twice, out of the worker's slack
+_WHOLE = (1 << HUGE_PAGE // PAGE) - 1
 
 
 class Arena:
     """One sparse file. Only pages that have been written and not punched take memory."""
 
-    def __init__(self, span: int) -> None:
-        self.span = span
+    def __init__(self, cap: int) -> None:
+        self.span = span = cap * ARENA_SPAN
         self.descriptor = memfd_create(ARENA_NAME)
         os.ftruncate(self.descriptor, span)
-        self._address = map_shared(self.descriptor, span, mmap.PROT_READ | mmap.PROT_WRITE)
-        self._view = memoryview((ctypes.c_ubyte * span).from_address(self._address)).cast("B")
-        self._makers = ThreadPoolExecutor(MAKERS, "page-maker")
-        self._huge: dict[int, Future[None]] = {}  # by number: pages that may be or become huge
+        self._address = pages.map_shared(self.descriptor, span, pages.WRITABLE)
+        self._view = pages.view_of(self._address, span)
+        self._warmers = ThreadPoolExecutor(min(1 + cap // CAP_A_WARMER, MOST_WARMERS), "warmer")
+        self._warming: list[tuple[int, int, Future[None]]] = []
+        # Where a huge page may have been made, what is left of it: that can be in large pieces.
+        self._huge: dict[int, int] = {}
 
     @property
     def resident(self) -> int:
@@ -41,44 +44,46 @@ class Arena:
     def view(self, offset: int, size: int) -> memoryview:
         return self._view[offset : offset + size]
 
-    def prepare(self, offset: int, size: int) -> None:
-        """Comes before a range is filled. Its pages are made on other cores meanwhile."""
-        end = offset + whole_pages(size)
-        if self._huge:
-            self._split(offset, offset)
-            self._split(end, end - PAGE)
+    def claim(self, offset: int, size: int) -> None:
+        """Must come before a newly allocated range is written to. Repeating it is harmless."""
+        self.separate(offset, offset + whole_pages(size))
+        if size >= LEAST_HUGE:
+            self._huge.update(dict.fromkeys(pages.huge_pages_in(offset, size), _WHOLE))
+
+    def warm(self, offset: int, size: int) -> None:
+        """Claims a range, and has a large one's pages made ahead of whoever is filling it."""
+        self.claim(offset, size)
         if size < LEAST_HUGE:
             return
-        inside = range(-(-offset // HUGE_PAGE), end // HUGE_PAGE)
-        for pages in _runs([page for page in inside if page not in self._huge]):
-            address = self._address + pages[0] * HUGE_PAGE
-            making = self._makers.submit(make_huge_pages, address, len(pages) * HUGE_PAGE)
-            self._huge.update(dict.fromkeys(pages, making))
+        self._warming = [each for each in self._warming if not each[2].done()]
+        end = offset + size
+        for step in range(offset - offset % WARM_BYTES, end, WARM_BYTES):
+            start, stop = max(step, offset), min(step + WARM_BYTES, end)
+            work = self._warmers.submit(pages.make_pages, self._address + start, stop - start)
+            self._warming.append((start, stop, work))
 
-    def trim(self, offset: int, size: int, kept: int) -> None:
-        """Comes before the end of a prepared range is freed."""
-        if (cut := offset + whole_pages(kept)) < offset + size:
-            self._split(cut, cut)
+    def separate(self, start: int, end: int) -> None:
+        """Cuts the huge pages that lie across the ends of a range whose bytes are not needed."""
+        for edge in (start, end) if self._huge and start < end else ():
+            page = edge - edge % HUGE_PAGE
+            across = _bits(page, edge - PAGE, edge + PAGE)
+            if edge > page and self._huge.get(page, 0) & across == across:
+                first = max(start, page)
+                self.punch(first, min(end, page + HUGE_PAGE) - first)
 
     def punch(self, offset: int, size: int) -> None:
-        if self._huge:
-            for page in range(offset // HUGE_PAGE, -(-(offset + size) // HUGE_PAGE)):
-                # A maker that is still to come must not bring these pages back.
-                if (making := self._huge.pop(page, None)) and not making.cancel():
-                    making.result()
-        remove_pages(self._address + offset, size)
-
-    def _split(self, boundary: int, spare: int) -> None:
-        """Breaks up a huge page that lies across a boundary, by punching a spare page of it."""
-        if boundary % HUGE_PAGE and boundary // HUGE_PAGE in self._huge:
-            self.punch(spare, PAGE)
+        end = offset + size
+        # Warming that is still to come must not bring these pages back.
+        for start, stop, work in self._warming:
+            if start < end and offset < stop and not work.cancel():
+                work.result()
+        pages.remove_pages(self._address + offset, size)
+        for page in range(offset - offset % HUGE_PAGE, end, HUGE_PAGE) if self._huge else ():
+            if left := self._huge.pop(page, 0) & ~_bits(page, offset, end):
+                self._huge[page] = left
 
 
-def _runs(pages: list[int]) -> list[list[int]]:
-    runs: list[list[int]] = []
-    for page in pages:
-        if runs and runs[-1][-1] == page - 1 and len(runs[-1]) < PAGES_AT_ONCE:
-            runs[-1].append(page)
-        else:
-            runs.append([page])
-    return runs
+def _bits(page: int, start: int, end: int) -> int:
+    """A bit for each ordinary page of a huge one that lies in a range."""
+    first, last = max(start - page, 0) // PAGE, min(end - page, HUGE_PAGE) // PAGE
+    return (1 << last) - (1 << first)

@@ -21,7 +21,7 @@ import uvloop
 from msgspec.msgpack import Decoder
 
 from slackwater.core.worker import effects
-from slackwater.core.worker.ledger import ARENA_SPAN
+from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.slots import FRESH_PROCESS
 from slackwater.limits import HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
@@ -74,7 +74,7 @@ class Worker:
         self._token = token
         self._loop = asyncio.get_running_loop()
         self._stopped: asyncio.Future[None] = self._loop.create_future()
-        self._arena = Arena(settings.memory_limit * ARENA_SPAN)
+        self._arena = Arena(settings.memory_limit)
         self._spill = SpillFile(settings.spill_dir, self._arena)
         self._files = self._spill.path.with_name(self._spill.path.name + "-files")
         self._watchdog = Watchdog(settings.memory_limit)
@@ -235,8 +235,9 @@ class Worker:
         if ended and self._watchdog.has_leftovers(self._processes[index].pid):
             assert isinstance(message, Result | Raised)
             slot.outdated, message.usage = True, Usage(slot.allowance, 0)
-        if isinstance(message, Result) and slot.output is not None and slot.output.offset >= 0:
-            self._arena.trim(slot.output.offset, slot.output.size, message.size)
+        if isinstance(message, Result) and (output := slot.output) and output.offset >= 0:
+            ends = (output.offset + whole_pages(size) for size in (message.size, output.size))
+            self._arena.separate(*ends)  # from the space that the result did not need
         self._machine.slot_said(index, message)
         self._step()
 
@@ -256,13 +257,12 @@ class Worker:
             if isinstance(effect, effects.Write):
                 writes.append(effect.copy)
             elif isinstance(effect, effects.Read):
+                self._arena.warm(effect.copy.offset, effect.copy.size)
                 reads.append(effect.copy)
             else:
                 self._perform(effect)
         machine.effects.clear()
         if writes or reads:
-            for copy in reads:
-                self._arena.prepare(copy.offset, copy.size)
             self._move(writes, self._spill.write, machine.store.written)
             self._move(reads, self._spill.read, machine.store.loaded)
         if not machine.outbox:
@@ -289,20 +289,22 @@ class Worker:
             case effects.Tell():
                 slot = self._machine.slots.all[effect.slot]
                 if slot.output is not None and slot.output.offset >= 0:
-                    self._arena.prepare(slot.output.offset, slot.output.size)
+                    self._arena.claim(slot.output.offset, slot.output.size)
                 self._processes[effect.slot].tell(effect.message)
                 if slot.unguarded and not self._watching:
                     self._watching = True
                     self._loop.call_soon(self._watch_closely)
             case effects.Fetch():
-                self._arena.prepare(effect.copy.offset, effect.copy.size)
+                self._arena.warm(effect.copy.offset, effect.copy.size)
                 self._peers.fetch(effect.copy, effect.address)
             case effects.Punch():
                 (self._spill if effect.on_disk else self._arena).punch(effect.offset, effect.size)
             case effects.Warm():
-                self._arena.prepare(effect.offset, effect.size)
+                outputs = (slot.output for slot in self._machine.slots.all)
+                if not any(each and each.offset == effect.offset for each in outputs):
+                    self._arena.warm(effect.offset, effect.size)  # while it waits for a source
             case effects.Fill():
-                self._arena.prepare(effect.offset, len(effect.data))
+                self._arena.claim(effect.offset, len(effect.data))
                 self._arena.view(effect.offset, len(effect.data))[:] = effect.data
             case effects.Respawn():
                 self._respawn(effect.slot)

@@ -9,8 +9,9 @@ from typing import Any, TypeVar
 
 from slackwater import program
 from slackwater.limits import INLINE_BYTES, MIB
+from slackwater.pages import LEAST_HUGE
 from slackwater.protocol.base import Cause, Failure
-from slackwater.protocol.slots import Execute, NeedInputs, NeedOutput, Placed
+from slackwater.protocol.slots import Execute, Granted, NeedInputs, NeedOutput, Placed, Usage
 from slackwater.serialization import (
     Serialized,
     describe_exception,
@@ -22,7 +23,8 @@ from slackwater.serialization import (
 )
 from slackwater.task import libc
 from slackwater.task.allowance import Allowance
-from slackwater.task.hooks import Hooks
+from slackwater.task.filling import fill, helpers_for
+from slackwater.task.hooks import THREAD_STACK_BYTES, Hooks
 from slackwater.task.inputs import Inputs, insist_on_copies
 from slackwater.task.outputs import SpillFile, write_to_arena
 from slackwater.task.shortage import ShortageWatch
@@ -42,6 +44,7 @@ class Equipment:
     hooks: Hooks
     inputs: Inputs
     arena: int
+    arena_address: int
     spill_file: SpillFile
 
     def free_memory(self) -> None:
@@ -216,21 +219,32 @@ class Execution:
         kit.allowance.relax()
         if size <= INLINE_BYTES:
             return Stored(size, result.checksum(), result.tobytes())
-        if size <= self._order.output_size:
-            checksum = result.checksum()
-            write_to_arena(kit.arena, self._order.output_offset, result)
-            return Stored(size, checksum, None)
         self._carried = None
+        offset = self._order.output_offset
+        if size > self._order.output_size:
+            granted = self._ask_for_output(size)
+            if granted.to_disk:
+                kit.spill_file.write(granted.offset, result)
+                return Stored(size, result.checksum(), None)
+            offset = granted.offset
+        if size < LEAST_HUGE:
+            checksum = result.checksum()
+            write_to_arena(kit.arena, offset, result)
+            return Stored(size, checksum, None)
+        helpers = min(helpers_for(size), kit.allowance.headroom() // THREAD_STACK_BYTES - 2)
+        return Stored(size, fill(kit.arena_address + offset, result, helpers), None)
+
+    def _ask_for_output(self, size: int) -> Granted:
+        allowance = self._kit.allowance
         if size >= TRIM_BEFORE_BYTES:
             libc.trim_heap()
-        granted = kit.allowance.ask(lambda usage: NeedOutput(usage, size))
-        kit.allowance.relax()
-        checksum = result.checksum()  # meanwhile the worker makes the pages
-        if granted.to_disk:
-            kit.spill_file.write(granted.offset, result)
-        else:
-            write_to_arena(kit.arena, granted.offset, result)
-        return Stored(size, checksum, None)
+        # The worker takes back what the process doesn't hold, so stacks to come are counted.
+        stacks = 2 * helpers_for(size) * THREAD_STACK_BYTES
+        granted = allowance.ask(
+            lambda usage: NeedOutput(Usage(usage.resident + stacks, usage.reusable), size)
+        )
+        allowance.relax()
+        return granted
 
 
 def _private_copy(value: Any) -> Any:

@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import ctypes
 import gc
-import mmap
 import os
 import signal
 import time
@@ -18,7 +17,6 @@ from dataclasses import dataclass
 from typing import Any, NoReturn
 
 from slackwater.limits import KIB
-from slackwater.linux import map_shared
 from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, is_plain_data, pickle_bytes
 from slackwater.task.outputs import SpillFile
@@ -44,10 +42,10 @@ def insist_on_copies() -> NoReturn:
 
 
 class Inputs:
-    def __init__(self, arena: int, arena_bytes: int, spill_file: SpillFile) -> None:
+    def __init__(self, address: int, arena_bytes: int, spill_file: SpillFile) -> None:
         self._spill_file = spill_file
         self.may_keep = True
-        self._address = map_shared(arena, arena_bytes, mmap.PROT_READ)
+        self._address = address
         self._window_type = ctypes.c_ubyte * arena_bytes
         self._arena = memoryview(self._window_type.from_address(self._address)).cast("B")
         self._window: weakref.ref[Any] | None = None

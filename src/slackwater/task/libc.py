@@ -13,6 +13,7 @@ class _MallocInfo(ctypes.Structure):
     _fields_ = (("before", ctypes.c_uint * 8), ("free", ctypes.c_uint), ("top", ctypes.c_uint))
 
 
+_python = ctypes.PyDLL(None)  # libraries change the prototypes in `ctypes.pythonapi`
 _libc = ctypes.CDLL(None)
 _libc.mallinfo.restype = _MallocInfo
 _libc.__errno_location.restype = ctypes.c_void_p
@@ -36,6 +37,15 @@ def free_heap_bytes() -> int:
 
 def trim_heap() -> None:
     _libc.malloc_trim(ctypes.c_size_t(0))
+
+
+def address_of(view: memoryview) -> int:
+    """Of a read-only view too, which ctypes refuses."""
+    buffer = (ctypes.c_size_t * 10)()  # a Py_buffer, whose first field is the address
+    _python.PyObject_GetBuffer(ctypes.py_object(view), buffer, 0)
+    address: int = buffer[0]
+    _python.PyBuffer_Release(buffer)
+    return address
 
 
 def set_thread_stack_size(size: int) -> None:

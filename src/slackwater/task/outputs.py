@@ -23,7 +23,7 @@ def write_to_arena(arena: int, offset: int, result: Serialized) -> None:
     for start in range(0, len(result.parts), _MAX_PARTS):
         parts = result.parts[start : start + _MAX_PARTS]
         written = os.pwritev(arena, parts, offset)
-        for part in parts:  # one call moves at most 2 GiB
+        for part in parts:  # a signal may cut the call short
             if written < len(part):
                 _write_all(arena, part[written:], offset + written)
             written = max(written - len(part), 0)

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import gc
+import mmap
 import time
 from typing import NoReturn
 
+from slackwater.pages import map_shared
 from slackwater.protocol.base import Failure
 from slackwater.protocol.slots import Execute, Idle, Raised, Result, Shrink
 from slackwater.task.allowance import Allowance
@@ -25,9 +27,11 @@ class Slot:
         self._link = Link(link)
         self._console = Console(self._link)
         spill_file = SpillFile(spill_path)
-        inputs = Inputs(arena, arena_bytes, spill_file)
+        address = map_shared(arena, arena_bytes, mmap.PROT_READ)
+        inputs = Inputs(address, arena_bytes, spill_file)
         allowance, watch = Allowance(self._link), ShortageWatch()
-        self._kit = Equipment(allowance, watch, Hooks(allowance, watch), inputs, arena, spill_file)
+        hooks = Hooks(allowance, watch)
+        self._kit = Equipment(allowance, watch, hooks, inputs, arena, address, spill_file)
 
     def serve(self) -> NoReturn:
         kit = self._kit

@@ -1,0 +1,73 @@
+"""The pages of a worker's arena, as both the worker and its task processes handle them.
+
+These calls release the GIL, which `mmap`'s methods don't.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import mmap
+
+from slackwater.limits import MIB
+from slackwater.linux import checked, libc
+
+HUGE_PAGE = 2 * MIB
+LEAST_HUGE = 16 * MIB  # a smaller result gets only ordinary pages
+WRITABLE = mmap.PROT_READ | mmap.PROT_WRITE
+
+_PYBUF_WRITE = 0x200
+_MAP_FIXED = 0x10
+_MADV_POPULATE_WRITE = 23  # since Linux 5.14
+_MADV_COLLAPSE = 25  # since Linux 6.1; it works where shared memory gets no huge pages by default
+
+libc.mmap.restype = ctypes.c_ssize_t
+libc.mmap.argtypes = [ctypes.c_size_t, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
+libc.madvise.argtypes = libc.mprotect.argtypes = [ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int]
+_view_of = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_size_t, ctypes.c_ssize_t, ctypes.c_int)(
+    ("PyMemoryView_FromMemory", ctypes.pythonapi)
+)
+
+
+def map_shared(descriptor: int, size: int, protection: int) -> int:
+    """Maps a file for good, at an address that lets its huge pages be mapped as such."""
+    room = checked(libc.mmap(0, size + HUGE_PAGE, 0, mmap.MAP_PRIVATE | mmap.MAP_ANON, -1, 0))
+    address, flags = room + -room % HUGE_PAGE, mmap.MAP_SHARED | _MAP_FIXED
+    return checked(libc.mmap(address, size, protection, flags, descriptor, 0))
+
+
+def view_of(address: int, size: int) -> memoryview:
+    """Owns nothing, and calls itself writable whatever the memory is."""
+    view: memoryview = _view_of(address, size, _PYBUF_WRITE)
+    return view
+
+
+def protect(address: int, size: int, protection: int) -> None:
+    checked(libc.mprotect(address, size, protection))
+
+
+def huge_pages_in(start: int, size: int) -> range:
+    """Where each huge page begins that lies wholly in a range."""
+    return range(start + -start % HUGE_PAGE, start + size - HUGE_PAGE + 1, HUGE_PAGE)
+
+
+def make_pages(address: int, size: int) -> None:
+    """Backs a range of shared memory, with huge pages where they fit, and keeps what it holds.
+
+    A kernel that is too old, or has no huge page to spare, refuses. That only costs speed.
+    """
+    if huge := huge_pages_in(address, size):
+        for page in huge:
+            ctypes.string_at(page, 1)  # only a range that has a page already is collapsed
+        libc.madvise(huge[0], len(huge) * HUGE_PAGE, _MADV_COLLAPSE)
+    libc.madvise(address, size, _MADV_POPULATE_WRITE)
+
+
+def remove_pages(address: int, size: int) -> None:
+    """Gives a range of shared memory back to the system."""
+    checked(libc.madvise(address, size, mmap.MADV_REMOVE))
+
+
+def discard_pages(address: int, size: int) -> None:
+    """Gives most of a range of private memory back to the system."""
+    if huge := huge_pages_in(address, size):
+        libc.madvise(huge[0], len(huge) * HUGE_PAGE, mmap.MADV_DONTNEED)

@@ -1,0 +1,132 @@
+"""Moves a large result into the arena, in pieces and on several threads."""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import mmap
+import os
+import sys
+import threading
+import weakref
+from collections.abc import Iterator
+from queue import SimpleQueue
+from typing import Any
+
+from xxhash import xxh3_64
+
+from slackwater import pages
+from slackwater.limits import KIB, MIB
+from slackwater.protocol.base import as_checksum
+from slackwater.serialization import Serialized
+from slackwater.task import libc
+
+PIECE_BYTES = 32 * MIB
+BYTES_A_HELPER = 128 * MIB
+MOST_HELPERS = 4
+LEAST_CONSUMED = 32 * MIB  # a smaller array may be in heap, which is better left warm
+_SMALL_PART = 256 * KIB  # not worth releasing the GIL for
+
+_Piece = tuple[int, list[memoryview]]  # an address, and the bytes that go there
+
+
+def helpers_for(size: int) -> int:
+    return min(size // BYTES_A_HELPER, MOST_HELPERS, len(os.sched_getaffinity(0)) - 1)
+
+
+def fill(address: int, result: Serialized, helpers: int) -> int:
+    """Returns the result's checksum, and uses the result up.
+
+    An array that nothing else refers to gives up its pages as it goes. The arena takes those
+    same pages, so the node never touches twice the result's size.
+    """
+    owners, consumed = _take_over_arrays(result.parts)
+    queue: SimpleQueue[_Piece | None] = SimpleQueue()
+    moved: list[int] = []
+
+    def work() -> None:
+        for piece in iter(queue.get, None):
+            moved.append(_move(*piece, consumed))
+        queue.put(None)
+
+    pages.protect(address, result.size, pages.WRITABLE)
+    threads = []
+    with contextlib.suppress(RuntimeError):  # there are no more threads to be had
+        for _ in range(helpers):
+            (thread := threading.Thread(target=work, daemon=True)).start()
+            threads.append(thread)
+    digest = xxh3_64()
+    for piece in _pieces(address, result.parts):
+        for view in piece[1]:
+            digest.update(view)
+        queue.put(piece)
+    queue.put(None)
+    work()
+    for thread in threads:
+        thread.join()
+    pages.protect(address, result.size, mmap.PROT_READ)
+    if sum(moved) != result.size:
+        raise RuntimeError("a thread failed to store its part of the result")
+    result.parts.clear()
+    del owners
+    return as_checksum(digest.intdigest())
+
+
+def _pieces(address: int, parts: list[memoryview]) -> Iterator[_Piece]:
+    """Cuts where no huge page is divided."""
+    views: list[memoryview] = []
+    end = address
+    for part in parts:
+        while len(part) >= (room := PIECE_BYTES - end % PIECE_BYTES):
+            yield address, [*views, part[:room]]
+            address = end = end + room
+            views, part = [], part[room:]
+        views.append(part)
+        end += len(part)
+    yield address, views
+
+
+def _move(address: int, views: list[memoryview], consumed: list[range]) -> int:
+    size = sum(map(len, views))
+    pages.make_pages(address, size)
+    target, at = pages.view_of(address, size), 0
+    for view in views:
+        if len(view) < _SMALL_PART:
+            target[at : at + len(view)] = view
+        else:
+            source = libc.address_of(view)
+            ctypes.memmove(address + at, source, len(view))
+            if any(source in span for span in consumed):
+                pages.discard_pages(source, len(view))
+        at += len(view)
+    return size
+
+
+def _take_over_arrays(parts: list[memoryview]) -> tuple[list[Any], list[range]]:
+    """Replaces views of large arrays by bare ones, which are valid while the arrays are held.
+
+    Returns those arrays, and the addresses of the ones that nothing else can reach.
+    """
+    owners, spans = [], []
+    for index in range(len(parts)):
+        if (size := len(parts[index])) >= LEAST_CONSUMED and _owner(parts[index]) is not None:
+            start = libc.address_of(parts[index])
+            owners.append(_owner(parts[index]))
+            spans.append(range(start, start + size))
+            parts[index] = pages.view_of(start, size)
+    owners.append(object())  # has the count of something that only this list refers to
+    *counts, alone = map(sys.getrefcount, owners)
+    return owners, [
+        span
+        for span, count, owner in zip(spans, counts, owners, strict=False)
+        if count == alone and not weakref.getweakrefcount(owner)
+    ]
+
+
+def _owner(part: memoryview) -> Any:
+    """The numpy array that allocated a part's bytes, if one did."""
+    ndarray = getattr(sys.modules.get("numpy"), "ndarray", None)
+    array: Any = part.obj
+    while type(array) is ndarray and array.base is not None:
+        array = array.base
+    return array if type(array) is ndarray and array.flags.owndata else None

@@ -1,0 +1,105 @@
+"""Large results, which are moved into the arena in pieces."""
+
+import builtins
+import os
+import weakref
+
+import numpy as np
+import pytest
+from task.fake_worker import Died
+
+from slackwater import pages
+from slackwater.limits import GIB, MIB, PAGE
+from slackwater.linux import memfd_create
+from slackwater.serialization import serialize
+from slackwater.task.filling import fill
+
+WORDS = 5 * MIB + 3
+
+
+def words(seed=0):
+    return np.random.SFC64(seed).random_raw(WORDS)
+
+
+@pytest.fixture(scope="module")
+def arena():
+    descriptor = memfd_create("arena")
+    os.ftruncate(descriptor, GIB)
+    yield descriptor, pages.map_shared(descriptor, GIB, 1)
+    os.ftruncate(descriptor, 0)
+    os.close(descriptor)
+
+
+@pytest.fixture
+def discarded(monkeypatch):
+    sizes, discard = [], pages.discard_pages
+    monkeypatch.setattr(pages, "discard_pages", lambda *a: (sizes.append(a[1]), discard(*a)))
+    return sizes
+
+
+def check(arena, result, helpers=2):
+    descriptor, address = arena
+    expected, checksum, offset = result.tobytes(), result.checksum(), 3 * PAGE
+    os.pwrite(descriptor, b"\xff" * (len(expected) + 2 * PAGE), offset - PAGE)
+    assert fill(address + offset, result, helpers) == checksum
+    found = os.pread(descriptor, len(expected) + 2, offset - 1)
+    assert found == b"\xff" + expected + b"\xff"
+
+
+@pytest.mark.parametrize("helpers", [0, 3])
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: words().tobytes(),
+        lambda: "x" * 40 * MIB,
+        lambda: np.array_split(words(), 5000),
+        lambda: {"a": words(1), "b": "text", "c": words(2)[7:], "d": words(3)[::2]},
+    ],
+)
+def test_the_bytes_and_checksum_are_those_of_the_value(arena, make, helpers):
+    check(arena, serialize(make()), helpers)
+
+
+def test_an_array_that_only_the_result_holds_gives_up_its_pages(arena, discarded):
+    check(arena, serialize(words().reshape(-1, 1)))
+    assert sum(discarded) > 39 * MIB
+
+
+@pytest.mark.parametrize("hold", [lambda a: a, lambda a: a[-1:], memoryview, weakref.ref])
+def test_an_array_that_is_held_elsewhere_is_left_alone(arena, discarded, hold):
+    array = words()
+    held, result = hold(array), serialize(array)
+    del array
+    check(arena, result)
+    assert held is not None and not discarded
+
+
+def test_an_array_that_is_twice_in_the_result_is_left_alone(arena, discarded):
+    check(arena, serialize((lambda array: [array, array[5:]])(words())))
+    assert not discarded
+
+
+def test_a_task_keeps_what_it_cached(worker):
+    def cached():
+        return vars(builtins).setdefault("cache", np.arange(WORDS))
+
+    for _ in range(2):
+        assert (worker.run(cached) == np.arange(WORDS)).all()
+
+
+def test_a_stored_result_is_write_protected_again(worker):
+    def spoil(array):
+        array[WORDS // 2] = 0
+
+    offset = worker.top
+    worker.run(lambda: np.arange(WORDS), room=48 * MIB)
+    worker.top = offset
+    with pytest.raises(Died):
+        worker.run(spoil, inputs=[worker.place(np.arange(WORDS), shared=True)])
+
+
+def test_a_result_that_takes_threads_stays_within_the_allowance(worker):
+    worker.most = GIB
+    result = worker.run(lambda: np.arange(35 * MIB), grant=320 * MIB)
+    assert (result == np.arange(35 * MIB)).all()
+    assert not worker.needs()
