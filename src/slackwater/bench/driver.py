@@ -56,6 +56,10 @@ def measure(workload: Workload, order: Order) -> Result:
         "read MiB": usage.disk_read / MIB,
         "sent MiB": usage.loopback / MIB,
     }
+    if workload.table is not None:
+        copies = 1 + system.times_fetched(client, *workload.table)
+        figures["tables a worker"] = copies / len(order.nodes)
+        figures["least peak MiB"] = min(usage.peaks.values()) / MIB  # would show a slot's own copy
     return Result(answer, figures | workload.finish(usage))
 
 

@@ -6,6 +6,7 @@ import importlib
 import sys
 from abc import ABC, abstractmethod
 from pathlib import Path
+from typing import Any
 
 from slackwater.bench.workload import Client
 from slackwater.limits import MIB
@@ -26,6 +27,10 @@ class System(ABC):
     @abstractmethod
     def worker(self, address: str, name: str, slots: int, cap: int, folder: Path) -> list[str]: ...
 
+    @abstractmethod
+    def times_fetched(self, client: Client, key: tuple[str, int], size: int) -> int:
+        """By its own account, for a result of the latest graph that is alone in its group."""
+
     def environment(self, folder: Path) -> dict[str, str]:
         return {}
 
@@ -43,6 +48,10 @@ class Slackwater(System):
     def worker(self, address: str, name: str, slots: int, cap: int, folder: Path) -> list[str]:
         command = python_module("slackwater", "worker", address, host=HOST, name=name)
         return command + _flags(slots=slots, memory_limit=cap, spill_dir=folder)
+
+    def times_fetched(self, client: Client, key: tuple[str, int], size: int) -> int:
+        (group,) = (group for group in client.report()["groups"] if group["name"] == key[0])
+        return round(float(group["bytes_copied"]) / size)
 
 
 class Dask(System):
@@ -67,6 +76,12 @@ class Dask(System):
             memory_limit=cap + self.LIBRARY_TEXT if self.capped else 0,
             local_directory=folder,
         )
+
+    def times_fetched(self, client: Client, key: tuple[str, int], size: int) -> int:
+        def count(dask_worker: Any) -> int:
+            return sum(key in entry["keys"] for entry in dask_worker.transfer_incoming_log)
+
+        return sum(client.run(count).values())
 
     def environment(self, folder: Path) -> dict[str, str]:
         return {"DASK_TEMPORARY_DIRECTORY": str(folder)}

@@ -49,6 +49,11 @@ class Workload(ABC):
     def memory_limit(self) -> int:
         return 256 * MIB
 
+    @property
+    def table(self) -> tuple[tuple[str, int], int] | None:
+        """The key and size of a result whose copies are to be counted."""
+        return None
+
     def scaled(self, amount: float) -> int:
         return max(1, round(amount * self.size.scale))
 

@@ -165,6 +165,10 @@ class RealSize(GraphWorkload):
         return max(super().memory_limit * self.slots, self.scaled(16e9))
 
     @property
+    def table(self) -> tuple[tuple[str, int], int]:
+        return ("table", 0), self.scaled(2e9)
+
+    @property
     def parts(self) -> int:
         return self.JOINED_PARTS + self.size.nodes * self.PARTS_A_NODE
 
