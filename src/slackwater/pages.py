@@ -59,7 +59,19 @@ def make_pages(address: int, size: int) -> None:
         for page in huge:
             ctypes.string_at(page, 1)  # only a range that has a page already is collapsed
         libc.madvise(huge[0], len(huge) * HUGE_PAGE, _MADV_COLLAPSE)
+    populate(address, size)
+
+
+def populate(address: int, size: int) -> None:
+    """Has the effect of writing to each page, but for its contents."""
     libc.madvise(address, size, _MADV_POPULATE_WRITE)
+
+
+def is_present(address: int, size: int) -> bool:
+    """Whether all of a range has pages."""
+    flags = ctypes.create_string_buffer(size // mmap.PAGESIZE)
+    checked(libc.mincore(ctypes.c_size_t(address), ctypes.c_size_t(size), flags))
+    return 0 not in flags.raw
 
 
 def remove_pages(address: int, size: int) -> None:

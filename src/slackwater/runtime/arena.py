@@ -18,7 +18,7 @@ from slackwater.pages import HUGE_PAGE, LEAST_HUGE
 from slackwater.runtime.measures import ARENA_NAME
 
 WARM_BYTES = 16 * MIB
-MOST_WARMERS = 4
+MOST_WARMERS = 8
 CAP_A_WARMER = 512 * MIB  # each may briefly hold a huge page twice, out of the worker's slack
 _WHOLE = (1 << HUGE_PAGE // PAGE) - 1
 
@@ -32,7 +32,8 @@ class Arena:
         os.ftruncate(self.descriptor, span)
         self._address = pages.map_shared(self.descriptor, span, pages.WRITABLE)
         self._view = pages.view_of(self._address, span)
-        self._warmers = ThreadPoolExecutor(min(1 + cap // CAP_A_WARMER, MOST_WARMERS), "warmer")
+        warmers = min(1 + cap // CAP_A_WARMER, len(os.sched_getaffinity(0)), MOST_WARMERS)
+        self._warmers = ThreadPoolExecutor(warmers, "warmer")
         self._warming: list[tuple[int, int, Future[None]]] = []
         # Where a huge page may have been made, what is left of it: that can be in large pieces.
         self._huge: dict[int, int] = {}

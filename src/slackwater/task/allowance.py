@@ -63,6 +63,11 @@ class Allowance:
         self._gap = gap - self._untouched if self._lifts else min(self._gap, gap)
         return reserved - self._gap
 
+    def glance(self) -> tuple[int, int]:
+        """What is charged, and what is touched. Any thread may ask: it changes nothing."""
+        reserved, touched = self._measure()
+        return touched if self._lifts else reserved - self._gap, touched
+
     def headroom(self) -> int:
         return self.bytes - self.resident()
 

@@ -17,6 +17,7 @@ from slackwater.task.hooks import Hooks
 from slackwater.task.inputs import Inputs
 from slackwater.task.link import Link
 from slackwater.task.outputs import SpillFile
+from slackwater.task.prefault import Prefaulter
 from slackwater.task.shortage import ShortageWatch
 
 FREEZE_AFTER_IMPORT_SECONDS = 0.02
@@ -32,6 +33,7 @@ class Slot:
         allowance, watch = Allowance(self._link), ShortageWatch()
         hooks = Hooks(allowance, watch)
         self._kit = Equipment(allowance, watch, hooks, inputs, arena, address, spill_file)
+        self._prefaulter = Prefaulter(allowance, lambda: hooks.in_step)
 
     def serve(self) -> NoReturn:
         kit = self._kit
@@ -58,6 +60,7 @@ class Slot:
         link.task, link.seconds_waited, started = order.key, 0.0, time.perf_counter()
         allowance.bytes = order.allowance
         allowance.enforce()
+        self._prefaulter.begin_task()
         outcome = Execution(kit, order).run()
         set_up = max(link.seconds_waited, kit.hooks.import_seconds)  # these overlap
         seconds = max(time.perf_counter() - started - set_up, 0.0)

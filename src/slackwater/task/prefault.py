@@ -1,0 +1,101 @@
+"""Has idle cores make the pages of a very large array while a task fills it.
+
+A first touch costs 0.05 s a GiB at best, and fifty times that on a virtual machine whose host
+has taken the memory back. The task would pay all of it on one core.
+"""
+
+from __future__ import annotations
+
+import _thread
+import contextlib
+import mmap
+import os
+import time
+from collections.abc import Callable, Iterator
+from queue import SimpleQueue
+
+from slackwater import pages
+from slackwater.limits import MIB
+from slackwater.task.allowance import Allowance
+
+LEAST_BYTES = 256 * MIB  # of a block that is worth it
+FILLED_BYTES = 16 * MIB  # written from its start without a gap, which shows that it isn't sparse
+PIECE_BYTES = 8 * MIB
+MOST_THREADS = 7
+LOOK_SECONDS = 0.03
+LEAST_HEADROOM = 32 * MIB  # so that these threads are never what makes an allocation fail
+_ANONYMOUS = b" rw-p 00000000 00:00 0 \n"
+
+
+class Prefaulter:
+    """Touches only memory that is already charged to the task, and changes none of it."""
+
+    def __init__(self, allowance: Allowance, in_step: Callable[[], bool]) -> None:
+        self._allowance = allowance
+        self._in_step = in_step
+        self._threads = min(len(os.sched_getaffinity(0)) - 1, MOST_THREADS)
+        self._started = False
+
+    def begin_task(self) -> None:
+        """A process that never has room for such a block never gets the thread."""
+        if not self._started and self._threads and self._allowance.bytes > 2 * LEAST_BYTES:
+            self._started = _start(self._keep_looking)
+
+    def _keep_looking(self) -> None:
+        touched = 0
+        while True:
+            time.sleep(LOOK_SECONDS)
+            if self._in_step():
+                with contextlib.suppress(MemoryError, OSError):
+                    before, (charged, touched) = touched, self._allowance.glance()
+                    if touched > before and self._allowance.bytes - charged > LEAST_HEADROOM:
+                        self.look()
+
+    def look(self) -> None:
+        """Returns once the block that is being filled, if there is one, has its pages."""
+        charged, touched = self._allowance.glance()
+        if charged - touched < LEAST_BYTES // 2:
+            return
+        for start, end in _large_blocks():
+            if pages.is_present(start, FILLED_BYTES):
+                # From the far end, or these threads and the task would race for the same pages.
+                pieces = range(end - end % PIECE_BYTES - PIECE_BYTES, start, -PIECE_BYTES)
+                absent = [at for at in pieces if not pages.is_present(at, mmap.PAGESIZE)]
+                if absent and len(absent) * PIECE_BYTES <= charged - touched + PIECE_BYTES:
+                    self._populate(iter(absent), charged)
+                    return
+
+    def _populate(self, pieces: Iterator[int], charged: int) -> None:
+        ended: SimpleQueue[None] = SimpleQueue()
+
+        def work() -> None:
+            try:
+                for at in pieces:
+                    freed = self._allowance.glance()[0] < charged - LEAST_BYTES // 2
+                    if freed or not self._in_step():
+                        return
+                    pages.populate(at, PIECE_BYTES)
+            finally:
+                ended.put(None)
+
+        others = sum(_start(work) for _ in range(self._threads - 1))
+        work()
+        for _ in range(others + 1):
+            ended.get()
+
+
+def _start(function: Callable[[], None]) -> bool:
+    """Out of `threading`'s sight, so that user code finds only its own threads there."""
+    try:
+        _thread.start_new_thread(function, ())
+    except RuntimeError:
+        return False
+    return True
+
+
+def _large_blocks() -> list[tuple[int, int]]:
+    """Of private, anonymous memory."""
+    with open("/proc/self/maps", "rb") as maps:
+        spans = [line.split(None, 1)[0] for line in maps if line.endswith(_ANONYMOUS)]
+    bounds = ((int(start, 16), int(end, 16)) for start, end in (s.split(b"-") for s in spans))
+    return [(start, end) for start, end in bounds if end - start >= LEAST_BYTES]
