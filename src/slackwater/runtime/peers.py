@@ -4,15 +4,18 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import os
+import socket
 import time
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.msgpack import Decoder
 
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.store import Store
-from slackwater.limits import MIB
+from slackwater.limits import MIB, PAGE
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool, Purpose
@@ -26,7 +29,20 @@ IDLE_LINKS = 24
 BATCH_RESULTS = 64
 BATCH_BYTES = 8 * MIB
 EAGER_BYTES = MIB  # a smaller batch is acted on as a whole
+THREADED_BYTES = 32 * MIB
+SENDERS = 4
+TURN_SECONDS = 0.05
 _GET = Decoder(Get)
+
+
+def _send_briefly(link: socket.socket, view: memoryview) -> int:
+    """Sends what it can in one turn, so that a slow peer never keeps a thread from the others."""
+    sent, deadline = 0, time.monotonic() + TURN_SECONDS
+    with link, contextlib.suppress(TimeoutError):
+        while sent < len(view) and (left := deadline - time.monotonic()) > 0:
+            link.settimeout(left)
+            sent += link.send(view[sent:])
+    return sent
 
 
 class Peers:
@@ -46,6 +62,7 @@ class Peers:
         self._scheduler = scheduler
         self._changed = changed
         self._pool = Pool(token, IDLE_LINKS)
+        self._senders = ThreadPoolExecutor(SENDERS, "sender")
         self._turns = asyncio.Semaphore(PEERS_AT_ONCE)
         self._queues: dict[str, tuple[deque[Copy], asyncio.Task[None]]] = {}
 
@@ -81,9 +98,18 @@ class Peers:
             return
         channel.send(Blob(copy.size))
         if copy.data is None:
-            await channel.send_bytes(self._arena.view(copy.offset, copy.size))
+            await self._send_bytes(channel, self._arena.view(copy.offset, copy.size))
         else:
             await channel.send_bytes(memoryview(copy.data))
+
+    async def _send_bytes(self, channel: Channel, view: memoryview) -> None:
+        """Within a machine the sender's core is the limit, so each large transfer gets its own."""
+        while len(view) > THREADED_BYTES and not channel.encrypted:
+            await channel.send_bytes(view[:PAGE])  # the channel still finds stalls and closes
+            link = socket.socket(fileno=os.dup(channel._descriptor))
+            sent = await asyncio.wrap_future(self._senders.submit(_send_briefly, link, view[PAGE:]))
+            view = view[PAGE + sent :]
+        await channel.send_bytes(view)
 
     async def _fetch_all(self, address: str) -> None:
         queue, fresh = self._queues[address][0], False
