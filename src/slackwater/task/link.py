@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import select
 import time
 from _thread import RLock
 from collections.abc import Callable
@@ -22,9 +23,10 @@ class Link:
         self.seconds_waited = 0.0
         self.in_use = 0  # sends and questions that are under way
         self._descriptor = descriptor
-        self._reader = open(descriptor, "rb", closefd=False)  # noqa: SIM115
+        self._readable = select.poll()
+        self._readable.register(descriptor, select.POLLIN)
         self._encode = msgspec.msgpack.Encoder().encode
-        self._decode: Callable[[bytes], ToSlot] = msgspec.msgpack.Decoder(ToSlot).decode
+        self._decode: Callable[[bytearray], ToSlot] = msgspec.msgpack.Decoder(ToSlot).decode
         os.register_at_fork(after_in_child=self._disown)
 
     def send(self, message: FromSlot) -> None:
@@ -42,6 +44,7 @@ class Link:
 
     def receive(self, make_room: Callable[[int], None]) -> ToSlot:
         """Calls `make_room` with the frame's size before reading it."""
+        self._readable.poll()  # a blocked read would also be woken as the worker takes our message
         size = int.from_bytes(self._read(4), "little")
         make_room(size)
         return self._decode(self._read(size))
@@ -59,13 +62,17 @@ class Link:
         self.seconds_waited += time.perf_counter() - started
         return answer
 
-    def _read(self, size: int) -> bytes:
-        try:
-            data = self._reader.read(size)
-        except ConnectionError:
-            data = b""
-        if len(data) < size:
-            os._exit(0)
+    def _read(self, size: int) -> bytearray:
+        data = bytearray(size)
+        rest = memoryview(data)
+        while rest:
+            try:
+                count = os.readv(self._descriptor, [rest])
+            except ConnectionError:
+                count = 0
+            if not count:
+                os._exit(0)
+            rest = rest[count:]
         return data
 
     def _disown(self) -> None:
