@@ -12,7 +12,7 @@ from slackwater.limits import MIB
 from slackwater.linux import checked, libc
 
 HUGE_PAGE = 2 * MIB
-LEAST_HUGE = 16 * MIB  # a smaller result gets only ordinary pages
+LEAST_HUGE = 64 * MIB  # a smaller result mostly reuses ordinary pages, which is cheaper
 WRITABLE = mmap.PROT_READ | mmap.PROT_WRITE
 
 _PYBUF_WRITE = 0x200

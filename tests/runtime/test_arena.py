@@ -39,7 +39,7 @@ def fill(arena, offset, size, byte=1):
 
 
 def test_a_small_result_leaves_while_its_neighbour_is_being_spilled(arena, pin):
-    fill(arena, 0, 16 * MIB)
+    fill(arena, 0, 64 * MIB)
     for index in range(4):
         fill(arena, index * 64 * KIB, 64 * KIB)
     pin(3 * 64 * KIB)
@@ -49,23 +49,23 @@ def test_a_small_result_leaves_while_its_neighbour_is_being_spilled(arena, pin):
 
 
 def test_unused_output_space_leaves_while_the_result_is_being_spilled(arena, pin):
-    fill(arena, 0, 16 * MIB)
-    arena.separate(3 * MIB + PAGE, 16 * MIB)
+    fill(arena, 0, 64 * MIB)
+    arena.separate(3 * MIB + PAGE, 64 * MIB)
     pin(3 * MIB)
-    arena.punch(3 * MIB + PAGE, 13 * MIB - PAGE)
+    arena.punch(3 * MIB + PAGE, 61 * MIB - PAGE)
     assert arena.resident == 3 * MIB + PAGE
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_results_stay_whole_and_memory_is_never_above_the_ledgers(arena, seed):
     rng, extents, live = random.Random(seed), Extents(arena.span), {}
-    for turn in range(1, 120):
+    for turn in range(1, 70):
         if len(live) > 5:
             offset = rng.choice(list(live))
             size, byte = live.pop(offset)
             assert arena.view(offset, size).tobytes() == bytes([byte]) * size
             extents.free(offset, size)
-        size = rng.randrange(1, rng.choice([64 * KIB, 3 * MIB, 30 * MIB]))
+        size = rng.randrange(1, rng.choice([64 * KIB, 3 * MIB, 100 * MIB]))
         offset = extents.allocate(size)
         fill(arena, offset, size, turn)
         arena.claim(offset, size)

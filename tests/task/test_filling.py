@@ -14,7 +14,7 @@ from slackwater.linux import memfd_create
 from slackwater.serialization import serialize
 from slackwater.task.filling import fill
 
-WORDS = 5 * MIB + 3
+WORDS = 8 * MIB + 3
 
 
 def words(seed=0):
@@ -62,7 +62,7 @@ def test_the_bytes_and_checksum_are_those_of_the_value(arena, make, helpers):
 
 def test_an_array_that_only_the_result_holds_gives_up_its_pages(arena, discarded):
     check(arena, serialize(words().reshape(-1, 1)))
-    assert sum(discarded) > 39 * MIB
+    assert sum(discarded) > 63 * MIB
 
 
 @pytest.mark.parametrize("hold", [lambda a: a, lambda a: a[-1:], memoryview, weakref.ref])
@@ -92,7 +92,7 @@ def test_a_stored_result_is_write_protected_again(worker):
         array[WORDS // 2] = 0
 
     offset = worker.top
-    worker.run(lambda: np.arange(WORDS), room=48 * MIB)
+    worker.run(lambda: np.arange(WORDS), room=72 * MIB)
     worker.top = offset
     with pytest.raises(Died):
         worker.run(spoil, inputs=[worker.place(np.arange(WORDS), shared=True)])
