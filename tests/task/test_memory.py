@@ -36,23 +36,6 @@ def test_a_retry_never_sees_a_changed_value(worker):
     assert worker.run(*steps, inputs=[worker.place(np.zeros(1000))]) == (1, 1)
 
 
-def test_a_large_carried_array_is_never_seen_changed_and_is_made_at_most_twice(worker, runs):
-    def first():
-        runs.note("a")
-        return np.zeros(MIB)
-
-    def second(carried, spoil):
-        carried += spoil
-        return carried.max(), len([bytearray(20 * MIB) for _ in range(4)])
-
-    steps = step(first), step(second, CARRIED, 0)
-    worker.run(lambda: np.zeros(1))
-    assert worker.run(*steps, inputs=[worker.place(0)], grant=16 * MIB) == (0, 4)
-    assert str(runs) in ("a", "aa")
-    worker.shrink()
-    assert worker.run(*steps, inputs=[worker.place(1)], grant=16 * MIB) == (1, 4)
-
-
 def test_loading_and_pickling_are_retried_without_the_task(worker, runs):
     def task(text):
         runs.note()

@@ -3,13 +3,12 @@
 from __future__ import annotations
 
 import errno
-import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from slackwater import program
-from slackwater.limits import INLINE_BYTES, KIB, MIB
+from slackwater.limits import INLINE_BYTES, MIB
 from slackwater.pages import LEAST_HUGE
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.slots import Execute, Granted, NeedInputs, NeedOutput, Placed, Usage
@@ -24,7 +23,7 @@ from slackwater.serialization import (
 )
 from slackwater.task import libc
 from slackwater.task.allowance import Allowance
-from slackwater.task.filling import fill, helpers_for, is_array
+from slackwater.task.filling import fill, helpers_for
 from slackwater.task.hooks import THREAD_STACK_BYTES, Hooks
 from slackwater.task.inputs import Inputs, insist_on_copies
 from slackwater.task.outputs import SpillFile, write_to_arena
@@ -33,8 +32,6 @@ from slackwater.task.shortage import ShortageWatch
 T = TypeVar("T")
 
 TRIM_BEFORE_BYTES = 16 * MIB  # for a result this large, the worker may need our spare heap
-QUICKLY_MADE_RATE = 200 * MIB  # a second: a hundredth of the rate of fingerprinting
-LEAST_UNMARKED = 256 * KIB
 _UNCHANGING = frozenset({type(None), bool, int, float, str, bytes})
 
 
@@ -80,8 +77,6 @@ class Execution:
         self._carried: Any = None
         self._mark: int | None = None  # the carried value's fingerprint, if a step can change it
         self._inherited = kit.allowance.last_reported  # what earlier tasks left resident
-        self._started = time.perf_counter()
-        self._was_short = False
         self._name = ""
         self._doing = ""  # what to say went wrong, unless it is the task's own code
 
@@ -108,17 +103,10 @@ class Execution:
             if type(self._carried) in _UNCHANGING:
                 self._carried = self._attempt(self._run_step, step)
             else:
-                self._mark = None if self._is_cheap_to_redo() else fingerprint(self._carried)
+                self._mark = fingerprint(self._carried)
                 self._carried = self._attempt(self._run_step, step, may_spoil=True)
         self._doing = "the task's result can't be pickled"
         return self._attempt(serialize, self._carried)
-
-    def _is_cheap_to_redo(self) -> bool:
-        """Shortages are rare, so reading a quickly made array costs more than it would save."""
-        if self._was_short or self._order.inputs is None or not is_array(self._carried):
-            return False
-        seconds = time.perf_counter() - self._started
-        return bool(self._carried.nbytes > max(seconds * QUICKLY_MADE_RATE, LEAST_UNMARKED))
 
     def _run_step(self, step: program.Step) -> Any:
         self._doing = "an input can't be loaded on the worker"
@@ -189,7 +177,7 @@ class Execution:
         kit.free_memory()
         resident = kit.allowance.resident()
         freed = had_kept or resident + MIB < self._inherited
-        self._inherited, self._was_short = 0, True
+        self._inherited = 0
         if wanted:
             wanted += max(peak - resident, 0)  # the next try builds that again
         if kit.hooks.import_failed:

@@ -30,10 +30,6 @@ _SMALL_PART = 256 * KIB  # not worth releasing the GIL for
 _Piece = tuple[int, list[memoryview]]  # an address, and the bytes that go there
 
 
-def is_array(value: object) -> bool:
-    return type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
-
-
 def helpers_for(size: int) -> int:
     return min(size // BYTES_A_HELPER, MOST_HELPERS, len(os.sched_getaffinity(0)) - 1)
 
@@ -129,7 +125,8 @@ def _take_over_arrays(parts: list[memoryview]) -> tuple[list[Any], list[range]]:
 
 def _owner(part: memoryview) -> Any:
     """The numpy array that allocated a part's bytes, if one did."""
+    ndarray = getattr(sys.modules.get("numpy"), "ndarray", None)
     array: Any = part.obj
-    while is_array(array) and array.base is not None:
+    while type(array) is ndarray and array.base is not None:
         array = array.base
-    return array if is_array(array) and array.flags.owndata else None
+    return array if type(array) is ndarray and array.flags.owndata else None
