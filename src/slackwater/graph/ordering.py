@@ -18,6 +18,7 @@ from slackwater.graph.edges import Edges, compact
 from slackwater.graph.fusion import WIDELY_SHARED
 
 DETOUR_TASKS = 12  # the most that is brought forward so that one result can be let go
+CROSSED_USES = 4  # a task whose inputs all have this many users is unlikely to free any
 
 _NEW, _OPEN, _DONE = range(3)
 
@@ -97,8 +98,13 @@ def _worth_hurrying(edges: Edges, uses: NDArray[np.intp], inputs: NDArray[np.int
     # One of many parts that are each split up, as in a shuffle, rather than a table or a seed.
     splits = (uses <= 2 * wide.sum())[edges.needed] & (inputs == 1)[edges.owners]
     # The user of a mean, say, lets go of the part that was waiting for it.
-    frees = (edges.where(narrow).reversed().uses() > 0) & (uses <= 1)
-    return edges.where(narrow | splits | frees[edges.owners])
+    narrow_inputs = edges.where(narrow).reversed().uses()
+    frees = (narrow_inputs > 0) & (uses <= 1)
+    # Each with each, as in a matrix product: all the partial products would be made at once.
+    crosses = (narrow_inputs > 1) & (
+        edges.where(uses[edges.needed] < CROSSED_USES).reversed().uses() == 0
+    )
+    return edges.where((narrow | splits | frees[edges.owners]) & ~crosses[edges.owners])
 
 
 def _depths(edges: Edges, waiting: array[int]) -> array[int]:

@@ -9,6 +9,7 @@ from heapq import heappop, heappush
 from itertools import islice
 
 from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.pacing import last_use
 from slackwater.core.scheduler.records import Lane, Session, Task, Worker
 from slackwater.limits import MIB
 from slackwater.protocol.base import KEY_MASK
@@ -16,6 +17,9 @@ from slackwater.protocol.base import KEY_MASK
 LONGEST_RUN = 48  # of neighbouring tasks that one worker takes from a lane
 SHORTEST_RUN_SECONDS = 0.001
 TASKS_A_ROOT = 16  # assumed of the part of a graph that is still streaming in
+RUN_SHARE = 4  # a run's results may wait in this fraction of a worker's room
+LEAST_WAITING = 3  # results that may always wait there, as when their size is not yet known
+STEPS_TO_SHUFFLE = 3  # tasks from a root to the partition that is split, both included
 SAMPLE = 16  # workers, lanes or sessions looked at for one choice
 
 
@@ -30,6 +34,19 @@ def missing_bytes(inputs: tuple[Task, ...], worker: Worker) -> int:
         for each in inputs
         if each.key not in held and each.key not in incoming and each.data is None
     )
+
+
+def _roots_a_partition(task: Task) -> int:
+    """How many tasks like this one go into a partition that is about to be shuffled, or 0."""
+    roots = 1
+    for _ in range(STEPS_TO_SHUFFLE):
+        if task.divided:
+            return roots
+        if not task.dependents:
+            break
+        task = task.dependents[-1]
+        roots *= max(sum(not dep.hot for dep in task.deps[:SAMPLE]), 1)
+    return 0
 
 
 class Lanes:
@@ -56,6 +73,8 @@ class Lanes:
         run = [
             heappop(orders) for _ in range(min(self._run_length(lane), LONGEST_RUN, len(orders)))
         ]
+        for _ in range(len(run) - self._fitting(run)):
+            heappush(orders, run.pop())
         if not orders and session.lanes.get(lane.hot) is lane:
             del session.lanes[lane.hot]
             if not session.lanes:
@@ -102,13 +121,40 @@ class Lanes:
     def _run_length(self, lane: Lane) -> int:
         """A worker's share of the lane, but at least enough to be worth a message."""
         head = self._cluster.tasks.get(lane.orders[0] & KEY_MASK) if lane.orders else None
-        # Partitions of a shuffle go singly, so neighbours end together and their pieces can go.
-        if head is None or head.divided:
+        if head is None:
             return 1
+        # Partitions of a shuffle go singly, so neighbours end together and their pieces can go.
+        if roots := _roots_a_partition(head):
+            return roots
         job = head.group.job
         to_come = max(job.declared - job.received, 0) // TASKS_A_ROOT
         share = (lane.added + to_come) // len(self._cluster.workers)
         return max(share, int(SHORTEST_RUN_SECONDS / (head.group.seconds + 5e-5)), 1)
+
+    def _fitting(self, run: list[int]) -> int:
+        """How much of a run to take, so that results that are soon used don't overfill a worker.
+
+        Several workers then share the roots of one reduction, and end it before they start more.
+        """
+        cluster = self._cluster
+        budget = cluster.room // (RUN_SHARE * len(cluster.workers))
+        waiting: list[tuple[int, int]] = []  # a heap of last uses, with sizes
+        used = 0
+        for count, order in enumerate(run if budget else ()):
+            if (task := cluster.tasks.get(order & KEY_MASK)) is None or not task.uses:
+                continue
+            group = task.group
+            if (size := group.size or budget // LEAST_WAITING) * len(run) <= budget:
+                continue
+            while waiting and waiting[0][0] < task.key:
+                used -= heappop(waiting)[1]
+            if used + size > budget and len(waiting) >= LEAST_WAITING:
+                return count
+            freed = last_use(task) or KEY_MASK
+            if freed < group.last_key or not group.size:  # or else it is kept, wherever it runs
+                heappush(waiting, (freed, size))
+                used += size
+        return len(run)
 
     def _is_expecting(self, worker: Worker, lane: Lane) -> bool:
         latest = next(reversed(worker.assigned.values()))

@@ -13,6 +13,7 @@ from itertools import islice
 
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.lanes import SAMPLE, Lanes, missing_bytes, order_of
+from slackwater.core.scheduler.pacing import Pacing
 from slackwater.core.scheduler.records import (
     QUEUED,
     RUNNING,
@@ -44,6 +45,7 @@ class Placement:
         self.hungry: dict[Worker, None] = {}  # may have room in their windows
         self._by_memory = by_memory
         self._lanes = Lanes(cluster)
+        self.pacing = Pacing(cluster)
         self._parked: list[Task] = []  # no open worker may run them
         self._active_sessions = 0
         self._rotation: deque[Worker] = deque()
@@ -58,6 +60,7 @@ class Placement:
     def closed(self, worker: Worker) -> None:
         """A worker takes no work. Unless that will soon pass, its backlog goes elsewhere."""
         self.idle.pop(worker, None)
+        self.pacing.forget(worker)
         if worker.worth_waiting_for:
             return  # idle workers may steal from it; full ones would only spill to take its inputs
         backlog, worker.backlog = worker.backlog, {}
@@ -137,10 +140,14 @@ class Placement:
     def dispatch(self) -> None:
         """Fills every free slot before any window, so that no task queues beside an idle worker."""
         hungry, self.hungry = self.hungry, {}
+        if waiting := self.pacing.waiting:
+            hungry.update(dict.fromkeys(self.pacing.woken()))
+            if self._lanes.fresh:  # what they wait for may be among these
+                hungry.update(dict.fromkeys(islice(waiting, SAMPLE)))
         for worker in hungry:
             if worker.open and len(worker.assigned) < worker.slots:
                 self._fill(worker, ahead=False)
-                if len(worker.assigned) < worker.slots:
+                if len(worker.assigned) < worker.slots and worker not in waiting:
                     self.idle[worker] = None
         if self._lanes.fresh:
             lanes, self._lanes.fresh = self._lanes.fresh, {}
@@ -272,21 +279,38 @@ class Placement:
                 self.enqueue(task, worker)
 
     def _fill(self, worker: Worker, ahead: bool) -> None:
-        assigned, backlog = worker.assigned, worker.backlog
+        assigned, backlog, pacing = worker.assigned, worker.backlog, self.pacing
         deepest = max(MOST_OUT // self._cluster.slots, 3)
         while ahead or len(assigned) < worker.slots:
             session = self._next_session(worker)
             if session is None:
+                pacing.release(worker)
                 return
             orders = backlog[session]
-            task = self.queued_at(orders[0], worker)
-            if task is not None and len(assigned) >= worker.slots * min(task.group.depth, deepest):
-                return
+            if (task := self.queued_at(orders[0], worker)) is not None:
+                if len(assigned) >= worker.slots * min(task.group.depth, deepest):
+                    return
+                if pacing.applies(task, worker):
+                    if pacing.overfills_window(task, worker):
+                        return
+                    if len(backlog) == 1 and pacing.delays(task, worker):
+                        if self._take_earlier_run(session, worker):
+                            continue
+                        self.idle.pop(worker, None)
+                        return
             heappop(orders)
             if not orders:
                 del backlog[session]
             if task is not None:
+                pacing.release(worker)
                 self._send(task, worker, urgent=False)
+
+    def _take_earlier_run(self, session: Session, worker: Worker) -> bool:
+        lane = self._lanes.choose(session, worker)
+        if lane is None or lane.orders[0] > worker.backlog[session][0]:
+            return False
+        self._take_run(lane, session, worker)
+        return True
 
     def _next_session(self, worker: Worker) -> Session | None:
         """The session with the fewest tasks out that has one in this worker's backlog."""

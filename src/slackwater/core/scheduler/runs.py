@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.scheduler.pacing import last_use
 from slackwater.core.scheduler.records import DONE, Task
 from slackwater.limits import KIB, MIB
 from slackwater.protocol.workers import Input, Recall, Run
@@ -73,6 +74,6 @@ def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
         group.size,
         group.scratch,
         group.writes_inputs,
-        task.dependents[-1].key if task.dependents and not task.holds else 0,
+        last_use(task),
         urgent,
     )
