@@ -10,6 +10,7 @@ from typing import Any
 import dask
 
 from slackwater.graph import DASK_CONFIG
+from slackwater.graph.delayeds import optimise_delayed
 
 _lock = threading.RLock()
 _clients: list[Any] = []
@@ -50,7 +51,9 @@ def using(client: Any) -> Iterator[None]:
 
 def _apply() -> None:
     if _clients:
-        change = dask.config.set({**DASK_CONFIG, "scheduler": _clients[-1].get})
+        settings = {**DASK_CONFIG, "scheduler": _clients[-1].get}
+        settings["delayed_optimize"] = dask.config.get("delayed_optimize", optimise_delayed)
+        change = dask.config.set(settings)
         if not _first_change:
             _first_change.append(change)
     else:
