@@ -145,3 +145,28 @@ def test_the_loser_of_a_race_to_publish_is_told(client, monkeypatch):
 def test_a_job_is_named_after_what_was_asked_for(client):
     da.ones(4, chunks=2).sum().compute(scheduler=client.get)
     assert client.report()["job"]["name"] == "sum-aggregate"
+
+
+def test_a_result_larger_than_a_worker_is_joined_in_the_client(default):
+    cap = max(each["memory_limit"] for each in default.scheduler_info()["workers"].values())
+    rows = cap // 8 + 1
+    x = da.arange(rows, chunks=1 << 20)
+    assert np.array_equal(x.compute(), np.arange(rows))
+    assert np.array_equal(dd.from_dask_array(x, columns="v").compute(), np.arange(rows))
+
+
+def test_joined_results_may_share_parts_and_have_persisted_ones(default):
+    x = da.arange(100, chunks=30).persist()
+    frame = dd.from_pandas(table(), npartitions=4).persist()
+    bag = db.range(10, npartitions=3).persist()
+    first, second, total, items = dask.compute(x, x[:70], x.sum(), bag)
+    first[:] = 0
+    assert (second.tolist(), total, items) == (list(range(70)), 4950, list(range(10)))
+    pd.testing.assert_frame_equal(frame.compute(), table())
+
+
+def test_delayed_calls_are_not_culled_but_collections_among_them_are(default):
+    calls = dask.delayed(sum)([dask.delayed(neg)(n) for n in range(5)])
+    assert dask.optimize(calls)[0].compute() == -10
+    block = da.ones(100, chunks=10).to_delayed(optimize_graph=False)[0]
+    assert len(dask.optimize(block)[0].dask) == 1

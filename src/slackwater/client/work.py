@@ -173,7 +173,7 @@ def submit_literals(
 def submit_graph(
     client: Connection, graph: Any, keys: list[Hashable], options: Options | None
 ) -> dict[Hashable, Future[Any]]:
-    with _graph_job(client, graph, keys, options) as (job, compiled, _):
+    with _graph_job(client, graph, keys, options, gather=False) as (job, compiled, _):
         futures = job.want(compiled.batches(), client)
         for key, lease in _existing(compiled, job.session).items():
             futures[key] = Future(key, lease, job.session, client)
@@ -183,23 +183,24 @@ def submit_graph(
 def run_graph(
     client: Connection, graph: Any, keys: list[Hashable], options: Options | None
 ) -> dict[Hashable, Any]:
-    with _graph_job(client, graph, keys, options) as (job, compiled, failed):
+    with _graph_job(client, graph, keys, options, gather=True) as (job, compiled, failed):
         ids = job.hold(compiled.batches(), failed)
         existing = _existing(compiled, job.session)
         ids |= {key: lease.hold.id for key, lease in existing.items()}
         values = collect(client.link, job.session, [*dict.fromkeys(ids.values())], None, failed)
-    return {key: values[id] for key, id in ids.items()}
+    results = {key: values[id] for key, id in ids.items()}
+    return results if compiled.gathering is None else compiled.gathering.join(results)
 
 
 @contextmanager
 def _graph_job(
-    client: Connection, graph: Any, keys: list[Hashable], options: Options | None
+    client: Connection, graph: Any, keys: list[Hashable], options: Options | None, gather: bool
 ) -> Iterator[tuple[Job, Compiled, Reply[Failure]]]:
     session = client.session
     with session.job() as (number, failed), Job(session, number) as job:
         known = KnownKeys(client, session)
         annotations = get_annotations()
-        compiled = compile_graph(graph, keys, session.reserve, options, annotations, known)
+        compiled = compile_graph(graph, keys, session.reserve, options, annotations, known, gather)
         session.latest_job = number
         job.name, job.steps = compiled.name, compiled.steps
         yield job, compiled, failed

@@ -20,6 +20,7 @@ from slackwater.graph.edges import Edges, Numbers, compact
 from slackwater.graph.encoding import EncodedStep, Encoder, Resolve, Scope, unpicklable
 from slackwater.graph.expressions import Annotations, first_output, materialise, persisted_handles
 from slackwater.graph.fusion import fuse
+from slackwater.graph.gathering import Gathering
 from slackwater.graph.groups import group_of
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, order
@@ -42,11 +43,13 @@ def compile_graph(
     options: Options | None = None,
     annotations: Mapping[str, Any] | None = None,
     known: Mapping[Hashable, Handle] | None = None,
+    gather: bool = False,
 ) -> Compiled:
     """Compiles what `keys` need of a mapping, or of the expression that a collection gives.
 
     `annotations` apply to every task. `known` has the handles for keys that the graph uses but
-    lacks, since Dask often replaces a future by its bare key. Raises GraphError.
+    lacks, since Dask often replaces a future by its bare key. With `gather`, the outputs may be
+    a collection's parts, whose values `Compiled.gathering` joins. Raises GraphError.
     """
     with collector_paused():
         if isinstance(graph, HighLevelGraph):
@@ -54,13 +57,16 @@ def compile_graph(
         by_key: Annotations = {}
         persisted: dict[Hashable, Handle] = {}
         namesake = keys[0] if keys else "empty"
-        if not isinstance(graph, Mapping):
+        is_collection = not isinstance(graph, Mapping)
+        if is_collection:
             persisted = persisted_handles(graph)
             namesake = first_output(graph) or namesake
             graph, by_key = materialise(graph, keys)
+        gathering = Gathering(graph, keys) if gather and is_collection else None
+        keys = keys if gathering is None else gathering.keys
         topology = Topology(ensure_dict(graph), keys, persisted, {} if known is None else known)
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
-        return Compiled(group_of(namesake), topology, keys, choices, kinds, reserve)
+        return Compiled(group_of(namesake), topology, keys, choices, kinds, reserve, gathering)
 
 
 @contextmanager
@@ -86,9 +92,10 @@ class Compiled:
         choices: list[Options | None],
         kinds: Numbers | None,
         reserve: Reserve,
+        gathering: Gathering | None,
     ) -> None:
         self.steps = int(topology.live.sum())
-        self.name = name
+        self.name, self.gathering = name, gathering
         self.existing: dict[Hashable, Handle] = {}
         if self.steps > MAX_SESSION_TASKS:
             raise GraphError(
