@@ -141,7 +141,7 @@ class Lanes:
         waiting: list[tuple[int, int]] = []  # a heap of last uses, with sizes
         used = 0
         for count, order in enumerate(run if budget else ()):
-            if (task := cluster.tasks.get(order & KEY_MASK)) is None or not task.uses:
+            if (task := cluster.tasks.get(order & KEY_MASK)) is None:
                 continue
             group = task.group
             if (size := group.size or budget // LEAST_WAITING) * len(run) <= budget:
@@ -150,8 +150,7 @@ class Lanes:
                 used -= heappop(waiting)[1]
             if used + size > budget and len(waiting) >= LEAST_WAITING:
                 return count
-            freed = last_use(task) or KEY_MASK
-            if freed < group.last_key or not group.size:  # or else it is kept, wherever it runs
+            if 0 < (freed := last_use(task)) < group.last_key:  # or it is kept, wherever it runs
                 heappush(waiting, (freed, size))
                 used += size
         return len(run)
