@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from scenarios.stage import GB, Stage, make, on
+from scenarios.stage import GB, Stage, make, on, read
 
 from slackwater import wait
 from slackwater.limits import MIB
@@ -84,6 +84,22 @@ def test_writing_ahead_frees_memory_for_a_waiting_task_though_an_older_result_sh
         assert stage.run_until(
             lambda before=before: stage.work.finishes > before or not client.alive, 20.0
         )
+
+
+def test_a_worker_with_a_full_disk_finds_the_replicas_among_its_own_results():
+    stage = Stage(2)
+    stage.cause.fill_disk("w0")
+
+    def program(client):
+        for _ in range(4):
+            yield from make(client, "w0", 16 * MIB)
+            yield from read(client, (yield from make(client, "w1")), ["w0"])
+        for _ in range(6):
+            yield from make(client, "w0", 16 * MIB)
+        assert not any(client.ended.values())
+
+    stage.play(program)
+    assert stage.totals.bytes_spilled == 0 < stage.totals.bytes_dropped
 
 
 def test_passes_over_data_that_does_not_fit_write_only_a_part_of_it_once():

@@ -21,7 +21,7 @@ MECHANISMS = {
     "a result written ahead": (
         Store,
         "written",
-        lambda store, copy, _: copy.key in store._ahead.writing,
+        lambda store, copy, _: copy.key in store._ahead,
     ),
     "a Run in outline": (Store, "reserve_heap", lambda *_: True),
     "inputs read from disk": (Store, "put_on_disk", lambda *_: True),

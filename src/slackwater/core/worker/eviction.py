@@ -1,14 +1,17 @@
 """Chooses which unused result leaves memory next.
 
-The least recently used goes first, unless it is likely to be needed before the newest. That
-is the case for data that is read in order, where plain LRU evicts each part just before its use.
-Then the newest that is already on disk goes, so each pass reads the same parts and writes none.
+The least recently used goes first, unless it is likely to be needed before others. That is the
+case for data that is read in order, where plain LRU evicts each part just before its use. Then
+the newest that is already on disk goes, so each pass reads the same parts and writes none.
+Failing that, the one that is needed last goes.
 """
 
 from __future__ import annotations
 
 from collections import OrderedDict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from heapq import heapify, heappop, heappush
 
 from slackwater.core.worker.effects import Copy
 from slackwater.protocol.base import COUNTER_BITS, KEY_MASK
@@ -21,15 +24,40 @@ def _distance(copy: Copy) -> int:
     return copy.next_use or KEY_MASK + copy.key
 
 
+def _needs_writing(copy: Copy) -> bool:
+    """Whether it can't be let go without a write, and is not in constant use."""
+    return copy.disk < 0 and not (copy.hot or copy.elsewhere)
+
+
 @dataclass(slots=True)
 class _Share:
     """One session's unused results, least recently used first."""
 
     copies: OrderedDict[int, Copy] = field(default_factory=OrderedDict)
     written: OrderedDict[int, Copy] = field(default_factory=OrderedDict)  # on disk too; not hot
+    unwritten: list[tuple[int, int]] = field(default_factory=list)  # a heap; entries go stale
     size: int = 0
     horizon: float = float("-inf")  # the latest last use of a result that was read back since
     gap: float = 0.0  # between two uses of such results
+
+    def add(self, copy: Copy) -> None:
+        self.copies[copy.key] = copy
+        self.size += copy.size
+        if _needs_writing(copy):
+            heappush(self.unwritten, (-_distance(copy), copy.key))
+            if len(self.unwritten) > 2 * len(self.copies):
+                self.unwritten = [each for each in {*self.unwritten} if each[1] in self.copies]
+                heapify(self.unwritten)
+        elif copy.disk >= 0 and not copy.hot:
+            self.written[copy.key] = copy
+
+    def farthest_unwritten(self) -> Copy | None:
+        while self.unwritten:
+            copy = self.copies.get(self.unwritten[0][1])
+            if copy is not None and _needs_writing(copy):
+                return copy
+            heappop(self.unwritten)
+        return None
 
     def seems_abandoned(self, copy: Copy, now: float) -> bool:
         return not copy.next_use and now - copy.touched > max(PATIENCE_SECONDS, 2 * self.gap)
@@ -42,15 +70,15 @@ class Eviction:
         self._shares: dict[int, _Share] = {}
         self._now = 0.0
 
+    def __iter__(self) -> Iterator[Copy]:
+        return (copy for share in self._shares.values() for copy in share.copies.values())
+
     def add(self, copy: Copy) -> None:
         if (share := self._shares.get(owner := copy.key >> COUNTER_BITS)) is None:
             share = self._shares[owner] = _Share()
         if copy.key not in share.copies:
-            share.copies[copy.key] = copy
-            share.size += copy.size
-            if copy.disk >= 0 and not copy.hot:
-                share.written[copy.key] = copy
-            self._now = copy.touched
+            share.add(copy)
+            self._now = max(self._now, copy.touched)
 
     def discard(self, copy: Copy) -> None:
         """A copy is wanted again, or has been deleted."""
@@ -67,9 +95,12 @@ class Eviction:
             share.horizon = max(share.horizon, copy.touched)
             share.gap = max(0.9 * share.gap, self._now - copy.touched)
 
+    def worth_writing(self) -> Copy | None:
+        share = self._largest_share()
+        return share.farthest_unwritten() if share else None
+
     def choose(self, now: float) -> Copy | None:
-        share = max(self._shares.values(), key=lambda each: each.size, default=None)
-        if share is None:
+        if (share := self._largest_share()) is None:
             return None
         copies = share.copies
         while (victim := next(iter(copies.values()))).lives:
@@ -79,7 +110,10 @@ class Eviction:
             return victim
         if share.written:
             return next(reversed(share.written.values()))
-        newest = next(reversed(copies.values()))
-        if newest.hot or share.seems_abandoned(victim, now):
+        if share.seems_abandoned(victim, now):
             return victim
-        return newest if _distance(newest) > _distance(victim) else victim
+        others = next(reversed(copies.values())), share.farthest_unwritten()
+        return max([victim, *(each for each in others if each and not each.hot)], key=_distance)
+
+    def _largest_share(self) -> _Share | None:
+        return max(self._shares.values(), key=lambda each: each.size, default=None)

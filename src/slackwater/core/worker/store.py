@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections.abc import Container
 
-from slackwater.core.worker.ahead import WriteAhead
 from slackwater.core.worker.effects import Busy, Copy, Effect, Fetch, Fill, Punch, Read, Write
 from slackwater.core.worker.eviction import Eviction
 from slackwater.core.worker.extents import Extents, whole_pages
@@ -44,7 +43,8 @@ class Store:
         self._last_number = 0
         self._disk_retry = 0.0
         self._reading = 0
-        self._ahead = WriteAhead()
+        self._owed = 0.0  # bytes to write ahead of need
+        self._ahead: set[int] = set()  # being written, but staying in memory
         self._offers: dict[int, tuple[Copy, float]] = {}
         self._exits: dict[int, int] = {}  # how often each hot key has been evicted
         self._residence = link.Spilled([], [])
@@ -120,7 +120,7 @@ class Store:
         if copy.busy is Busy.READING:
             self._effects.append(Read(copy))
             self._reading += 1
-            self._ahead.due.clear()  # results are being used now, so the forecast has run out
+            self._owed = 0.0  # results are being used now, so the forecast has run out
         return copy
 
     def source(self, key: int, address: str | None) -> None:
@@ -177,10 +177,10 @@ class Store:
         self.in_flight -= 1
         self.unpin(copy)
 
-    def evict(self, size: int, spare: Container[int] | None = None, idly: bool = False) -> bool:
+    def evict(self, size: int, wanted: Container[int] | None = None, idly: bool = False) -> bool:
         """Starts freeing this much, counting what is already leaving. False if it can't.
 
-        With `spare`, inputs of queued tasks may go too, except those keys. `idly` means that
+        With `wanted`, inputs of queued tasks may go too, except those keys. `idly` means that
         no task waits for the memory, so only a disk with time to spare is written to.
         """
         target = self.ledger.available + size
@@ -188,23 +188,25 @@ class Store:
             victim = self.eviction.choose(self.now)
             if victim is None or victim.disk < 0 or victim.hot:
                 if self.ledger.available + self.leaving >= target:
-                    self._ahead.writing.clear()  # counted on, so they may not stay after all
+                    self._ahead.clear()  # counted on, so they may not stay after all
                     break
-                needs_disk = victim is None or not (victim.elsewhere or victim.disk >= 0)
-                if idly and needs_disk and not self._disk_has_time():
+                if idly and victim and not (self._is_spare(victim) or self._disk_has_time()):
                     return False
-                if needs_disk and self._write_next():
-                    continue
-            if (victim := victim or self._queued_input(spare)) is None:
+            if (victim := victim or self._queued_input(wanted)) is None:
                 return False
-            self.eviction.discard(victim)
             if not self._push_out(victim):
-                self._rest(victim)
-                return False
+                if (victim := next(filter(self._is_spare, self.eviction), None)) is None:
+                    return False
+                self._push_out(victim)
         return True
 
     def write_ahead(self, copy: Copy, share: float) -> None:
-        self._ahead.consider(copy, share)
+        """Owes the disk this share of a new result, so that it works from the start.
+
+        What is written stays in memory until that is needed. If the disk keeps up, the parts on
+        it are evenly spread, and so keep it evenly busy when they are read back.
+        """
+        self._owed += share * copy.size
         self._keep_writing()
 
     def _disk_has_time(self) -> bool:
@@ -212,17 +214,13 @@ class Store:
         return not self._reading and self.leaving < self.ledger.cap // IDLE_WRITE_SHARE
 
     def _keep_writing(self) -> None:
-        while self._disk_has_time() and self._write_next():
-            pass
-
-    def _write_next(self) -> bool:
-        if self.disk_error or (copy := self._ahead.begin()) is None:
-            return False
-        self.eviction.discard(copy)
-        if not self._push_out(copy):
-            self._ahead.forget(copy.key)
-            self._rest(copy)
-        return True
+        while self._owed > 0 and self._disk_has_time() and not self.disk_error:
+            if (copy := self.eviction.worth_writing()) is None:
+                self._owed = 0.0
+            elif copy.size > self._owed:
+                return
+            elif self._push_out(copy):
+                self._ahead.add(copy.key)
 
     def put_on_disk(self, copy: Copy) -> bool:
         """Starts moving a task's input out of memory. False if the disk won't take it."""
@@ -233,8 +231,8 @@ class Store:
     def written(self, copy: Copy, error: str) -> None:
         self.leaving -= whole_pages(copy.size)
         copy.busy = Busy.NO
-        stays = copy.pins or copy.key in self.uses or copy.key in self._ahead.writing
-        self._ahead.forget(copy.key)
+        stays = copy.pins or copy.key in self.uses or copy.key in self._ahead
+        self._ahead.discard(copy.key)
         if error:
             self.disk.free(copy.disk, copy.size)
             copy.disk = -1
@@ -244,7 +242,7 @@ class Store:
             self.spilled += copy.size
             if not stays:
                 self._unload(copy)
-        self._rest(copy)
+        self._rest(copy, used=False)
         self._keep_writing()
 
     def reserve_disk(self, size: int) -> int | None:
@@ -330,7 +328,7 @@ class Store:
         copy.busy = Busy.LOCATING  # nothing is writing to it any more
         self._delete(copy)
 
-    def _rest(self, copy: Copy) -> None:
+    def _rest(self, copy: Copy, used: bool = True) -> None:
         """Puts a copy where it belongs once something has finished with it."""
         if copy.busy is Busy.LOCATING and not copy.asked_for and copy.key not in self.uses:
             self._give_up(copy)
@@ -343,7 +341,8 @@ class Store:
         elif not copy.number:
             self._delete(copy)
         elif copy.offset >= 0:
-            copy.touched = self.now
+            if used:
+                copy.touched = self.now
             self.eviction.add(copy)
 
     def _delete(self, copy: Copy) -> None:
@@ -351,7 +350,6 @@ class Store:
         copy.number = 0
         if self.copies.get(copy.key) is copy:
             del self.copies[copy.key]
-            self._ahead.forget(copy.key)
             self.eviction.discard(copy)
             self.ledger.heap -= COPY_BOOKKEEPING + len(copy.data or b"")
             self.losses += copy.key in self.uses
@@ -373,33 +371,40 @@ class Store:
         copy.offset = copy.disk = -1
         copy.ready = False
 
-    def _queued_input(self, spare: Container[int] | None) -> Copy | None:
-        if spare is None:
+    def _queued_input(self, wanted: Container[int] | None) -> Copy | None:
+        if wanted is None:
             return None
         candidates = [
             copy
             for key in reversed(self.uses)
-            if key not in spare
+            if key not in wanted
             and (copy := self.copies.get(key)) is not None
             and copy.offset >= 0
             and not (copy.pins or copy.busy)
         ]
         return min(candidates, key=lambda copy: copy.hot, default=None)
 
+    def _is_spare(self, copy: Copy) -> bool:
+        """Whether it may leave memory without a write."""
+        worth_asking = copy.elsewhere and copy.size >= LEAST_OFFERED and self.connected
+        return copy.disk >= 0 or (worth_asking and copy.key not in self.uses)
+
     def _push_out(self, copy: Copy) -> bool:
         if copy.disk >= 0:
+            self.eviction.discard(copy)
             self._unload(copy)
             return True
-        worth_asking = copy.elsewhere and copy.size >= LEAST_OFFERED and self.connected
-        if worth_asking and copy.key not in self.uses:
+        if self._is_spare(copy):
             copy.busy = Busy.OFFERED
             self._offers[copy.key] = copy, self.now + OFFER_SECONDS
             self._outbox.append(link.Offer(copy.key, copy.number))
         elif (offset := self.reserve_disk(copy.size)) is not None:
             copy.busy, copy.disk = Busy.WRITING, offset
             self._effects.append(Write(copy))
+            self._owed = max(self._owed - copy.size, 0.0)
         else:
             return False
+        self.eviction.discard(copy)
         self.leaving += whole_pages(copy.size)
         return True
 
@@ -411,7 +416,6 @@ class Store:
     def _unload(self, copy: Copy) -> None:
         self.ledger.arena.free(copy.offset, copy.size)
         copy.offset, copy.ready = -1, False
-        self._ahead.forget(copy.key)
         self.losses += copy.key in self.uses
         self._residence.keys.append(copy.key)
         self._note_exit(copy)
