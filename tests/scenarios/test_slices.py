@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from slackwater.core.scheduler import chores, keymap
+from slackwater.core.scheduler import chores, keymap, turns
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.limits import GIB, MIB
 from slackwater.protocol import clients, workers
@@ -131,7 +131,21 @@ def test_faults_between_the_thinnest_slices_break_no_promise(monkeypatch, seed):
     monkeypatch.setattr(chores, "TASKS_AT_ONCE", 1 + seed % 3)
     monkeypatch.setattr(chores, "INPUTS_AT_ONCE", 1 + seed % 5)
     monkeypatch.setattr(keymap, "PAGE_BITS", seed % 4)
+    monkeypatch.setattr(turns, "WORKERS_AT_ONCE", 1 + seed % 2)
     chaos.run(chaos.build(seed))
+
+
+def test_hungry_workers_are_served_in_the_order_that_they_asked():
+    queue, count = turns.Turns(), turns.WORKERS_AT_ONCE + 2 * turns.WORKERS_WHEN_BEHIND
+    hungry = dict.fromkeys(range(count))
+    queue.admit(hungry, 0.0, behind=True)
+    served = list(hungry)
+    assert len(served) == turns.WORKERS_WHEN_BEHIND
+    for asking in ([0, count - 1], []):
+        hungry = dict.fromkeys(asking)
+        queue.admit(hungry, 1.0, behind=False)
+        served += hungry
+    assert served == [*range(count), 0] and not queue.waiting
 
 
 def test_a_key_map_agrees_with_a_dict(small_slices):

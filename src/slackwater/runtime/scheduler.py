@@ -223,7 +223,7 @@ class Scheduler:
                 began = time.thread_time()
                 machine.client_said(session, messages)
                 # However fast a client submits, workers and other clients get most of the time,
-                # and all of it while their reports pile up.
+                # and nearly all of it while workers queue.
                 if (spent := time.thread_time() - began) > HEAVY_SECONDS:
                     await asyncio.sleep(spent + self._backlog())
         finally:
@@ -232,14 +232,14 @@ class Scheduler:
                 machine.client_left(session)
 
     def _wake(self) -> None:
-        """All that arrives in one turn of the loop is decided on, and answered, together."""
+        """Deciding waits until all that arrives in this turn of the loop is in."""
         if not self._awake:
             self._awake = True
             self._machine.cluster.now = self._now()
             self._loop.call_soon(self._step)
 
     def _step(self) -> None:
-        """Answers a few workers at a time, while their records are still in the CPU's cache."""
+        """Reads and answers a few workers at a time, so that no turn of the loop is long."""
         machine, unread = self._machine, self._unread
         self._awake = False
         deadline = self._now() + TURN_SECONDS
@@ -247,7 +247,7 @@ class Scheduler:
             reports = 0
             while unread and reports < REPORTS_AT_ONCE:
                 reports += self._read(unread.popitem(last=False)[0])
-            machine.advance()
+            machine.advance(behind=bool(unread))
             self._post()
             if not (more := bool(unread) or machine.busy) or (now := self._now()) > deadline:
                 break
@@ -267,8 +267,11 @@ class Scheduler:
         return reports
 
     def _backlog(self) -> float:
-        """For how long the oldest unread report has waited."""
-        return next((self._now() - since for since in self._unread.values()), 0.0)
+        """For how long some worker has waited, to be heard or to be given work."""
+        return max(map(self._longest_wait, (self._unread, self._machine.turns.waiting)))
+
+    def _longest_wait(self, queue: OrderedDict[Worker, float]) -> float:
+        return next((self._now() - since for since in queue.values()), 0.0)
 
     def _post(self) -> None:
         machine, channels = self._machine, self._channels
@@ -314,11 +317,13 @@ class Scheduler:
             self._machine.membership.hear(worker)  # the delay is ours
         self._machine.tick()
         cluster.longest_cycle = max(cluster.longest_cycle, self._now() - began)
-        cluster.longest_stall = max(cluster.longest_stall, began - due)
+        stall = max(began - due, self._longest_wait(self._unread))
+        cluster.longest_stall = max(cluster.longest_stall, stall)
         cluster.lag = 0.8 * cluster.lag + 0.2 * min(max(began - due, self._backlog()), 1)
         if number % round(RECORD_SECONDS / TICK_SECONDS) == 0:
             self._record()
         self._ping(number % round(PING_SECONDS / TICK_SECONDS))
+        gc.collect(0)  # frees cancel out of the threshold, so the young could pile up unseen
         if number % round(60 / TICK_SECONDS) == 0:
             self._relay.sweep()
             if len(cluster.tasks) < FEW_TASKS:

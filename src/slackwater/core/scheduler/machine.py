@@ -30,6 +30,7 @@ from slackwater.core.scheduler.questions import Questions
 from slackwater.core.scheduler.records import Session, Worker
 from slackwater.core.scheduler.runs import describe
 from slackwater.core.scheduler.stealing import Stealing
+from slackwater.core.scheduler.turns import Turns
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output
 from slackwater.settings import SchedulerSettings
@@ -54,6 +55,7 @@ class SchedulerMachine:
         self.arbiter = arbiter = Arbiter(cluster, transfers)
         self.manager = manager = Manager(cluster, arbiter, policies, guard)
         self.placement = placement = Placement(cluster, by_memory=bool(policies))
+        self.turns = Turns()
         self.stealing = Stealing(cluster, placement)
         self.lifecycle = lifecycle = Lifecycle(cluster, history, placement, transfers.gone)
         self.delivery = Delivery(cluster, history, lifecycle)
@@ -74,7 +76,8 @@ class SchedulerMachine:
 
     @property
     def busy(self) -> bool:
-        return not self.cluster.recovering and (self.lifecycle.busy or bool(self.placement.hungry))
+        hungry = self.placement.hungry or self.turns.waiting
+        return not self.cluster.recovering and (self.lifecycle.busy or bool(hungry))
 
     def worker_joined(self, hello: workers.Register) -> Worker:
         worker = self.membership.join(hello)
@@ -178,12 +181,15 @@ class SchedulerMachine:
         for session, message in acks:
             self.cluster.reply(session, message)
 
-    def advance(self) -> None:
+    def advance(self, behind: bool = False) -> None:
+        """`behind` means that the driver has further reports waiting."""
         if self.cluster.recovering:
             return
         self.lifecycle.advance()
+        self.turns.admit(self.placement.hungry, self.cluster.now, behind)
         self.placement.dispatch()
-        self.stealing.balance()
+        if not self.turns.waiting:  # or tasks would be moved for a delay that is the scheduler's
+            self.stealing.balance()
         self.delivery.advance()
         if self._asked and self.cluster.now - self._pursued > 1e-4 * len(self.cluster.workers):
             self._pursue_all()  # a scatter should not wait for the next tick
