@@ -51,8 +51,9 @@ multiple of `dask.order`'s:
 | A fold of 300 parts | 76 | 1.0 |
 | `nightly`, `storm` | 1.0 | 1.0 |
 
-The small matrix product loses: each block has 8 users, so detours make its partial products
-early. That stops at 16 users, while the cases that detours fix grow with the data.
+The small matrix product lost because each block has 8 users, so detours made its partial products
+early. A task whose inputs all have 4 or more users is therefore no longer hurried; the table is
+from before that rule.
 
 ## Fusion
 
@@ -81,6 +82,26 @@ Compiling `nightly` adds 774 MiB to the client, and made another thread wait 0.1
 `gc.freeze()` the wait was 0.46 s, probably because full collections become frequent when few
 objects are left to count as old. Fused array tasks are slow because each has a private subgraph,
 which is walked once for its inputs and again to encode it.
+
+## Before the first task
+
+Most of that time is Dask's. Of 270 ms in `rechunk`, 133 build the collection, 74 are Dask's
+optimiser, and 60 are ours. `heavy-tail` spends about 2 s building 13,000 delayed calls, and 0.1 s
+in the compiler.
+
+| Option | Outcome |
+|---|---|
+| **Skip Dask's cull of plain delayed calls**, which it repeats for each list argument | Building such a graph: 1.6-1.7 s, from 2.0-2.6 s |
+| Skip Dask's fusion of arrays' chains, since we fuse too | 10,000 chunks: 1.4 s from 1.5 s, and no gain on five other graphs. Reads from files need it to merge slices, so it stays |
+| Stop the garbage collector while the user builds | 1.4 s from 2.0 s, but it is the user's process, and we aren't called until the end |
+| Fuse diamonds, such as a result, two summaries of it and their sum | Not built. Storing and loading such results is a tenth of `heavy-tail`'s task time, but a task that changes its input must not affect its sibling. That needs a private copy, which can overfill a node that ran the tasks apart |
+
+## The last task
+
+Dask ends a `compute` with a task that joins the collection's parts. On a worker that needs the
+parts and the whole at once: a 122 MiB array failed with `TaskMemoryError` on 256 MiB nodes. The
+client now fetches the parts and runs that task itself, at the price of holding both for a moment.
+`client.compute` still joins on a worker, because its future must stand for one result.
 
 ## What Dask's optimiser hides
 

@@ -44,6 +44,40 @@ within a machine replaced the dear ones, but the counter does not tell them apar
   were 1.34 to 1.70 times farthest-next-use. We suspected eviction, but it was this: 1.08 to 1.22
   after `05a10e0`.
 
+## Running ahead of a reduction
+
+`(x - x.mean(axis=0)).std()` on 4.5 GiB needs one column of 230 MiB at a time, yet 16 nodes of
+256 MiB wrote 3.5 GiB and took twice as long as Dask with no memory limit. Each worker took a run
+of 37 roots, so 16 columns were open at once, and nothing stopped a worker whose column was held up
+from starting another. Matrix products and rechunks spilled for the same reason. Three rules now
+apply to results of at least a 64th of a worker's room, except that the first applies to any size:
+
+1. A run ends where its results that are still awaiting their users would fill a quarter of the
+   room. Results that are kept past the end of their group don't count, so `nightly` keeps its runs.
+2. The results of tasks that are sent ahead may take a sixth of the room. The inputs of a deep
+   window were being fetched into memory that other results had to leave.
+3. A full worker delays a task if a quarter of its room will be freed by earlier tasks alone. It
+   waits 0.3 s at most, and not at all for results that are made more slowly than 50 MB/s.
+
+Seconds and MiB written, one run each on a shared machine, while the rules were being built:
+
+| Rules | Anomaly | Matrix product, 8 by 8 blocks | `rechunk` |
+|---|---|---|---|
+| None | 3.67, 3,551 | 4.19, 3,961 | 3.04, 1,488 |
+| 1, with the product's new order | 1.66, 1,955 | 2.84, 2,915 | 2.88, 1,838 |
+| 1 and 2 | 1.26, 947 | 2.60, 1,297 | 2.60, 887 |
+| 1 and 3 | 1.17, 412 | 3.07, 1,854 | 3.43, 1,609 |
+| **All** | 1.27, 282 | 2.77, 656 | 2.72, 916 |
+| Dask, with no memory limit | 1.62 | 2.52 | |
+
+- Judging a run by its first task was a mistake: a small task at a lane's head took 47 large roots
+  with it. In the simulator that alone spilled 15% of the anomaly, and now none is.
+- Cutting every first run short, before any size is known, made `nightly --part-mib 8` copy 1,152
+  MiB instead of 888. Only results with a known, early last use now count.
+- Letting a delayed worker take the earliest task of another gave 2.2 and 2.6 s for the product,
+  against 2.5 and 3.0 s. It copied a fifth more and did nothing for the other jobs, so it was left
+  out. The product's slots are still idle for a third of the run.
+
 ## Results of several GB
 
 A result is copied once into shared memory, and fresh shared pages cost 0.8 s a GiB on one core.

@@ -12,6 +12,7 @@ from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from slackwater.graph.batch import GraphError, Handle
 
 ATOMS = frozenset({int, float, bool, complex, type(None)})
+INERT = ATOMS | {str, tuple, slice}  # as a task's arguments, these are never looked into
 TRANSPARENT = frozenset({Task, List, Tuple, Set, Dict})  # these only call `func` on `args`
 SUBGRAPH_ARGUMENTS = 3  # a fused task's graph, output key and input keys precede its inputs
 MEMO_ENTRIES = 4_096  # a memo keyed by identity starts afresh at this size
@@ -100,7 +101,9 @@ class Reader:
                 self.notable |= self._is_notable(node.func)
                 arguments = [*node.args, *node.kwargs.values()]
             for argument in arguments:
-                if type(argument) not in ATOMS:
+                if (kind := type(argument)) is TaskRef:
+                    found.append(argument.key)
+                elif kind not in INERT:
                     self.references(argument, found)
         elif kind is Alias:
             found.append(node.target)

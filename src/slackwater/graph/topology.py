@@ -12,7 +12,7 @@ from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from slackwater.graph import hazards
 from slackwater.graph.batch import GraphError, Handle, MissingKey
 from slackwater.graph.edges import Edges, Numbers, follow
-from slackwater.graph.nodes import ATOMS, MEMO_ENTRIES, Reader, modernise
+from slackwater.graph.nodes import INERT, MEMO_ENTRIES, Reader, modernise
 
 
 class Topology:
@@ -70,7 +70,7 @@ class Topology:
                         if (other := index.get(argument.key)) is None:
                             break
                         needed.append(other)
-                    elif kind not in ATOMS and kind is not str and id(argument) not in harmless:
+                    elif kind not in INERT and id(argument) not in harmless:
                         break
                 else:
                     counts.append(len(needed) - start)

@@ -188,15 +188,21 @@ def _dtype_code(dtype: Any) -> str | None:
     return dtype.str if plain and dtype.metadata is None and dtype.names is None else None
 
 
+class _Reduced:
+    """Pickles as a call."""
+
+    def __init__(self, *call: Any) -> None:
+        self._call = call
+
+    def __reduce__(self) -> Any:
+        return self._call
+
+
 @functools.lru_cache(maxsize=256)
 def _array_head(ndarray: Any, code: str, shape: tuple[int, ...]) -> memoryview:
     """Everything before a plain array's data, which depends only on its dtype and shape."""
-
-    class Template:
-        def __reduce__(self) -> Any:
-            return ndarray, (shape, code, pickle.PickleBuffer(_WRITABLE))
-
-    stream = pickle.dumps(Template(), 5, buffer_callback=lambda _: False)
+    template = _Reduced(ndarray, (shape, code, pickle.PickleBuffer(_WRITABLE)))
+    stream = pickle.dumps(template, 5, buffer_callback=lambda _: False)
     size = ndarray((), code).itemsize
     for length in shape:
         size *= length
