@@ -36,7 +36,8 @@ Microseconds for 1 MiB:
 
 A writable map would let a stray pointer in user code damage stored results, and needs a second
 map or `mprotect` for inputs. `pwrite` costs 15 µs more than the protected copy and is far faster
-on fresh pages, so results are written with it. The checksum adds 14 µs.
+on fresh pages, so results are written with it. The checksum adds 14 µs. Results of 64 MiB or more go
+another way: see [large-results.md](large-results.md).
 
 ## Hot Python objects
 
