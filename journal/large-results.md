@@ -35,7 +35,7 @@ given up. That is done only to an array that owns its data and has no other refe
 included. The range is writable only while it is filled, so stored results stay safe from user code.
 
 Allocating arrays in the arena would save the copy too. numpy's hook would then call Python for
-every array, however small, or need a compiler. It was not built: the copy is now a tenth of the job.
+every array, however small, or need a compiler. It was not built: the copy is now a seventh of the job.
 
 **No two results share a huge page.** The kernel can't split one while direct I/O holds any part
 of it, and a punch then frees nothing, which would break the cap. So the worker punches a range's
@@ -66,8 +66,8 @@ Seconds for 2 GiB on loopback, with the sender's and the receiver's CPU:
 | `write`, two streams in two pairs of processes | 0.39 | 0.74 | 0.39 |
 
 The sender's core is the limit, and one event loop served two receivers. Each large transfer now
-gets a thread, in turns of 50 ms. The first peers began work 1.3 to 1.5 s after the table was made,
-against 2.1. Several streams for one transfer were not built. Links between machines still encrypt
+gets a thread, in turns of 50 ms. The first peers began work 1.2 to 1.4 s after the table was made,
+against 1.8 to 2.2. Several streams for one transfer were not built. Links between machines still encrypt
 on the event loop. In three runs of the job, no worker's timer was more than 21 ms late.
 
 ## Small tasks
@@ -78,7 +78,7 @@ Of a `nightly` task's CPU in the task process, about 60% is its own code, 6% wri
 - **Waiting in `poll`.** A blocked `read` on a Unix socket is also woken when the peer takes what was
   sent. Without that, a task cost 688 to 752 µs against 733 to 779, and one tiny task's median was
   2.22 ms against 2.32, on clusters that took turns.
-- **Not fingerprinting quickly made arrays** (`b8c8520`) saved about 45 µs a task. But a shortage then
+- **Not fingerprinting quickly made arrays** (`b8c8520`) saved about 50 µs a task. But a shortage then
   runs a chain's earlier tasks twice, and the fault harness reported that, so it was taken out.
 
 ## Wrong guesses
