@@ -52,8 +52,10 @@ multiple of `dask.order`'s:
 | `nightly`, `storm` | 1.0 | 1.0 |
 
 The small matrix product lost because each block has 8 users, so detours made its partial products
-early. A task whose inputs all have 4 or more users is therefore no longer hurried; the table is
-from before that rule.
+early. The table is from before the cure. At first no task was hurried if its inputs all had 4 or
+more users, but `x.T @ x` of a tall array then kept all of `x`: 1.3 s and 2,900 MiB copied, against
+0.9 s and 600. Now such tasks are hurried unless the sums that they start would outnumber the
+blocks that they free.
 
 ## Fusion
 

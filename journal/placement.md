@@ -77,6 +77,8 @@ Seconds and MiB written, one run each on a shared machine, while the rules were 
 - Letting a delayed worker take the earliest task of another gave 2.2 and 2.6 s for the product,
   against 2.5 and 3.0 s. It copied a fifth more and did nothing for the other jobs, so it was left
   out. The product's slots are still idle for a third of the run.
+- Waiting has a price when one task in 37 sleeps for 0.4 s: 1.2-1.3 s, against 0.9-1.2 s with
+  spilling, on a fast disk. Row sums, cumulative sums and two passes over an array were no slower.
 
 ## Results of several GB
 

@@ -92,6 +92,14 @@ partitions queued on one worker, while the rest went on making roots. Dealing di
 did nothing by itself. Also letting any worker take a merge whose pieces are scattered cut the
 bytes written from 2.3 GiB to 1.5 GiB, and the time by a tenth to a quarter.
 
+[Pacing](placement.md#running-ahead-of-a-reduction) then halved what `rechunk` writes, to 0.7 GiB,
+and it takes 2.0-2.6 s beside Dask's 2.8-2.9 s. The disk no longer explains the rest: with 1 GiB
+nodes and no spilling it was no faster. Each of its 6,400 selectors holds a slot for about 1 ms,
+every byte is stored four times and sent twice, and 0.3-0.4 s pass before the first task. Twice
+Dask's speed would leave 1.4 s, of which the tasks' own work takes 1.0. Getting near that needs
+tasks with several results, so that pieces are stored once and have no selectors. Leaving room for
+a piece that is larger than the last saved a tenth of the selectors' time, and none of the job's.
+
 ## Wrong guesses
 
 - Returning and refilling the arena's pages was thought to explain `rechunk`'s system time. One

@@ -60,6 +60,7 @@ SHAPES = {
     "anomaly": lambda: [(X - X.mean(0)).std()],
     "stencil": lambda: [noise(800).map_overlap(np.negative, 1, boundary="none").sum()],
     "fold": fold,
+    "long product": lambda: [((tall := noise(400, 6)).T @ tall).sum()],
     "matrix product": lambda: [(noise(16, 16) @ noise(16, 16, seed=1)).sum()],
 }
 

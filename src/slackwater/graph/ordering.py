@@ -19,6 +19,7 @@ from slackwater.graph.fusion import WIDELY_SHARED
 
 DETOUR_TASKS = 12  # the most that is brought forward so that one result can be let go
 CROSSED_USES = 4  # a task whose inputs all have this many users is unlikely to free any
+ALIVE_A_SUM = 3  # parts of a reduction that are waiting at a time
 
 _NEW, _OPEN, _DONE = range(3)
 
@@ -100,11 +101,23 @@ def _worth_hurrying(edges: Edges, uses: NDArray[np.intp], inputs: NDArray[np.int
     # The user of a mean, say, lets go of the part that was waiting for it.
     narrow_inputs = edges.where(narrow).reversed().uses()
     frees = (narrow_inputs > 0) & (uses <= 1)
-    # Each with each, as in a matrix product: all the partial products would be made at once.
-    crosses = (narrow_inputs > 1) & (
-        edges.where(uses[edges.needed] < CROSSED_USES).reversed().uses() == 0
-    )
-    return edges.where((narrow | splits | frees[edges.owners]) & ~crosses[edges.owners])
+    worthwhile = narrow | splits | frees[edges.owners]
+    return edges.where(worthwhile & ~_crossing(edges, uses, narrow_inputs > 1)[edges.owners])
+
+
+def _crossing(edges: Edges, uses: NDArray[np.intp], joins: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Tasks that pair each with each, as in a matrix product, and would outnumber their inputs.
+
+    Hurrying them frees the inputs, but starts a sum for every pair. That pays in a long product
+    of a few blocks, such as `x.T @ x`, and not in a square one.
+    """
+
+    def all_have(least: float) -> NDArray[np.bool_]:
+        lesser = edges.where(uses[edges.needed] < least).reversed().uses()
+        return np.where(lesser, False, joins)
+
+    blocks = np.count_nonzero(edges.where(all_have(CROSSED_USES)[edges.owners]).uses())
+    return all_have(max(CROSSED_USES, (blocks / ALIVE_A_SUM) ** 0.5))
 
 
 def _depths(edges: Edges, waiting: array[int]) -> array[int]:
