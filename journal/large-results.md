@@ -70,6 +70,14 @@ gets a thread, in turns of 50 ms. The first peers began work 1.2 to 1.4 s after 
 against 1.8 to 2.2. Several streams for one transfer were not built. Links between machines still encrypt
 on the event loop. In three runs of the job, no worker's timer was more than 21 ms late.
 
+## Room for the result
+
+The table, the parts and the result twice over leave about 350 MiB of a 16 GB worker. Once the
+task was quick, other tasks were still running when it ended, and the result went straight to disk
+in three runs of four: 12.5 to 16.6 s against 4.5 to 9.2. If they had ended, their free heap could
+push the table out instead. So a result of over an eighth of the cap first shrinks idle processes,
+and waits for tasks that are younger than its trip to the disk would be long.
+
 ## Small tasks
 
 Of a `nightly` task's CPU in the task process, about 60% is its own code, 6% writing the result,

@@ -201,3 +201,17 @@ def test_views_of_one_array_are_each_charged_in_full(client):
     for worker in client._workers().values():
         assert worker["peak"] <= worker["memory_limit"]
     assert sum(worker["spilled"] for worker in client._workers().values()) > 0
+
+
+def test_a_huge_result_waits_for_short_tasks_rather_than_go_to_disk():
+    stage = Stage(0)
+    store = stage.add_worker("w0", memory_limit=16 * GB, slots=4).machine.store
+
+    def program(client):
+        parts = yield from workloads.persist(client, [client.task("part", size=6 * GB)])
+        whole = client.task("whole", parts, int(4.7 * GB), 1.0)
+        others = [client.task("other", seconds=0.15) for _ in range(100)]
+        yield from workloads.persist(client, [whole, *others])
+
+    stage.play(program)
+    assert store.spilled == 0

@@ -22,6 +22,7 @@ from slackwater.protocol.workers import Input
 
 LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early
 LEAST_GRANT = 2 * MIB
+DISK_ROUND_TRIP_RATE = 512 * MIB  # a second, to write a result and read it back
 
 
 class Admission:
@@ -205,6 +206,8 @@ class Admission:
         if short <= 0:
             slot.output = Copy(job.run.key, size, 0, offset=ledger.allocate(size))
             self._grant(slot, process.Granted(slot.allowance, offset=slot.output.offset))
+        elif could_fit and size > ledger.usable // 8 and self._await_other_slots(size, short):
+            self.blocked = True
         elif could_fit and self._store.evict(short) and self._store.leaving:
             self.blocked = whole_pages(size) > ledger.available
         elif whole_pages(size) <= ledger.available:
@@ -214,6 +217,19 @@ class Admission:
             self._grant(slot, process.Granted(slot.allowance, offset=offset, to_disk=True))
         else:
             self._abort(slot, job, Cause.MEMORY)
+
+    def _await_other_slots(self, size: int, short: int) -> bool:
+        """False unless they may give back enough sooner than the disk could take a result."""
+        slots, since = self._slots, self._store.now - size / DISK_ROUND_TRIP_RATE
+        young = [each for each in slots.all if each.job and not each.need and each.started > since]
+        resting = [each for each in slots.all if not (each.job or each.shrunk or each.retired)]
+        scratch = sum(each.allowance - each.base for each in young)
+        if scratch + sum(each.usage.reusable for each in resting) < short:
+            return False
+        for each in resting:
+            if each.phase is Phase.IDLE:
+                slots.shrink(each)
+        return True
 
     def _feed_inputs(self, slot: Slot, job: Job, need: process.NeedInputs) -> bool:
         """False while the inputs are on their way."""
