@@ -9,6 +9,7 @@ from random import Random
 from typing import Any
 
 import cloudpickle
+import dask.array
 from dask.local import get_sync
 from dask.task_spec import Task, TaskRef
 
@@ -17,6 +18,7 @@ from slackwater import Client, Future, as_completed, wait
 from slackwater.bench.kernels import Words, join, noise, scramble, summary, total
 from slackwater.bench.workload import Size, digest
 from slackwater.bench.workloads.graphs import GraphBuilder, GraphWorkload, Nightly, Storm
+from slackwater.core.scheduler.chores import TASKS_AT_ONCE
 from slackwater.limits import KIB, MIB
 
 cloudpickle.register_pickle_by_value(kernels)
@@ -199,6 +201,62 @@ def seen_fit(job: Job) -> Answer:
     return _fit(job, look_early=True)
 
 
+def large_results(job: Job) -> Answer:
+    """Keeps more than fits, in results that get huge pages and threads, between small ones."""
+    mibs = [job.random.choice((1, 30, 64, 70, 100, 140, 200, 270)) for _ in range(9 * job.nodes)]
+    sizes = [mib * MIB + job.random.randrange(2 * MIB) for mib in mibs]
+
+    def build(graph: TracedGraph) -> TaskRef:
+        parts = [graph.add("part", i, noise, size, job.seed, i) for i, size in enumerate(sizes)]
+        sums = [graph.add("before", i, kernels.checksum, part) for i, part in enumerate(parts)]
+        barrier = graph.add("barrier", 0, total, *sums)
+        for index, part in enumerate(parts):
+            stirred = graph.add("stirred", index, kernels.stir, part, barrier)
+            split = graph.add("halves", index, kernels.halves, stirred)
+            for name, each in (("after", stirred), ("left", split), ("right", split)):
+                sums.append(graph.add(name, index, kernels.checksum, each))
+        return graph.add("answer", 0, total, *sums)
+
+    return _digest(job.run(build, 0.002)), lambda: _digest(job.run_alone(build))
+
+
+def large_copies(job: Job) -> Answer:
+    """Large results that travel to every node and to the client, and are let go on the way."""
+    sizes = [job.random.randrange(33 * MIB, 280 * MIB) for _ in range(3)]
+    parts = [job.submit(noise, size, job.seed) for size in sizes]
+    job.client.replicate(parts[:1], n=job.nodes)
+    pairs = [job.submit(kernels.checksum, parts[i - 1], parts[i]) for i in range(len(parts))]
+    found = _digest(kernels.checksum(parts[-1].result()), *job.client.gather(pairs))
+
+    def reference() -> str:
+        parts = [noise(size, job.seed) for size in sizes]
+        pairs = [kernels.checksum(parts[i - 1], parts[i]) for i in range(len(parts))]
+        return _digest(kernels.checksum(parts[-1]), *pairs)
+
+    return found, reference
+
+
+def crowd(job: Job) -> Answer:
+    """One result wakes several slices of tasks, whose results are then all let go at once."""
+    count = job.random.randint(2 * TASKS_AT_ONCE, 3 * TASKS_AT_ONCE)
+
+    def build(graph: TracedGraph) -> TaskRef:
+        hub = graph.add("hub", 0, noise, 8 * KIB, job.seed)
+        spokes = [graph.add("spoke", i, kernels.spoke, hub, i) for i in range(count)]
+        return graph.add("rim", 0, total, *spokes)
+
+    return _digest(job.run(build, 0)), lambda: _digest(job.run_alone(build))
+
+
+def collection(job: Job) -> Answer:
+    """An array whose parts the client joins."""
+    words = dask.array.arange(job.random.randint(1, 4) * MIB, chunks=96 * KIB, dtype="uint64")
+    array = (words + job.seed).map_blocks(scramble).cumsum(0)
+    found = _digest(array.compute(scheduler=job.client.get))
+    return found, lambda: _digest(array.compute(scheduler="sync"))
+
+
 Kind = Callable[[Job], Answer]
 HEAVY: list[Kind] = [nightly, nightly, nightly, storm]
 LIGHT: list[Kind] = [chain, objects, held_objects, futures, scattered, fit, fit, seen_fit]
+LARGE: list[list[Kind]] = [[large_results], [large_copies], [crowd, crowd, collection, fit]]

@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+from xxhash import xxh3_64_intdigest
+
 from slackwater.bench import kernels
 from slackwater.bench.kernels import Words
 
@@ -25,6 +27,28 @@ def traced(name: str, pace: float, function: Callable[..., T], *arguments: Any) 
 
 def mix(part: Words, other: Words) -> Words:
     return kernels.scramble(part + other)
+
+
+def stir(part: Words, statistics: Words) -> Words:
+    """Needs no memory but its result's."""
+    product: Words = part * (statistics[0] | 1)
+    return product
+
+
+def halves(part: Words) -> tuple[Words, Words]:
+    """Two views of one new array."""
+    whole = ~part
+    return whole[: len(whole) // 2], whole[len(whole) // 4 :]
+
+
+def spoke(hub: Words, index: int) -> Words:
+    return kernels.scramble(kernels.summary(hub) + index)
+
+
+def checksum(*values: Words | tuple[Words, ...]) -> Words:
+    """Unlike a summary, it also depends on where each word is."""
+    parts = [part for each in values for part in (each if isinstance(each, tuple) else [each])]
+    return kernels.noise(512, *(xxh3_64_intdigest(part.data) for part in parts))
 
 
 def text(seed: int, index: int) -> str:

@@ -37,6 +37,7 @@ class Load(msgspec.Struct):
     seed: int
     nodes: int
     oversized: bool = False  # start with a job that can't fit, then run only light ones
+    large: bool = False
 
 
 class TooFewCopies(Exception):
@@ -95,6 +96,8 @@ class Loader:
         load = self._load
         random = Random(f"{load.seed}-{index}")
         kinds = jobs.HEAVY if index == 0 and not load.oversized else jobs.LIGHT
+        if load.large and not load.oversized:
+            kinds = jobs.LARGE[index]
         for number in count():
             job = Job(client, f"c{index}j{number}", random.getrandbits(31), load.nodes)
             self._attempt(random.choice(kinds), job)

@@ -11,6 +11,8 @@ SCHEDULER = "scheduler"
 CLIENTS = ("c0", "c1", "c2")
 FAULT_SECONDS = 6.0  # in which faults begin
 MOST_TASK_KILLS = 2  # a third crash of one task may be blamed on it
+FIRST_LARGE_SEED = 1_000_000  # from here on, nodes, results and graphs are large
+LARGE_CAPS = (1024, 1280, 1536)
 
 # Some promises show only when their fault comes alone. Other seeds are "mixed".
 PROFILE_PERIOD = 20
@@ -82,11 +84,16 @@ class Plan:
     nodes: list[NodePlan]
     faults: list[Fault]
 
+    @property
+    def large(self) -> bool:
+        return self.seed >= FIRST_LARGE_SEED
+
 
 def make_plan(seed: int) -> Plan:
     random = Random(seed)
     profile = PROFILES.get(seed % PROFILE_PERIOD, "mixed")
-    nodes = _nodes(random, profile)
+    large = seed >= FIRST_LARGE_SEED and profile != "full"
+    nodes = _large_nodes(random) if large else _nodes(random, profile)
     kinds = {
         "mixed": random.choices(list(MIXED), list(MIXED.values()), k=random.randint(4, 8)),
         "restart": ["restart", "restart", "stall"],
@@ -110,6 +117,13 @@ def _nodes(random: Random, profile: str) -> list[NodePlan]:
         host = f"127.0.0.{2 + index % machines}"
         nodes.append(NodePlan(f"w{index}", host, cap * MIB, slots, 8 * MIB if cramped else 0))
     return nodes
+
+
+def _large_nodes(random: Random) -> list[NodePlan]:
+    return [
+        NodePlan(f"w{index}", f"127.0.0.{2 + index % 2}", cap * MIB, random.randint(1, 2))
+        for index, cap in enumerate(random.choices(LARGE_CAPS, k=3))
+    ]
 
 
 def _fault(random: Random, kind: str, nodes: list[NodePlan]) -> Fault:

@@ -114,7 +114,7 @@ async def _load_and_inject(cluster: Cluster) -> bool:
     """False if the clients did not finish."""
     record, plan = cluster.record, cluster.record.plan
     addresses = [await cluster.network.gate(name) for name in CLIENTS]
-    load = Load(addresses, plan.seed, len(plan.nodes), oversized=plan.profile == "full")
+    load = Load(addresses, plan.seed, len(plan.nodes), plan.profile == "full", plan.large)
     clients = await cluster.launcher.start(
         "clients", "faults.load", msgspec.json.encode(load).decode()
     )
