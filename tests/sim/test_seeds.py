@@ -8,7 +8,7 @@ from slackwater.sim import chaos
 from slackwater.sim.__main__ import main
 
 
-@pytest.mark.parametrize("first", range(0, 100, 20))
+@pytest.mark.parametrize("first", [*range(0, 100, 20), chaos.FIRST_THIN_SEED])
 def test_random_clusters_keep_their_promises(first):
     finished = faults = 0
     for seed in range(first, first + 20):

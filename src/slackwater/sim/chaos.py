@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
+from contextlib import ExitStack
 from itertools import islice
 from random import Random
+from unittest.mock import patch
 
 from slackwater.core.replicas.interface import (
     Add,
@@ -16,6 +18,7 @@ from slackwater.core.replicas.interface import (
     Suggestion,
     View,
 )
+from slackwater.core.scheduler import chores, keymap, lifecycle, turns
 from slackwater.limits import MIB
 from slackwater.protocol.clients import Unpublish
 from slackwater.settings import SchedulerSettings
@@ -25,6 +28,7 @@ from slackwater.sim.graphs import RandomUser, between
 from slackwater.sim.world import Pace, World, default_policies
 
 MEDDLING_SECONDS = 30.0
+FIRST_THIN_SEED = 1_000_000  # from here on, small graphs take many of the scheduler's slices
 FAULT_KINDS = 15
 RECOMPUTING_KINDS = [0, 2, 5, 6, 7, 9, 14]  # those after which two generations may meet
 
@@ -82,14 +86,32 @@ def build(seed: int) -> World:
     for _ in range(40 if gale else 0):
         kind, seconds = random.choice(kinds), between(random, 0.3, 4)
         world.after(random.uniform(0, 15), _strike, world, random, kind, seconds)
+    if seed >= FIRST_THIN_SEED:
+        world.behind = random.choice([0.0, 0.5, 1.0])
     return world
 
 
 def run(world: World) -> None:
-    world.run(within=3000.0)
-    world.add_client(_tidy_up)
-    world.run()
-    world.settle(within=300.0)
+    with _thin_slices(world.seed) if world.seed >= FIRST_THIN_SEED else ExitStack():
+        world.run(within=3000.0)
+        world.add_client(_tidy_up)
+        world.run()
+        world.settle(within=300.0)
+
+
+def _thin_slices(seed: int) -> ExitStack:
+    """So that faults and other users' events fall in the middle of a cascade."""
+    random, patches = Random(f"slices {seed}"), ExitStack()
+    for module, name, values in (
+        (chores, "TASKS_AT_ONCE", [1, 2, 3, 8]),
+        (chores, "INPUTS_AT_ONCE", [1, 2, 5, 30]),
+        (keymap, "PAGE_BITS", [0, 1, 3]),
+        (lifecycle, "CROWD", [0, 2, 30]),
+        (turns, "WORKERS_AT_ONCE", [1, 2, 128]),
+        (turns, "WORKERS_WHEN_BEHIND", [1, 2]),
+    ):
+        patches.enter_context(patch.object(module, name, random.choice(values)))
+    return patches
 
 
 def _tidy_up(client: Client) -> Wait[None]:

@@ -108,8 +108,8 @@ class Scheduler(Process):
             transfer.sent(self, False)
 
     def _step(self) -> None:
-        machine = self.machine
-        machine.advance()
+        machine, behind = self.machine, self.world.behind
+        machine.advance(behind=behind > 0 and self.world.random.random() < behind)
         self.world.journal.recent.extend(machine.history.recent)
         machine.history.recent.clear()
         for peer, mail in machine.take_mail():

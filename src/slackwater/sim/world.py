@@ -75,6 +75,7 @@ class World:
         disk_rate: float = 500e6,
         link_rate: float = 1.25e9,
     ) -> None:
+        self.seed = seed
         self.random = Random(seed)
         self.settings = settings or SchedulerSettings()
         self.pace = pace or Pace()
@@ -90,6 +91,7 @@ class World:
         self.faults = 0  # while there has been none, no finished task may run again
         self.short_of_room = False  # a disk was full or limited, so NO_ROOM is a fair failure
         self.rehire_after: float | None = None  # seconds until a retired worker is started again
+        self.behind = 0.0  # the share of its turns in which the scheduler has reports waiting
         self._rates = disk_rate, link_rate
         self.scheduler = Scheduler(self)
 
