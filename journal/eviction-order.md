@@ -8,11 +8,14 @@ in every pass. But the alternative must not cling to data that its owner has sto
   `benchmarks/tradeoffs.py eviction` runs both sides.
 - **First hints**, at `5bab877`. Evict the newest result instead of the oldest if its next use is
   later, unless the oldest has been idle for 30 s. Keys run in rising order, so a key is a hint.
-- **Hints**, today. The same, but the oldest is stale once a result last used *after* it has had to
+- **Hints**. The same, but the oldest is stale once a result last used *after* it has had to
   be read back. The 30 s stretches to twice the gap between such uses, and does not apply to a
   result with a known use.
 
-All figures are from before results were written ahead of need.
+The figures below are from before results were written ahead of need, and before
+[hints were extended](writing-less.md) to prefer what is on disk already and what is needed last.
+With both, the four rows of the first table are 1,728 / 10,176, 1,728 / 7,396, 3,840 / 1,872 and
+2,324 / 1,940.
 
 ## Simulated
 

@@ -89,6 +89,13 @@ Of a `nightly` task's CPU in the task process, about 60% is its own code, 6% wri
 - **Not fingerprinting quickly made arrays** (`b8c8520`) saved about 50 µs a task. But a shortage then
   runs a chain's earlier tasks twice, and the fault harness reported that, so it was taken out.
 
+With 52 nodes on 26 cores, `nightly --keep-mib 96` spent 36% of the nodes' CPU in numpy's own loops
+and 26% in worker processes. The same functions in a bare loop took a quarter of the cluster's CPU.
+Most of the rest is interpreter time with caches emptied by each task's megabytes. Gathering
+reports for 15 ms instead of 3 saved about 4%, and would delay small jobs. Sending a process its
+next task before the last has ended might save a fifth. It was not built, because a second
+reservation that can't be taken back would undo the rule that keeps admission free of deadlock.
+
 ## Wrong guesses
 
 - `sendfile` would spare the sender a copy. It cost both ends more.

@@ -36,14 +36,13 @@ delays trimming the spill file, so the two are not separated.
 - Idle workers punched their spill files at once. One timeline ended with two workers stuck for
   2.7 s, which we put down to that, since a punch locks the file that peers were reading.
 
-## What it costs
+## What it cost
 
 - Repeated scans read back 1,048 MiB in one scenario, where they read 840 without it (plain LRU
-  reads 2,080). The figures in [eviction-order.md](eviction-order.md) predate it.
-- After the two fixes above, on another machine, the 8 MiB job took 23.0 and 24.2 s against 24.6 to
-  25.3 for `first-cluster`. We have not found out whether the fixes or the machine took back part
-  of the gain.
-- With 100 MiB/s disks it gains nothing (185.0 s, against 184.8 with policies off), since the disk
+  reads 2,080), until [eviction was changed](writing-less.md) to keep one set of parts on disk.
+- After the two fixes above, on another machine, the 8 MiB job took 23.0 and 24.2 s, and we
+  suspected them. It was that machine's disk: on a third, the same code took 22.0, 22.5 and 24.0 s.
+- With 100 MiB/s disks it gained nothing (185.0 s, against 184.8 with policies off), since the disk
   is busy throughout either way.
 
 ## A wrong guess
