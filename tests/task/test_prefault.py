@@ -58,3 +58,19 @@ def test_a_task_sees_no_thread_and_gets_its_answer(worker):
 
     worker.most = GIB
     assert worker.run(task, grant=600 * MIB) == (20 * MIB * (40 * MIB - 1), 1)
+
+
+def test_a_task_with_a_child_process_gets_only_the_pages_that_it_touches(worker):
+    def task():
+        import subprocess
+        import time
+
+        subprocess.run(["true"], check=True)
+        block = np.zeros(SIZE, np.uint8)
+        block[: 32 * MIB] = 1
+        time.sleep(10 * prefault.LOOK_SECONDS)
+        middle = block.ctypes.data + SIZE // 2
+        return pages.is_present(middle - middle % mmap.PAGESIZE, mmap.PAGESIZE)
+
+    worker.most = GIB
+    assert not worker.run(task, grant=600 * MIB)

@@ -51,7 +51,7 @@ class Hooks:
         self.import_failed = False  # for want of memory, so a library may be half set up
         self.in_step = False
         self.thread_starved = False  # during the latest step
-        self._unguarded = False
+        self.unguarded = False
         self._main_thread = threading.get_ident()
         self._allowance = allowance
         self._watch = watch
@@ -95,7 +95,7 @@ class Hooks:
 
     def begin_task(self) -> None:
         self.import_seconds = 0.0
-        self._unguarded = self._refused = False
+        self.unguarded = self._refused = False
         self._scratch = 0
 
     def _on_thread_error(self, details: threading.ExceptHookArgs) -> None:
@@ -115,8 +115,8 @@ class Hooks:
             raise MemoryError("a thread that the task started ran out of memory")
 
     def _announce_unguarded(self) -> None:
-        if not self._unguarded:
-            self._unguarded = True
+        if not self.unguarded:
+            self.unguarded = True
             self._allowance.grow(0, unguarded=True)
 
     def _spawn(self, start: Callable[..., int], /, *args: Any, **kwargs: Any) -> int:

@@ -30,9 +30,9 @@ _ANONYMOUS = b" rw-p 00000000 00:00 0 \n"
 class Prefaulter:
     """Touches only memory that is already charged to the task, and changes none of it."""
 
-    def __init__(self, allowance: Allowance, in_step: Callable[[], bool]) -> None:
+    def __init__(self, allowance: Allowance, may_touch: Callable[[], bool]) -> None:
         self._allowance = allowance
-        self._in_step = in_step
+        self._may_touch = may_touch
         self._threads = min(len(os.sched_getaffinity(0)) - 1, MOST_THREADS)
         self._started = False
 
@@ -45,7 +45,7 @@ class Prefaulter:
         touched = 0
         while True:
             time.sleep(LOOK_SECONDS)
-            if self._in_step():
+            if self._may_touch():
                 with contextlib.suppress(MemoryError, OSError):
                     before, (charged, touched) = touched, self._allowance.glance()
                     if touched > before and self._allowance.bytes - charged > LEAST_HEADROOM:
@@ -72,7 +72,7 @@ class Prefaulter:
             try:
                 for at in pieces:
                     freed = self._allowance.glance()[0] < charged - LEAST_BYTES // 2
-                    if freed or not self._in_step():
+                    if freed or not self._may_touch():
                         return
                     pages.populate(at, PIECE_BYTES)
             finally:

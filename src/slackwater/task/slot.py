@@ -33,7 +33,8 @@ class Slot:
         allowance, watch = Allowance(self._link), ShortageWatch()
         hooks = Hooks(allowance, watch)
         self._kit = Equipment(allowance, watch, hooks, inputs, arena, address, spill_file)
-        self._prefaulter = Prefaulter(allowance, lambda: hooks.in_step)
+        # An unguarded task's children may be using what it is charged for and has not touched.
+        self._prefaulter = Prefaulter(allowance, lambda: hooks.in_step and not hooks.unguarded)
 
     def serve(self) -> NoReturn:
         kit = self._kit
