@@ -44,8 +44,7 @@ CLIENT_SILENCE_PINGS = 15
 ACK_SECONDS = 0.005  # for which changes are gathered into one write
 RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
 HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as it took
-TURN_SECONDS = 0.01  # of deciding, after which sockets and timers have theirs
-REPORTS_AT_ONCE = 256
+READING_SECONDS = 0.008  # of workers' reports, in one turn of the loop
 FEW_TASKS = 20_000  # with which a full garbage collection is quick
 MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
 LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error"})
@@ -242,29 +241,23 @@ class Scheduler:
         """Reads and answers a few workers at a time, so that no turn of the loop is long."""
         machine, unread = self._machine, self._unread
         self._awake = False
-        deadline = self._now() + TURN_SECONDS
-        while True:
-            reports = 0
-            while unread and reports < REPORTS_AT_ONCE:
-                reports += self._read(unread.popitem(last=False)[0])
-            machine.advance(behind=bool(unread))
-            self._post()
-            if not (more := bool(unread) or machine.busy) or (now := self._now()) > deadline:
+        deadline = time.monotonic() + READING_SECONDS
+        while unread:
+            self._read(unread.popitem(last=False)[0])
+            if time.monotonic() > deadline:
                 break
-            machine.cluster.now = now
+        machine.advance(behind=bool(unread))
+        self._post()
         if machine.history.urgent:
             self._record()
         elif machine.history.awaited and self._recording is None:
             self._recording = self._loop.call_later(ACK_SECONDS, self._record)
-        if more:
+        if unread or machine.busy:
             self._wake()
 
-    def _read(self, worker: Worker) -> int:
-        reports = 1
+    def _read(self, worker: Worker) -> None:
         for messages in self._channels[worker].frames(_FROM_WORKER):
             self._machine.worker_said(worker, messages)
-            reports += len(messages)
-        return reports
 
     def _backlog(self) -> float:
         """For how long some worker has waited, to be heard or to be given work."""
