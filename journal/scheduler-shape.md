@@ -46,6 +46,7 @@ in frames, and the changes that helped were those that sent fewer. On a busy mac
 [docs/benchmarks.md](../docs/benchmarks.md) has the figures from a quiet machine. The next step
 would be to move sockets and TLS to helper processes, each merging a few hundred workers into one
 link. We did not build it, because the real 1,000-node night already ran within its target.
+[scheduler-stalls.md](scheduler-stalls.md) has what was done instead.
 
 ## What failed
 
