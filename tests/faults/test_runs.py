@@ -3,6 +3,7 @@ import sys
 
 import pytest
 
+from faults import jobs
 from faults.checks import judge
 from faults.load import Load, Loader
 from faults.plan import MIXED, make_plan
@@ -44,3 +45,9 @@ def test_seeds_repeat_and_cover_every_fault():
     plans = [make_plan(seed) for seed in range(200)]
     assert plans == [make_plan(seed) for seed in range(200)]
     assert set(MIXED) <= {fault.kind for plan in plans for fault in plan.faults}
+
+
+@pytest.mark.parametrize("kind", [jobs.crowd, jobs.collection])
+def test_the_light_jobs_of_large_seeds_agree_with_their_references(client, kind):
+    found, reference = kind(jobs.Job(client, "job", 1, 2))
+    assert found == reference()
