@@ -39,7 +39,9 @@ to 204 MiB written a node, one run each.
   took 48.0 s against 45.9, and a burst has no room left.
 - Forecasting with all of the room, not 80%, helped a job that nearly fits (11.3 s against 12.9)
   and hurt `nightly` (24.8 against 22.4).
-- Never writing for the sake of a prefetch changed nothing.
+- Never writing for the sake of a prefetch changed nothing. Nor did sparing results that are needed
+  sooner, even with 24 MiB parts, where one step's inputs, grant and result nearly fill a node. That
+  case still churns: of 480 MiB kept, real workers wrote 780 and read 700 (884 and 556 before).
 - A write made ahead stayed in memory even when a task was counting on it, so a task could wait
   for every pending write. A new scenario for stalling disks found that.
 - Finishing a write counted as a use, which made neighbouring parts look stale.
