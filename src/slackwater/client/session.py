@@ -46,7 +46,7 @@ from slackwater.serialization import Serialized
 WINDOW_BYTES = 32 * MIB  # a thread that would leave more than this unacknowledged waits
 FRAME_BYTES = 512 * KIB  # a frame takes no further message past this
 MAX_MESSAGE_BYTES = MAX_FRAME_BYTES - 8 * MIB
-KEYS_PER_MESSAGE = 100_000
+KEYS_PER_MESSAGE = 20_000
 KEY_BYTES = 9
 UPLOADS_AT_ONCE = 64  # messages whose literals are Put together, so that disk syncs are shared
 UNNUMBERED = 0

@@ -41,7 +41,7 @@ class Channel(asyncio.BufferedProtocol):
     """
 
     _transport: asyncio.Transport
-    _descriptor: int
+    descriptor: int
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -112,7 +112,7 @@ class Channel(asyncio.BufferedProtocol):
         # uvloop holds a view until a turn of the loop after an abort, so it only gets copies.
         if self._tls is None:
             try:
-                return os.write(self._descriptor, data[start : start + _DIRECT_BYTES])
+                return os.write(self.descriptor, data[start : start + _DIRECT_BYTES])
             except BlockingIOError:
                 pass
         piece = bytes(data[start : start + _COPIED_BYTES])
@@ -135,7 +135,7 @@ class Channel(asyncio.BufferedProtocol):
     def _unacknowledged(self) -> int:
         # The kernel's queue counts: on a slow link it takes seconds to make room for a write.
         try:
-            queued = fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, bytes(_HEADER))
+            queued = fcntl.ioctl(self.descriptor, termios.TIOCOUTQ, bytes(_HEADER))
         except OSError:
             return 0
         return self.unsent + int.from_bytes(queued, "little")
@@ -335,7 +335,7 @@ class Channel(asyncio.BufferedProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)  # uvloop sets TCP_NODELAY
         self._transport.set_write_buffer_limits(0)  # `resume_writing` then means "all is sent"
-        self._descriptor = transport.get_extra_info("socket").fileno()
+        self.descriptor = transport.get_extra_info("socket").fileno()
         self.peer_host = _host_of(transport.get_extra_info("peername"))
         self.local_host = _host_of(transport.get_extra_info("sockname"))
 

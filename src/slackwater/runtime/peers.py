@@ -106,7 +106,7 @@ class Peers:
         """Within a machine the sender's core is the limit, so each large transfer gets its own."""
         while len(view) > THREADED_BYTES and not channel.encrypted:
             await channel.send_bytes(view[:PAGE])  # the channel still finds stalls and closes
-            link = socket.socket(fileno=os.dup(channel._descriptor))
+            link = socket.socket(fileno=os.dup(channel.descriptor))
             sent = await asyncio.wrap_future(self._senders.submit(_send_briefly, link, view[PAGE:]))
             view = view[PAGE + sent :]
         await channel.send_bytes(view)

@@ -67,8 +67,8 @@ class MeasuredWorker(Worker):
             costs.waiting_for_memory += for_memory * elapsed
             costs.waiting_for_input += for_input * elapsed
         if now - self._ticked > CALM_TICK_SECONDS and not machine.health.paused:
-            machine.store.now = self._ticked = now
-            machine.tick()
+            self._ticked = now
+            super().perform(machine.tick, ())  # whole, as it may end the process that now speaks
         super().perform(action, arguments)
         self._slots_by_state = self._classify_slots()
         if not self._timed and (machine.admission.blocked or machine.health.paused):

@@ -32,7 +32,6 @@ HOT_USES = 48  # a result is hot when this many tasks want it at once
 WIDELY_HELD = 8
 NEGLIGIBLE = 16 * KIB  # of input: not worth waiting for a particular worker
 LANE_INPUT = 256 * KIB  # smaller hot inputs don't get a lane of their own
-MOST_OUT = 8_000  # tasks sent ahead in all, which bounds what one turn of the scheduler can bring
 FILLING = 0.6  # the load past which growing work moves to an emptier, idle worker
 
 
@@ -280,7 +279,6 @@ class Placement:
 
     def _fill(self, worker: Worker, ahead: bool) -> None:
         assigned, backlog, pacing = worker.assigned, worker.backlog, self.pacing
-        deepest = max(MOST_OUT // self._cluster.slots, 3)
         while ahead or len(assigned) < worker.slots:
             session = self._next_session(worker)
             if session is None:
@@ -288,7 +286,7 @@ class Placement:
                 return
             orders = backlog[session]
             if (task := self.queued_at(orders[0], worker)) is not None:
-                if len(assigned) >= worker.slots * min(task.group.depth, deepest):
+                if len(assigned) >= worker.slots * task.group.depth:
                     return
                 if pacing.applies(task, worker):
                     if pacing.overfills_window(task, worker):
