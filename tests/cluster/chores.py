@@ -106,6 +106,11 @@ def in_a_subprocess(mib):
     return int(subprocess.run([sys.executable, "-c", code], capture_output=True, check=True).stdout)
 
 
+def make_after_a_subprocess(mib):
+    in_a_subprocess(0)
+    return make("bytes", mib)
+
+
 def in_a_pool(method, mib, processes=2):
     import multiprocessing
 

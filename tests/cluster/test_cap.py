@@ -151,3 +151,9 @@ def test_small_inputs_that_fit_only_from_disk_are_read_right():
         checks = rig.client.submit(chores.are_blocks, parts)
         assert checks.result() == 1_000
         eventually(lambda: rig.workers()["0"]["spilled"] >= 1_000 * 40_000, 5)  # by heartbeat
+
+
+def test_a_task_that_ran_a_program_can_store_a_large_result():
+    with Rig(1, cap=512 * MIB) as rig:
+        made = rig.on("0", chores.make_after_a_subprocess, 100)
+        assert rig.on("0", chores.digest, made).result() == chores.digest(chores.make("bytes", 100))

@@ -112,7 +112,9 @@ class WorkerMachine:
             case process.NeedOutput():
                 slot.need = message
                 self.slots.drop_output(slot)
-                self.slots.allow(slot, min(slot.allowance, message.usage.resident + LEAST_GRANT))
+                if not slot.unguarded:  # or the watchdog would find it too close to its limit
+                    held = message.usage.resident + LEAST_GRANT
+                    self.slots.allow(slot, min(slot.allowance, held))
             case process.NeedInputs():
                 slot.need = message
                 self.slots.unpin(slot)
