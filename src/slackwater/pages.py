@@ -79,6 +79,11 @@ def remove_pages(address: int, size: int) -> None:
     checked(libc.madvise(address, size, mmap.MADV_REMOVE))
 
 
+def unmap_pages(address: int, size: int) -> None:
+    """Takes shared memory out of this process's count. It stays readable, and keeps its bytes."""
+    checked(libc.madvise(address, size, mmap.MADV_DONTNEED))
+
+
 def discard_pages(address: int, size: int) -> None:
     """Gives most of a range of private memory back to the system."""
     if huge := huge_pages_in(address, size):

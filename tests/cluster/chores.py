@@ -128,6 +128,19 @@ def in_shared_memory(mib):
         return shared.tell() // MIB
 
 
+def in_shared_and_private_memory(mib):
+    import mmap
+
+    with mmap.mmap(-1, mib * MIB) as shared:
+        time.sleep(0.05)
+        private = b"1" * (mib * MIB)
+        for _ in range(mib):
+            shared.write(b"\1" * MIB)
+            time.sleep(0.001)
+        time.sleep(0.2)
+        return len(private)
+
+
 def in_threads(count, mib):
     from concurrent.futures import ThreadPoolExecutor
 

@@ -157,3 +157,11 @@ def test_a_task_that_ran_a_program_can_store_a_large_result():
     with Rig(1, cap=512 * MIB) as rig:
         made = rig.on("0", chores.make_after_a_subprocess, 100)
         assert rig.on("0", chores.digest, made).result() == chores.digest(chores.make("bytes", 100))
+
+
+def test_results_that_leave_memory_hide_none_of_a_tasks_shared_memory():
+    with Rig(1, cap=640 * MIB) as rig:
+        kept = [rig.on("0", chores.make, "bytes", 64 + index) for index in range(6)]
+        wait(kept)
+        with pytest.raises(TaskMemoryError):
+            rig.on("0", chores.in_shared_and_private_memory, 350).result()

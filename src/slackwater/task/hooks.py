@@ -46,7 +46,9 @@ _SPAWNERS = (
 
 
 class Hooks:
-    def __init__(self, allowance: Allowance, watch: ShortageWatch) -> None:
+    def __init__(
+        self, allowance: Allowance, watch: ShortageWatch, unmap_arena: Callable[[], None]
+    ) -> None:
         self.import_seconds = 0.0
         self.import_failed = False  # for want of memory, so a library may be half set up
         self.in_step = False
@@ -55,6 +57,7 @@ class Hooks:
         self._main_thread = threading.get_ident()
         self._allowance = allowance
         self._watch = watch
+        self._unmap_arena = unmap_arena
         self._scratch = 0  # the running task's headroom before its first import
         self._refused = False
         self._new_extension = False
@@ -117,6 +120,8 @@ class Hooks:
     def _announce_unguarded(self) -> None:
         if not self.unguarded:
             self.unguarded = True
+            # The watchdog counts mapped pages, so old results that left would hide new memory.
+            self._unmap_arena()
             self._allowance.grow(0, unguarded=True)
 
     def _spawn(self, start: Callable[..., int], /, *args: Any, **kwargs: Any) -> int:

@@ -7,7 +7,7 @@ import mmap
 import time
 from typing import NoReturn
 
-from slackwater.pages import map_shared
+from slackwater.pages import map_shared, unmap_pages
 from slackwater.protocol.base import Failure
 from slackwater.protocol.slots import Execute, Idle, Raised, Result, Shrink
 from slackwater.task.allowance import Allowance
@@ -31,7 +31,7 @@ class Slot:
         address = map_shared(arena, arena_bytes, mmap.PROT_READ)
         inputs = Inputs(address, arena_bytes, spill_file)
         allowance, watch = Allowance(self._link), ShortageWatch()
-        hooks = Hooks(allowance, watch)
+        hooks = Hooks(allowance, watch, lambda: unmap_pages(address, arena_bytes))
         self._kit = Equipment(allowance, watch, hooks, inputs, arena, address, spill_file)
         # An unguarded task's children may be using what it is charged for and has not touched.
         self._prefaulter = Prefaulter(allowance, lambda: hooks.in_step and not hooks.unguarded)
