@@ -70,6 +70,7 @@ class SchedulerMachine:
         self.questions = Questions(cluster, lifecycle, members, self.intake, manager, self.orders)
         self._asked: list[tuple[Session, int, Order]] = []
         self._cycled = self._pursued = now
+        self._catching_up = False
         cluster.recovering = True
         members.await_workers(self.intake.restore(rows))
         cluster.recovering = bool(cluster.tasks or cluster.sessions)
@@ -204,8 +205,12 @@ class SchedulerMachine:
         self._pursue_all()
         self.membership.end_recovery_if_ready()
         if (elapsed := cluster.now - self._cycled) >= cluster.settings.policy_interval:
-            self._cycled = cluster.now
-            self._cycle(min(elapsed, cluster.settings.policy_interval + LONGEST_TICK))
+            longest = cluster.settings.policy_interval + LONGEST_TICK
+            # After a stall, timers fire before sockets are read, so no one is judged just yet.
+            self._catching_up = elapsed > longest and not self._catching_up
+            if not self._catching_up:
+                self._cycled = cluster.now
+                self._cycle(min(elapsed, longest))
 
     def take_mail(self) -> Iterator[tuple[Worker | Session, list[Any]]]:
         """Each peer's messages. A worker that is no longer `alive` must be disconnected."""
