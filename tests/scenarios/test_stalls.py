@@ -1,0 +1,29 @@
+"""What a scheduler may conclude as it wakes from a stall."""
+
+from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
+from slackwater.limits import GIB
+from slackwater.protocol import workers
+from slackwater.settings import SchedulerSettings
+
+
+def test_a_worker_that_came_back_during_a_stall_is_heard_before_it_is_judged():
+    machine = SchedulerMachine(settings := SchedulerSettings(), 0.0, [], [])
+    steady, cut_off = (
+        machine.worker_joined(
+            workers.Register(f"w{n}", f"host:{n}", n, 1, GIB, {}, [], [], [], workers.Health())
+        )
+        for n in (1, 2)
+    )
+
+    def tick(seconds, *speakers):
+        machine.cluster.now += seconds
+        machine.tick()
+        for worker in speakers:
+            machine.worker_said(worker, [workers.Health()])
+
+    while machine.membership.listening < settings.worker_timeout - 0.45:
+        tick(TICK_SECONDS, steady)
+    tick(10.0, steady, cut_off)
+    for _ in range(round(1 / TICK_SECONDS)):
+        tick(TICK_SECONDS, steady)
+    assert cut_off.alive
