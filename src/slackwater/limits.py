@@ -9,6 +9,7 @@ PAGE = 4096
 
 INLINE_BYTES = KIB  # a result this small travels inside control messages
 EMBEDDED_LITERAL_BYTES = 64 * KIB  # a larger literal is uploaded on a data connection
+PUT_RUN_BYTES = 2 * MIB  # of literals that one connection may send before reading their answers
 MAX_PAYLOAD_BYTES = MIB  # one task's own description; its large arguments are literals
 MAX_FRAME_BYTES = 64 * MIB
 MAX_BATCH_TASKS = 2_000

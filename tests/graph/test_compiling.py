@@ -13,7 +13,7 @@ import pytest
 from dask.task_spec import Alias, DataNode, GraphNode, List, Task, TaskRef
 
 from slackwater import program
-from slackwater.graph import GraphError, compile_calls, compile_graph, compile_literal
+from slackwater.graph import GraphError, compile_calls, compile_graph, compile_literals
 from slackwater.graph.fusion import MAX_CHAIN_STEPS
 from slackwater.limits import MAX_BATCH_TASKS
 from slackwater.protocol.clients import Options
@@ -185,7 +185,7 @@ def test_calls_and_literals(machine):
     assert results == {"a": ((1, [5]), {"k": 5}), ("b", 2): (((len, "a"), TaskRef("z")), {})}
     assert [task.options.retries for task in machine.tasks] == [2, 2]
     for value in (None, b"x" * 100_000):
-        assert machine.run([compile_literal("v", value, machine.reserve)]) == {"v": value}
+        assert machine.run(compile_literals([("v", value)], machine.reserve)) == {"v": value}
 
 
 def test_a_retry_gets_fresh_arguments_and_an_unread_iterator(machine):

@@ -22,6 +22,7 @@ from slackwater.client.arguments import (
     refuse_forwarded,
     task_options,
     whole_number,
+    worker_names,
 )
 from slackwater.client.connection import CONNECT_SECONDS
 from slackwater.client.datasets import Sharing
@@ -221,15 +222,18 @@ class Client(Operations, Sharing):
         if isinstance(data, range | Iterator):
             data = list(data)
         many = type(data) in (list, tuple, set, frozenset)
+        count = None if broadcast else DURABLE_COPIES
+        among = None if workers is None else worker_names(workers)
+        copies = {"n": count, "workers": among and self._addresses(among)}
         if isinstance(data, dict):
-            futures = work.submit_literals(self, data.items(), reuse=False)
+            futures = work.submit_literals(self, data.items(), reuse=False, copies=copies)
         else:
             named = (
                 (f"{type(item).__name__}-{token_of(item) if hash else unique_token()}", item)
                 for item in (data if many else [data])
             )
-            futures = work.submit_literals(self, named, reuse=True)
-        self.replicate(futures, None if broadcast else DURABLE_COPIES, workers)
+            futures = work.submit_literals(self, named, reuse=True, copies=copies)
+        self.replicate(futures, count, among)
         if isinstance(data, dict):
             return dict(zip(data, futures, strict=True))
         return type(data)(futures) if many else futures[0]

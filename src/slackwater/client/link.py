@@ -58,7 +58,7 @@ class Link:
         self._token, self._user, self._timeout = token, user, timeout
         self._instances: list[int] = []  # of the schedulers that it has met
         self._channel: Channel | None = None
-        self._uploading: asyncio.Task[None] | None = None
+        self._uploading: dict[int, asyncio.Task[None]] = {}  # by the id of their Outgoing
         self._woken = self._spoke = False
         self._connected: Reply[None] = Reply()
         self._loop = uvloop.new_event_loop()
@@ -194,9 +194,8 @@ class Link:
         finally:
             self._channel = None
             watching.cancel()
-            if self._uploading is not None:
-                self._uploading.cancel()
-                self._uploading = None
+            while self._uploading:
+                self._uploading.popitem()[1].cancel()
         channel.abort()
 
     def _start_over(self, channel: Channel) -> None:
@@ -240,13 +239,9 @@ class Link:
         while frame := self.session.next_frame():
             self._channel.send(frame)
             self._spoke = True
-        if self._uploading is None and (items := self.session.next_uploads()):
-            self._uploading = self._loop.create_task(self._upload_all(items))
-
-    async def _upload_all(self, items: list[Outgoing]) -> None:
-        await asyncio.gather(*map(self._upload, items))
-        self._uploading = None
-        self._flush()
+        for item in self.session.next_uploads():
+            if id(item) not in self._uploading:
+                self._uploading[id(item)] = self._loop.create_task(self._upload(item))
 
     async def _upload(self, item: Outgoing) -> None:
         """Retries for as long as the control link lasts. A new one starts the upload again."""
@@ -257,3 +252,5 @@ class Link:
                 item.uploaded = True
             except OSError:
                 await asyncio.sleep(LONGEST_RETRY_SECONDS)
+        del self._uploading[id(item)]
+        self._flush()

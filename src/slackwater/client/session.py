@@ -174,10 +174,14 @@ class Session:
             self._posted.append(Outgoing(Release(UNNUMBERED, piece), 0))
         self._wake()
 
-    def ask(self, verb: str, arguments: dict[str, Any], timeout: float | None = None) -> Any:
+    def pose(self, verb: str, arguments: dict[str, Any]) -> Reply[Any]:
         question = Ask(next(self._numbers), verb, arguments)
         reply: Reply[Any] = Reply()
         self._post(Outgoing(question, _size_of(question), reply))
+        return reply
+
+    def ask(self, verb: str, arguments: dict[str, Any], timeout: float | None = None) -> Any:
+        reply = self.pose(verb, arguments)
         try:
             return reply.result(timeout)
         except TimeoutError:

@@ -6,16 +6,17 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 
 import msgspec
 import numpy as np
 
 from slackwater.client.session import Uploads
+from slackwater.limits import PUT_RUN_BYTES
 from slackwater.net.blobs import receive_result
 from slackwater.net.links import Pool
 from slackwater.protocol.clients import Value
 from slackwater.protocol.transfers import Get, Put, PutDone
-from slackwater.serialization import Serialized
 
 PEERS_AT_ONCE = 8
 VALUES_PER_GET = 256
@@ -24,6 +25,16 @@ AVOID_SECONDS = 10.0  # a worker that could not be reached is relayed to for thi
 Fetched = dict[tuple[int, int], memoryview]  # by key and checksum
 
 _PUT_DONE = msgspec.msgpack.Decoder(PutDone)
+
+
+def _runs(uploads: Uploads) -> Iterator[Uploads]:
+    start = size = 0
+    for index, (_, value) in enumerate(uploads):
+        if size and size + value.size > PUT_RUN_BYTES:
+            yield uploads[start:index]
+            start, size = index, 0
+        size += value.size
+    yield uploads[start:]
 
 
 class Transfers:
@@ -44,19 +55,20 @@ class Transfers:
 
     async def put(self, uploads: Uploads) -> str:
         """Returns the scheduler's reason if it refuses one."""
-        puts = [asyncio.ensure_future(self._put(*upload)) for upload in uploads]
+        puts = [asyncio.ensure_future(self._put(run)) for run in _runs(uploads)]
         try:
             return max(await asyncio.gather(*puts))
         finally:
             for put in puts:
                 put.cancel()
 
-    async def _put(self, key: int, value: Serialized) -> str:
+    async def _put(self, run: Uploads) -> str:
         async with self._putting, self._pool.channel(self._scheduler) as channel:
-            channel.send(Put(key, value.size, value.checksum()))
-            for part in value.parts:
-                await channel.send_bytes(part)
-            return (await channel.receive(_PUT_DONE)).error
+            for key, value in run:
+                channel.send(Put(key, value.size, value.checksum()))
+                for part in value.parts:
+                    await channel.send_bytes(part)
+            return max([(await channel.receive(_PUT_DONE)).error for _ in run])
 
     async def fetch(self, values: list[Value], fetched: Fetched) -> None:
         """Adds to `fetched` each value that can be had now and passes its checksum."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future as Reply
 from contextlib import contextmanager
@@ -15,13 +16,15 @@ from slackwater.client.errors import as_exception
 from slackwater.client.futures import Future
 from slackwater.client.holds import Lease
 from slackwater.client.results import collect
-from slackwater.client.session import UNNUMBERED, WINDOW_BYTES, Session
-from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, compile_literal
+from slackwater.client.session import UNNUMBERED, Session
+from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, compile_literals
+from slackwater.limits import MIB
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, Submit
 
 Call = tuple[Hashable, tuple[Any, ...], dict[str, Any]]  # key, args, kwargs
 CALLS_JOB = 0
+UPLOAD_WINDOW_BYTES = 64 * MIB
 
 
 class Job:
@@ -34,7 +37,7 @@ class Job:
         self._first_id = session.next_id
         self._held: set[int] = set()
         self._borrowed: list[Lease] = []
-        self._uploading: list[tuple[Reply[None], int]] = []  # with their sizes
+        self._uploading: deque[tuple[Reply[None], int]] = deque()  # with their sizes
 
     def want(self, batches: Iterable[Batch], client: Connection) -> dict[Hashable, Future[Any]]:
         futures: dict[Hashable, Future[Any]] = {}
@@ -84,22 +87,17 @@ class Job:
             batch.release,
         )
         if batch.uploads:
+            self._await_uploads(UPLOAD_WINDOW_BYTES)
             self._uploading.append((Reply(), sum(value.size for _, value in batch.uploads)))
             session.send(submit, batch.uploads, self._uploading[-1][0])
-            if (
-                len(self._uploading) > 256
-                or sum(size for _, size in self._uploading) > WINDOW_BYTES
-            ):
-                self._await_uploads()
         else:
             session.send(submit)
         self._held.difference_update(batch.release)
 
-    def _await_uploads(self) -> None:
+    def _await_uploads(self, leaving: int = 0) -> None:
         """They are views of the user's objects, which may change once the user's call returns."""
-        uploading, self._uploading = self._uploading, []
-        for reply, _ in uploading:
-            reply.result()
+        while sum(size for _, size in self._uploading) > leaving:
+            self._uploading.popleft()[0].result()
 
     def __enter__(self) -> Self:
         return self
@@ -151,19 +149,29 @@ def submit_calls(
 
 
 def submit_literals(
-    client: Connection, values: Iterable[tuple[Hashable, Any]], reuse: bool
+    client: Connection, values: Iterable[tuple[Hashable, Any]], reuse: bool, copies: dict[str, Any]
 ) -> list[Future[Any]]:
+    """Starts each batch's `copies` as it arrives, without waiting for them."""
     session = client.session
     keys: list[Hashable] = []
     futures: dict[Hashable, Future[Any]] = {}
 
-    def batches() -> Iterator[Batch]:
+    def new_values() -> Iterator[tuple[Hashable, Any]]:
+        new = set()
         for key, value in values:
             keys.append(key)
+            if key in new:
+                continue
             if reuse and (lease := session.holds.with_key(key)) and lease.hold.failure is None:
                 futures[key] = Future(key, lease, session, client)
             else:
-                yield compile_literal(key, value, session.reserve)
+                new.add(key)
+                yield key, value
+
+    def batches() -> Iterator[Batch]:
+        for batch in compile_literals(new_values(), session.reserve):
+            yield batch
+            session.pose("replicate", {"keys": list(batch.outputs.values()), **copies})
 
     with Job(session) as job:
         futures |= job.want(batches(), client)

@@ -5,7 +5,7 @@ A graph passes through `columns`, `topology` (numbering), `hazards`, `fusion`, `
 """
 
 from slackwater.graph.batch import Batch, GraphError, Handle
-from slackwater.graph.calls import compile_calls, compile_literal
+from slackwater.graph.calls import compile_calls, compile_literals
 from slackwater.graph.compiler import Compiled, compile_graph
 from slackwater.graph.hazards import DASK_CONFIG
 from slackwater.graph.rechunking import take_over_planning
@@ -18,7 +18,7 @@ __all__ = [
     "Handle",
     "compile_calls",
     "compile_graph",
-    "compile_literal",
+    "compile_literals",
 ]
 
 take_over_planning()  # which changes nothing until DASK_CONFIG applies

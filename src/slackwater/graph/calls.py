@@ -42,12 +42,16 @@ def compile_calls(
         yield from encoder.flush(last=True)
 
 
-def compile_literal(name: Hashable, value: Any, reserve: Reserve) -> Batch:
-    try:
-        data = serialize(value)
-    except Exception as error:
-        raise unpicklable(name_of(name), error) from error
+def compile_literals(values: Iterable[tuple[Hashable, Any]], reserve: Reserve) -> Iterator[Batch]:
     encoder = Encoder(reserve)
-    number = encoder.batch.outputs[name] = reserve(1)
-    encoder.add_literal(number, name_of(name), group_of(name), data, uses=0, steps=1)
-    return encoder.flush(last=True)[0]
+    for name, value in values:
+        try:
+            data = serialize(value)
+        except Exception as error:
+            raise unpicklable(name_of(name), error) from error
+        number = encoder.batch.outputs[name] = reserve(1)
+        encoder.add_literal(number, name_of(name), group_of(name), data, uses=0, steps=1)
+        if encoder.full:
+            yield from encoder.flush(last=True)
+    if encoder.batch.tasks:
+        yield from encoder.flush(last=True)

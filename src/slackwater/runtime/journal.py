@@ -14,6 +14,8 @@ import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from io import BufferedReader
+from itertools import compress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -234,23 +236,36 @@ class Journal:
             for start in range(0, size, _PIECE_BYTES):
                 await channel.receive_into(piece[: size - start])
                 await asyncio.to_thread(draft.append, piece[: size - start])
-            return await asyncio.to_thread(self._publish, draft, key, checksum)
+            return (await asyncio.to_thread(self._publish, [(key, checksum, draft)]))[0]
         finally:
             await asyncio.to_thread(draft.discard)
 
-    def _publish(self, draft: _Draft, key: int, checksum: int) -> str:
+    def store_blobs(self, blobs: list[tuple[int, int, bytearray]]) -> list[str]:
+        """Like `receive_blob` for each (key, checksum, bytes), but blocks, and shares the syncs."""
+        drafts = [(key, checksum, _Draft(self._blobs)) for key, checksum, _ in blobs]
         try:
-            if draft.seal() != checksum:
-                return "the upload does not match its checksum"
-            with self._renaming:
-                os.replace(draft.path, self._blob_path(key))
-                self._doomed.pop(key, None)
+            for (_, _, draft), (_, _, data) in zip(drafts, blobs, strict=True):
+                draft.append(memoryview(data))
+            return self._publish(drafts)
+        finally:
+            for _, _, draft in drafts:
+                draft.discard()
+
+    def _publish(self, drafts: list[tuple[int, int, _Draft]]) -> list[str]:
+        try:
+            # Every file is synced before any is renamed, or each rename would cost a commit.
+            intact = [draft.seal() == checksum for _, checksum, draft in drafts]
+            for key, _, draft in compress(drafts, intact):
+                with self._renaming:
+                    os.replace(draft.path, self._blob_path(key))
+                    self._doomed.pop(key, None)
             _sync_folder(self._blobs)
         except OSError as error:
-            return f"the scheduler can't write to its state folder {self._folder}: {error}"
-        return ""
+            text = f"the scheduler can't write to its state folder {self._folder}: {error}"
+            return [text] * len(drafts)
+        return ["" if each else "the upload does not match its checksum" for each in intact]
 
-    def open_blob(self, key: int) -> BinaryIO | None:
+    def open_blob(self, key: int) -> BufferedReader | None:
         if key in self._doomed:
             return None
         try:
@@ -303,7 +318,10 @@ class _Draft:
                 return
             self._hash.update(piece)
             try:
-                self._dirty += self._opened().write(piece)
+                file = self._opened()
+                self._dirty += file.write(piece)
+                file.flush()
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # starts the writing
                 if self._dirty >= _DIRTY_BYTES:
                     self._sync()
             except OSError as error:
@@ -334,7 +352,6 @@ class _Draft:
 
     def _sync(self) -> None:
         file = self._opened()
-        file.flush()
         os.fsync(file)
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         self._dirty = 0

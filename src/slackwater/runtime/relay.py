@@ -6,22 +6,25 @@ import asyncio
 import contextlib
 import os
 import random
+from collections import deque
 from collections.abc import AsyncGenerator, Callable
+from io import BufferedReader
 
 import xxhash
 from msgspec.msgpack import Decoder
 
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.records import DONE, Task
-from slackwater.limits import KIB
+from slackwater.limits import MIB, PUT_RUN_BYTES
 from slackwater.net.blobs import REQUEST_BYTES, is_coming, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool
 from slackwater.protocol.base import Cause, Failure, as_checksum, session_of
 from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone
 from slackwater.runtime.journal import Journal
+from slackwater.runtime.uploads import Uploads
 
-PIECE_BYTES = 512 * KIB
+PIECE_BYTES = MIB
 _REQUEST: Decoder[Get | Put] = Decoder(Get | Put)
 
 
@@ -31,20 +34,37 @@ class Relay:
     ) -> None:
         self._machine = machine
         self._journal = journal
+        self._uploads = Uploads(journal)
         self._pool = Pool(token, 0)
         self._changed = changed
 
     async def serve(self, channel: Channel) -> None:
+        """Reads on while small literals are being written, and answers in the order asked."""
+        unanswered: deque[asyncio.Future[str]] = deque()
+        run_bytes = 0
+
+        def answer(_: object = None) -> None:
+            while unanswered and unanswered[0].done():
+                channel.send(PutDone(unanswered.popleft().result()))
+
         while True:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
-            if isinstance(request, Put):
+            joins_run = isinstance(request, Put) and 0 <= request.size <= PUT_RUN_BYTES - run_bytes
+            if unanswered and not joins_run:
+                await asyncio.wait(unanswered)
+                answer()
+            if isinstance(request, Get):
+                for key, checksum in request.wanted:
+                    await self._send(channel, self._machine.cluster.tasks.get(key), checksum)
+            elif 0 <= request.size <= PUT_RUN_BYTES:
+                run_bytes = request.size + (run_bytes if unanswered else 0)
+                await channel.receive_into(memoryview(data := bytearray(request.size)))
+                unanswered.append(self._uploads.add(request, data))
+                unanswered[-1].add_done_callback(answer)
+            else:
                 key, size, checksum = request.key, request.size, request.checksum
-                channel.send(
-                    PutDone(await self._journal.receive_blob(key, size, checksum, channel))
-                )
-                continue
-            for key, checksum in request.wanted:
-                await self._send(channel, self._machine.cluster.tasks.get(key), checksum)
+                error = await self._journal.receive_blob(key, size, checksum, channel)
+                channel.send(PutDone(error))
 
     def sweep(self) -> None:
         """Deletes uploads that no task refers to, and whose client has gone."""
@@ -56,7 +76,7 @@ class Relay:
     async def _send(self, channel: Channel, task: Task | None, checksum: int) -> None:
         if task is None or task.state != DONE or task.checksum != checksum:
             channel.send(Blob(ABSENT))
-        elif data := task.data or (task.payload if task.literal else None):
+        elif data := self._in_memory(task):
             channel.send(Blob(len(data)))
             await channel.send_bytes(memoryview(data))
         else:
@@ -64,14 +84,25 @@ class Relay:
             async with contextlib.aclosing(source(task)) as pieces:
                 await send_slowly(channel, task.size, pieces)
 
+    def _in_memory(self, task: Task) -> bytes | bytearray | None:
+        if task.data or not task.literal:
+            return task.data
+        return task.payload or self._uploads.fresh(task.key, task.checksum)
+
     async def _from_disk(self, task: Task) -> AsyncGenerator[memoryview, None]:
         digest = xxhash.xxh3_64()
+        buffer = memoryview(bytearray(min(task.size, PIECE_BYTES)))
+
+        def read(file: BufferedReader) -> memoryview:
+            piece = buffer[: file.readinto(buffer[: task.size - file.tell()])]
+            digest.update(piece)
+            return piece
+
         if file := self._journal.open_blob(task.key):
             with file:
-                while piece := await asyncio.to_thread(file.read, PIECE_BYTES):
-                    digest.update(piece)
+                while file.tell() < task.size and (piece := await asyncio.to_thread(read, file)):
                     if file.tell() < task.size or as_checksum(digest.intdigest()) == task.checksum:
-                        yield memoryview(piece)
+                        yield piece
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         if as_checksum(digest.intdigest()) != task.checksum:
             if not task.holders:

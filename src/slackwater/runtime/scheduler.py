@@ -221,6 +221,8 @@ class Scheduler:
                 self._silence[session] = 0
                 began = time.thread_time()
                 machine.client_said(session, messages)
+                if machine.history.awaited and messages and isinstance(messages[-1], clients.Ask):
+                    self._record()  # the client now waits, so there is nothing more to gather
                 # However fast a client submits, workers and other clients get most of the time,
                 # and nearly all of it while workers queue.
                 if (spent := time.thread_time() - began) > HEAVY_SECONDS:

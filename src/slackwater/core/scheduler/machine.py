@@ -10,6 +10,7 @@ from __future__ import annotations
 import operator
 from collections.abc import Generator, Iterable, Iterator
 from itertools import islice
+from math import inf
 from statistics import median
 from typing import Any
 
@@ -107,6 +108,8 @@ class SchedulerMachine:
                     outcomes.locate(worker, message)
                 case workers.Fetched():
                     outcomes.fetched(worker, message)
+                    if not self.arbiter.coming:
+                        self._pursued = -inf  # an order may have been waiting for just this
                 case workers.Spilled():
                     outcomes.spilled(worker, message)
                 case workers.Returned():
