@@ -53,3 +53,20 @@ def test_work_survives_a_restart_and_fails_clearly_without_its_state(tmp_path):
         with pytest.raises(SessionLost, match="submit the work anew"):
             noise.result()
         assert client.submit(neg, 7).result() == -7
+
+
+def test_a_scattered_list_is_on_disk_and_on_two_workers_on_return(tmp_path):
+    random = np.random.default_rng(0)
+    values = [random.bytes(size) for size in random.choice([50, 70_000, 900_000, 2_500_000], 40)]
+    with (
+        LocalCluster(
+            n_workers=2, threads_per_worker=1, memory_limit="256MiB", state_dir=str(tmp_path)
+        ) as cluster,
+        Client(cluster, set_as_default=False) as client,
+    ):
+        futures = client.scatter([*values, values[0]])
+        assert futures[0].id == futures[-1].id
+        assert [len(holders) for holders in client.who_has(futures).values()] == [2] * len(values)
+        assert len(os.listdir(tmp_path / "blobs")) == sum(len(value) > 50 for value in values)
+        os.kill(cluster.scheduler_process.pid, signal.SIGKILL)
+        assert client.gather(futures) == [*values, values[0]]

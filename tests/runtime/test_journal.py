@@ -242,3 +242,13 @@ def test_a_failed_upload_is_read_to_its_end_and_leaves_nothing(journal, folder):
 
     uvloop.run(main())
     assert os.listdir(folder / "blobs") == []
+
+
+def test_a_group_of_blobs_keeps_only_the_intact_ones(journal, folder):
+    checksum = as_checksum(xxhash.xxh3_64_intdigest(b"good"))
+    group = [(1, checksum, b"good"), (2, checksum, b"bad"), (3, checksum, b"good")]
+    assert [bool(error) for error in journal.store_blobs(group)] == [False, True, False]
+    with full_disk():
+        assert "can't write" in journal.store_blobs([(4, checksum, bytes(3 * MIB))])[0]
+    assert sorted(os.listdir(folder / "blobs")) == ["1", "3"]
+    assert (folder / "blobs" / "3").read_bytes() == b"good"
