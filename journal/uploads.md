@@ -48,6 +48,8 @@ still one file, and files are written in groups.
 | Sum of `from_array`, 512 MB in chunks of 2 MB | 1.6-2.5 s | 0.9-1.0 s | not run |
 | The same in chunks of 8 MB | 1.4-2.3 s | 1.0-2.1 s | not run |
 
+A fourth run afterwards gave 11 ms and 1.4-1.9 s for the first two rows.
+
 The sums are from two other rounds, and leave out `from_array` itself, which copies and hashes the
 array in Dask (0.1-1.9 s).
 
