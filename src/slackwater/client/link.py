@@ -251,6 +251,8 @@ class Link:
                     self.session.refuse(item, refusal)
                 item.uploaded = True
             except OSError:
+                if self._uploading.get(id(item)) is not asyncio.current_task():
+                    return  # it was cancelled, and `gather` gave a put's error in place of that
                 await asyncio.sleep(LONGEST_RETRY_SECONDS)
         del self._uploading[id(item)]
         self._flush()
