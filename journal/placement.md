@@ -79,12 +79,3 @@ Seconds and MiB written, one run each on a shared machine, while the rules were 
   out. The product's slots are still idle for a third of the run.
 - Waiting has a price when one task in 37 sleeps for 0.4 s: 1.2-1.3 s, against 0.9-1.2 s with
   spilling, on a fast disk. Row sums, cumulative sums and two passes over an array were no slower.
-
-## Results of several GB
-
-A result is copied once into shared memory, and fresh shared pages cost 0.8 s a GiB on one core.
-Dask keeps the object where it was made, and pays nothing. Writing 2 GiB: `pwrite` 1.6 to 1.9 s on
-one thread or four (it locks the file), and a mapped copy 2.5 s on one and 1.0 on four. Huge pages
-were refused for shared memory. So the worker now makes the pages of a large range on four threads
-while it is being filled. That brought `real-size` level with Dask, not to twice its speed: that
-would need tasks to allocate their results in the arena, through a native allocator.

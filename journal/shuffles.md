@@ -53,7 +53,7 @@ assignments and a filter on 200 partitions fell from 5.5 s to 1.4 s, and from 2.
 none. `map_partitions` is left out, so a function that changes its partition still changes only
 its own.
 
-## Where it stands
+## Before pacing
 
 Seconds, beside dask.distributed with its default shuffle and no memory limit. The benchmarks are
 medians of three alternating runs of `slackwater bench realistic`.

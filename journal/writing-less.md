@@ -33,6 +33,9 @@ The last design also replaced the list of results to write ahead with a debt of 
 less code. On 200 real nodes with 100 MiB/s disks the job went from 185.0 to 164.1 s, and from 253
 to 204 MiB written a node, one run each.
 
+One thing is not explained. With the host very busy, `nightly` on 64 nodes wrote 14.3 GiB in one
+run, where the old code wrote 12.7 in its own busiest. On a quiet host it is 11.3 against 12.3.
+
 ## What failed
 
 - Raising `spill_at` to 98% wrote 11% less on real processes with a slowed disk, but the 8 MiB job
