@@ -78,6 +78,14 @@ in three runs of four: 12.5 to 16.6 s against 4.5 to 9.2. If they had ended, the
 push the table out instead. So a result of over an eighth of the cap first shrinks idle processes,
 and waits for tasks that are younger than its trip to the disk would be long.
 
+## What is left
+
+On a second machine the finished design took 9.4, 7.6 and 6.9 s against Dask's 13.5, 12.0 and 9.2,
+which misses twice its speed. We did not take a timeline there. The likely cause is that host's cost
+of a first touch, which made first runs 1.6 times Dask's speed on the first machine too. Keeping
+freed memory to avoid it would take that memory from the machine's other users. In one of the three
+runs a worker fetched the table twice.
+
 ## Small tasks
 
 Of a `nightly` task's CPU in the task process, about 60% is its own code, 6% writing the result,
