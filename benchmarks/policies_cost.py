@@ -7,13 +7,13 @@ import time
 from itertools import count
 from statistics import median
 
+from simulator.world import default_policies
+from slackwater.config.limits import KIB, MIB
+from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.records import DONE, Batch, Group, Job, Session, Task
-from slackwater.limits import KIB, MIB
 from slackwater.protocol.views import GroupReport
 from slackwater.protocol.workers import Health, Register
-from slackwater.settings import SchedulerSettings
-from slackwater.sim.world import default_policies
 
 WORKERS = 2_000
 ROOM = 200 * MIB

@@ -24,8 +24,8 @@ import slackwater
 from slackwater.bench.audit import read_counters
 from slackwater.bench.workload import Size
 from slackwater.bench.workloads.graphs import Nightly
+from slackwater.config.limits import GIB, HEARTBEAT_SECONDS, MIB
 from slackwater.graph import fusion
-from slackwater.limits import GIB, HEARTBEAT_SECONDS, MIB
 from slackwater.net import links
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import as_checksum, basis_of

@@ -11,12 +11,12 @@ from collections import deque
 from msgspec.msgpack import Decoder, encode
 
 from slackwater.client.session import pieces
+from slackwater.config.limits import GIB, MAX_BATCH_TASKS, MIB
+from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.records import Worker
-from slackwater.limits import GIB, MAX_BATCH_TASKS, MIB
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
-from slackwater.settings import SchedulerSettings
 
 WORKERS = 2_000
 FIRST_KEY = 1 << 32

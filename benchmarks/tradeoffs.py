@@ -9,9 +9,9 @@ from statistics import median
 
 from policies import AlwaysMove, WhenDemandEnds, WhenUnused
 
+from simulator import World, workloads
+from slackwater.config.limits import MIB
 from slackwater.core.replicas.policies import BUILT_IN
-from slackwater.limits import MIB
-from slackwater.sim import World, workloads
 
 NODES = 16
 SEEDS = range(3)

@@ -11,7 +11,7 @@ import time
 
 from slackwater import Client, LocalCluster, wait
 from slackwater.bench import kernels
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 NODES = 8
 PACE = 0.05

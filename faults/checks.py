@@ -11,7 +11,7 @@ from faults.copies import check_copies
 from faults.observer import DEFAULTS, MARGIN_SECONDS
 from faults.plan import CLIENTS, FORGETTING
 from faults.record import Link, Outcome, Record, Violation
-from slackwater.limits import HEARTBEAT_SECONDS, MIB
+from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
 from slackwater.protocol.base import session_of
 

@@ -15,7 +15,7 @@ from slackwater import Client
 from slackwater.bench.audit import Audit
 from slackwater.bench.workload import Size
 from slackwater.bench.workloads.graphs import Nightly
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 from slackwater.net.links import parse_address
 
 MOST_RATIO = 1.3

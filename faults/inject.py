@@ -20,11 +20,11 @@ from faults.load import Load
 from faults.network import Way
 from faults.plan import CLIENTS, SCHEDULER, Fault
 from faults.record import Injected, Link
-from slackwater.limits import KIB, MIB
+from slackwater.config.limits import KIB, MIB
+from slackwater.config.settings import WorkerSettings
 from slackwater.net.links import parse_address
 from slackwater.protocol import workers
 from slackwater.protocol.base import Ping, Rejected
-from slackwater.settings import WorkerSettings
 
 EXIT_SECONDS = 30.0
 IDLE_CONNECTIONS = 150

@@ -18,8 +18,8 @@ from slackwater import Client, Future, as_completed, wait
 from slackwater.bench.kernels import Words, join, noise, scramble, summary, total
 from slackwater.bench.workload import Size, digest
 from slackwater.bench.workloads.graphs import GraphBuilder, GraphWorkload, Nightly, Storm
+from slackwater.config.limits import KIB, MIB
 from slackwater.core.scheduler.chores import TASKS_AT_ONCE
-from slackwater.limits import KIB, MIB
 
 cloudpickle.register_pickle_by_value(kernels)
 

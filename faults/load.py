@@ -26,7 +26,7 @@ from faults.record import Outcome
 from slackwater import Client, Future
 from slackwater.bench.kernels import noise, scramble
 from slackwater.bench.workload import digest
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 from slackwater.net.links import parse_address
 
 RESTORE_SECONDS = 30.0

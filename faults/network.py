@@ -19,7 +19,7 @@ from msgspec.msgpack import Decoder, encode
 
 from faults.plan import CLIENTS, SCHEDULER
 from faults.record import Link, Record, Said
-from slackwater.limits import KIB, PAGE
+from slackwater.config.limits import KIB, PAGE
 from slackwater.net.handshake import GREETING, PREAMBLE, PROOF_BYTES, Purpose
 from slackwater.net.links import format_address, parse_address
 from slackwater.protocol import clients, workers

@@ -15,11 +15,11 @@ from msgspec.msgpack import Decoder
 
 from faults.processes import Process
 from faults.record import Record, Said
+from slackwater.config.settings import SchedulerSettings
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, connect
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import SESSION_BITS
-from slackwater.settings import SchedulerSettings
 
 DEFAULTS = SchedulerSettings()
 POLL_SECONDS = 0.01

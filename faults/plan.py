@@ -5,7 +5,7 @@ from __future__ import annotations
 from dataclasses import dataclass
 from random import Random
 
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 SCHEDULER = "scheduler"
 CLIENTS = ("c0", "c1", "c2")

@@ -1,7 +1,7 @@
 # A night at the fleet's real size
 
 Real nodes of 256 MiB can't show what 2 GB copies and 40 TB of kept data do to 2,000 workers. So
-`python -m slackwater.sim.fleet` runs that night on the real state machines, and checks the promises
+`python -m simulator.fleet` runs that night on the real state machines, and checks the promises
 after every step. It takes 14 minutes of one AMD EPYC core, and 3.3 GB.
 
 - **Graph.** `nightly`, fused and ordered by the client's own code: 3 million tasks of 10 to 20 s, a

@@ -10,7 +10,7 @@ from joblib import parallel_config, register_parallel_backend
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
 from slackwater.client import Client, Future, default_client
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 SCATTERED_BYTES = MIB  # a larger argument is sent once, however many calls take it
 

@@ -4,8 +4,8 @@ import subprocess
 import sys
 
 from slackwater.bench.audit import Audit
+from slackwater.config.limits import MIB
 from slackwater.deploy.scratch import scratch_folder
-from slackwater.limits import MIB
 
 # Carries out each line that it is sent, and answers.
 NODE = """
@@ -39,7 +39,7 @@ def test_memory_is_anonymous_plus_shared_files_counted_once():
     with node() as (pid, do), Audit([pid]) as audit:
         do("heap = b'x' * 30 * MIB")
         assert growth_mib(audit, pid) == 30
-        do("from slackwater.linux import memfd_create")
+        do("from slackwater.system.linux import memfd_create")
         do("file = memfd_create('store'); os.posix_fallocate(file, 0, 40 * MIB)")
         do("os.ftruncate(file, 900 * MIB); again = os.dup(file)")
         assert growth_mib(audit, pid) == 70

@@ -11,9 +11,9 @@ from slackwater.bench import compare, demo, report
 from slackwater.bench.audit import process_tree
 from slackwater.bench.driver import Result
 from slackwater.bench.workload import Size
+from slackwater.config.limits import GIB, MIB
+from slackwater.config.settings import SettingError
 from slackwater.deploy.scratch import scratch_folder
-from slackwater.limits import GIB, MIB
-from slackwater.settings import SettingError
 
 
 @pytest.fixture

@@ -13,7 +13,7 @@ from slackwater.bench.workloads.fairness import Fairness
 from slackwater.bench.workloads.graphs import Nightly
 from slackwater.bench.workloads.replicas import HotKeys, farthest_next_use_bytes
 from slackwater.client import Client
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 
 class ThisProcess:

@@ -7,12 +7,12 @@ import threading
 import msgspec
 import uvloop
 
+from slackwater.config.versions import versions
 from slackwater.net.links import Purpose, listen
 from slackwater.protocol.base import Ping
 from slackwater.protocol.clients import ClientWelcome, FromClient, Value
 from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone
 from slackwater.serialization import serialize
-from slackwater.versions import versions
 
 TOKEN = "a token for tests"
 FRAMES = msgspec.msgpack.Decoder(list[FromClient])

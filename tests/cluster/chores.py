@@ -4,7 +4,7 @@ import os
 import time
 import zlib
 
-from slackwater.linux import memfd_create
+from slackwater.system.linux import memfd_create
 
 MIB = 1 << 20
 

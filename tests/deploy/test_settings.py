@@ -2,11 +2,11 @@ import os
 
 import pytest
 
+from slackwater.config.limits import GIB, MIB
+from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, scratch
 from slackwater.deploy.sources import load
-from slackwater.limits import GIB, MIB
 from slackwater.runtime import StartError
-from slackwater.settings import SchedulerSettings, SettingError, WorkerSettings
 
 
 @pytest.mark.parametrize(

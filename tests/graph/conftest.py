@@ -5,8 +5,8 @@ import pytest
 from dask.core import flatten
 
 from slackwater import program
+from slackwater.config.limits import EMBEDDED_LITERAL_BYTES, MAX_BATCH_TASKS, MAX_PAYLOAD_BYTES
 from slackwater.graph import Handle, compile_graph
-from slackwater.limits import EMBEDDED_LITERAL_BYTES, MAX_BATCH_TASKS, MAX_PAYLOAD_BYTES
 from slackwater.protocol.clients import TaskSpec
 from slackwater.serialization import deserialize, serialize
 

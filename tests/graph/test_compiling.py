@@ -13,9 +13,9 @@ import pytest
 from dask.task_spec import Alias, DataNode, GraphNode, List, Task, TaskRef
 
 from slackwater import program
+from slackwater.config.limits import MAX_BATCH_TASKS
 from slackwater.graph import GraphError, compile_calls, compile_graph, compile_literals
 from slackwater.graph.fusion import MAX_CHAIN_STEPS
-from slackwater.limits import MAX_BATCH_TASKS
 from slackwater.protocol.clients import Options
 
 Point = namedtuple("Point", "x y")

@@ -7,7 +7,7 @@ import struct
 import msgspec
 import pytest
 
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 from slackwater.net import channel as channel_module
 from slackwater.net.channel import BUFFER_BYTES, wrap
 

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from slackwater.limits import PROTOCOL_VERSION
+from slackwater.config.limits import PROTOCOL_VERSION
 from slackwater.net import handshake, links
 from slackwater.net import listener as listener_module
 from slackwater.net.certificate import make_certificate

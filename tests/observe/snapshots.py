@@ -9,7 +9,7 @@ import time
 import msgspec
 import uvloop
 
-from slackwater.limits import GIB, MIB
+from slackwater.config.limits import GIB, MIB
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol.views import Decision, JobView, ResultView, Status, Totals, WorkerView
 

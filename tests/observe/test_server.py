@@ -11,7 +11,7 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from slackwater.limits import GIB
+from slackwater.config.limits import GIB
 from slackwater.observe import gate, metrics, server
 from slackwater.observe.access import dashboard_key, dashboard_link, scheme_for
 from slackwater.observe.findings import findings

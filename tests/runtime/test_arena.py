@@ -4,8 +4,8 @@ import random
 
 import pytest
 
+from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.core.worker.extents import Extents, whole_pages
-from slackwater.limits import KIB, MIB, PAGE
 from slackwater.runtime.arena import Arena
 
 

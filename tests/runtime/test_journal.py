@@ -12,7 +12,7 @@ import pytest
 import uvloop
 import xxhash
 
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 from slackwater.net.channel import wrap
 from slackwater.protocol.base import KEY_MASK, as_checksum
 from slackwater.runtime import StartError

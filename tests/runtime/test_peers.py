@@ -3,7 +3,7 @@ import socket
 
 import pytest
 
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 from slackwater.runtime.peers import _send_briefly
 
 

@@ -3,11 +3,11 @@ that no task finishes twice without a fault."""
 
 from collections import namedtuple
 
-from slackwater.limits import MIB
+from simulator import Faults, Pace, World
+from simulator.workloads import compute, persist
+from simulator.world import default_policies
+from slackwater.config.limits import MIB
 from slackwater.protocol.clients import Options
-from slackwater.sim import Faults, Pace, World
-from slackwater.sim.workloads import compute, persist
-from slackwater.sim.world import default_policies
 
 GB = 10**9
 BRISK = Pace(scheduler_tick=0.05, worker_tick=0.25)

@@ -5,9 +5,9 @@ from collections import Counter
 import pytest
 from scenarios.stage import Stage, make, on, read
 
-from slackwater.limits import MIB
+from simulator import Habits, workloads
+from slackwater.config.limits import MIB
 from slackwater.policy import Drop, Policy
-from slackwater.sim import Habits, workloads
 
 
 class DropAll(Policy):

@@ -3,7 +3,7 @@
 import pytest
 from scenarios.stage import Stage
 
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 
 def anomalies(client, columns, rows, slow_mean=0.01):

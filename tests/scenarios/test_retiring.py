@@ -5,8 +5,8 @@ from collections import Counter
 import pytest
 from scenarios.stage import Stage, on
 
-from slackwater.limits import MIB
-from slackwater.sim import workloads
+from simulator import workloads
+from slackwater.config.limits import MIB
 
 
 def test_retiring_a_busy_worker_moves_each_of_its_results_once():

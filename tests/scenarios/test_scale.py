@@ -6,8 +6,8 @@ import pytest
 from scenarios.stage import SPARSE, Stage
 
 from benchmarks import policies_cost
-from slackwater.limits import MIB
-from slackwater.sim import Pace, fleet, workloads
+from simulator import Pace, fleet, workloads
+from slackwater.config.limits import MIB
 
 MOST_CALLS = 80_000  # in one cycle; a call takes about a third of a microsecond
 

@@ -5,13 +5,13 @@ import sys
 
 import pytest
 
+from simulator import chaos
+from slackwater.config.limits import GIB, MIB
+from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler import chores, keymap, turns
 from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.limits import GIB, MIB
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
-from slackwater.settings import SchedulerSettings
-from slackwater.sim import chaos
 
 SLICE = 8
 TASKS = 3_000

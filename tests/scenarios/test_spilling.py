@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from scenarios.stage import GB, Stage, make, on, read
 
+from simulator import Habits, workloads
 from slackwater import wait
-from slackwater.limits import MIB
-from slackwater.sim import Habits, workloads
+from slackwater.config.limits import MIB
 
 
 def test_a_value_in_use_is_neither_spilled_nor_held_twice():

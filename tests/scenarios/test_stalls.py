@@ -1,9 +1,9 @@
 """What a scheduler may conclude as it wakes from a stall."""
 
+from slackwater.config.limits import GIB
+from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
-from slackwater.limits import GIB
 from slackwater.protocol import workers
-from slackwater.settings import SchedulerSettings
 
 
 def test_a_worker_that_came_back_during_a_stall_is_heard_before_it_is_judged():

@@ -6,11 +6,11 @@ from math import log2
 
 from scenarios.stage import GB, SPARSE, Stage, make, on
 
+from simulator import workloads
 from slackwater.bench.workloads.replicas import farthest_next_use_bytes
+from slackwater.config.limits import MIB
 from slackwater.core.replicas.transfers import RECEIVERS
-from slackwater.limits import MIB
 from slackwater.policy import Add, Policy
-from slackwater.sim import workloads
 
 
 def test_two_hot_keys_reach_each_worker_once_across_waves():

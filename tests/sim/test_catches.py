@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from simulator import Faults, Habits, Violation, World, chaos
+from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.history import History
 from slackwater.core.scheduler.lifecycle import Lifecycle
@@ -11,9 +13,7 @@ from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
-from slackwater.limits import MIB
 from slackwater.protocol.clients import Options
-from slackwater.sim import Faults, Habits, Violation, World, chaos
 
 
 def trust_the_count(self, task, worker, reason):

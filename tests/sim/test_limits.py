@@ -1,8 +1,8 @@
 """Corners that small random graphs don't reach."""
 
-from slackwater.limits import INLINE_BYTES, MIB
+from simulator import Faults, Habits, World
+from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.protocol.base import Cause
-from slackwater.sim import Faults, Habits, World
 
 
 def run(world, program):

@@ -2,13 +2,13 @@
 
 from collections import Counter
 
+from simulator import Client, chaos
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.outcomes import Outcomes
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.store import Store
-from slackwater.sim import Client, chaos
 
 
 def has_hint_for_a_freed_result(members):

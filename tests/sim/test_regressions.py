@@ -2,13 +2,13 @@
 
 import pytest
 
-from slackwater.limits import KIB, MIB, STALL_SECONDS
+from simulator import Faults, Habits, World
+from simulator.transfers import Transfer
+from simulator.workloads import persist
+from slackwater.config.limits import KIB, MIB, STALL_SECONDS
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Options, Publish, Unpublish
 from slackwater.protocol.workers import Returned
-from slackwater.sim import Faults, Habits, World
-from slackwater.sim.transfers import Transfer
-from slackwater.sim.workloads import persist
 
 
 def run(world, *programs):

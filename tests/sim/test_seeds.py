@@ -4,8 +4,8 @@ import sys
 
 import pytest
 
-from slackwater.sim import chaos
-from slackwater.sim.__main__ import main
+from simulator import chaos
+from simulator.__main__ import main
 
 
 @pytest.mark.parametrize("first", [*range(0, 100, 20), chaos.FIRST_THIN_SEED])
@@ -16,7 +16,7 @@ def test_random_clusters_keep_their_promises(first):
         try:
             chaos.run(world)
         except Exception as error:
-            error.add_note(f"replay with: python -m slackwater.sim --seed {seed} --trace")
+            error.add_note(f"replay with: python -m simulator --seed {seed} --trace")
             raise
         finished += world.work.finishes
         faults += world.faults
@@ -30,7 +30,7 @@ def test_a_seed_replays_exactly_in_another_process():
         return world.faults > 5
 
     def trace(hash_seed):
-        command = [sys.executable, "-m", "slackwater.sim", "--seed", str(seed), "--trace"]
+        command = [sys.executable, "-m", "simulator", "--seed", str(seed), "--trace"]
         environment = {**os.environ, "PYTHONHASHSEED": hash_seed}
         return subprocess.run(command, env=environment, capture_output=True, check=True).stdout
 

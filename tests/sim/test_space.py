@@ -1,7 +1,7 @@
 from random import Random
 
-from slackwater.limits import PAGE
-from slackwater.sim.space import Content, Space
+from simulator.space import Content, Space
+from slackwater.config.limits import PAGE
 
 
 def test_space_agrees_with_a_page_by_page_model():

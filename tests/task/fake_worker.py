@@ -13,8 +13,7 @@ import msgspec
 import xxhash
 
 from slackwater import program
-from slackwater.limits import GIB, INLINE_BYTES, MIB, PAGE
-from slackwater.linux import memfd_create
+from slackwater.config.limits import GIB, INLINE_BYTES, MIB, PAGE
 from slackwater.protocol.base import Output, as_checksum
 from slackwater.protocol.slots import (
     Execute,
@@ -29,6 +28,7 @@ from slackwater.protocol.slots import (
     Shrink,
 )
 from slackwater.serialization import deserialize, serialize, unpack_exception
+from slackwater.system.linux import memfd_create
 from slackwater.task.environment import task_environment
 
 ARENA_BYTES = 16 * GIB

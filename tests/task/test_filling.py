@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 from task.fake_worker import Died
 
-from slackwater import pages
-from slackwater.limits import GIB, MIB, PAGE
-from slackwater.linux import memfd_create
+from slackwater.config.limits import GIB, MIB, PAGE
 from slackwater.serialization import serialize
+from slackwater.system import pages
+from slackwater.system.linux import memfd_create
 from slackwater.task.filling import fill
 
 WORDS = 8 * MIB + 3

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from task.fake_worker import CARRIED, Died, step
 
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 from slackwater.protocol.slots import NeedInputs
 from slackwater.task.snapshot import Snapshot
 

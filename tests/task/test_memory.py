@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from task.fake_worker import CARRIED, step
 
-from slackwater.limits import GIB, MIB
+from slackwater.config.limits import GIB, MIB
 from slackwater.protocol.base import Cause
 
 

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from slackwater import pages
-from slackwater.limits import GIB, MIB
+from slackwater.config.limits import GIB, MIB
+from slackwater.system import pages
 from slackwater.task import prefault
 from slackwater.task.libc import address_of
 

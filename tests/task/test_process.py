@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from task.fake_worker import CARRIED, Died, FakeWorker, step
 
-from slackwater.limits import KIB, MIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import Cause
 from slackwater.protocol.slots import DISK_FAILED_EXIT, NeedOutput
 from slackwater.task.environment import task_environment

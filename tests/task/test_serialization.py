@@ -10,7 +10,7 @@ import pandas as pd
 import pytest
 import xxhash
 
-from slackwater.limits import INLINE_BYTES, KIB, MIB
+from slackwater.config.limits import INLINE_BYTES, KIB, MIB
 from slackwater.protocol.base import as_checksum
 from slackwater.serialization import (
     Bundle,

@@ -17,7 +17,7 @@ from typing import Self
 
 import msgspec
 
-from slackwater.limits import KIB
+from slackwater.config.limits import KIB
 
 INTERVAL_SECONDS = 0.05
 _IO_FIELDS = {"write_bytes": "disk_written", "read_bytes": "disk_read", "rchar": "read_by_calls"}

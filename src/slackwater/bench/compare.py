@@ -17,9 +17,9 @@ from slackwater.bench.report import Run
 from slackwater.bench.systems import SYSTEMS
 from slackwater.bench.trial import Conditions, run_reference, run_trial
 from slackwater.bench.workload import Size
+from slackwater.config.settings import SettingError
 from slackwater.deploy import machine
 from slackwater.deploy.sources import unknown
-from slackwater.settings import SettingError
 
 GROUPS = {"realistic": [*REALISTIC], "all": [*WORKLOADS]}
 

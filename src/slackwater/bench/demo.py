@@ -19,11 +19,11 @@ from slackwater.bench.options import check_memory, cluster_parser, free_memory
 from slackwater.bench.workload import Size
 from slackwater.bench.workloads.graphs import Nightly
 from slackwater.client import Client, ClusterError
+from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
+from slackwater.config.settings import SettingError
 from slackwater.deploy import LocalCluster, machine
 from slackwater.deploy.scratch import scratch_folder
-from slackwater.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol.views import Status, Totals
-from slackwater.settings import SettingError
 
 MOST_NODES = 16
 CLIENT_AND_SCHEDULER_BYTES = 512 * MIB

@@ -18,7 +18,7 @@ from slackwater.bench.audit import Audit
 from slackwater.bench.catalogue import workload_class
 from slackwater.bench.systems import CONNECT_SECONDS, SYSTEMS
 from slackwater.bench.workload import Figures, Size, Workload
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 
 class Order(msgspec.Struct):

@@ -8,10 +8,10 @@ from collections.abc import Callable
 
 from slackwater.bench.audit import read_counters
 from slackwater.cli.parser import Parser
+from slackwater.config.limits import GIB, KIB
+from slackwater.config.settings import SettingError
 from slackwater.deploy import machine
 from slackwater.deploy.nodes import MOST_NODES
-from slackwater.limits import GIB, KIB
-from slackwater.settings import SettingError
 
 
 def number(kind: type[float], least: float, most: float = math.inf) -> Callable[[str], float]:

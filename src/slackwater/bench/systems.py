@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from slackwater.bench.workload import Client
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 HOST = "127.0.0.1"
 CONNECT_SECONDS = 120

@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING, Any, ClassVar
 
 from slackwater.bench import kernels
 from slackwater.bench.kernels import Words
+from slackwater.config.limits import MIB
 from slackwater.deploy import machine
-from slackwater.limits import MIB
 
 if TYPE_CHECKING:
     from slackwater.bench.audit import Usage

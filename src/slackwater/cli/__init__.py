@@ -10,9 +10,9 @@ import sys
 from collections.abc import Sequence
 
 from slackwater.cli.parser import build_parser
+from slackwater.config.settings import SettingError
 from slackwater.deploy.outcome import Outcome
 from slackwater.runtime import StartError
-from slackwater.settings import SettingError
 
 # Commands that read their own arguments.
 DELEGATED = {"demo": "slackwater.bench.demo", "bench": "slackwater.bench.compare"}

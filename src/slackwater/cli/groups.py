@@ -12,6 +12,7 @@ from dataclasses import asdict, replace
 
 from slackwater.cli import CommandError
 from slackwater.cli.locate import scheduler_address, wait_for_token
+from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine
 from slackwater.deploy import nodes as node_group
 from slackwater.deploy.local import LocalCluster
@@ -19,7 +20,6 @@ from slackwater.deploy.sources import load
 from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.text import size_text
-from slackwater.settings import SchedulerSettings, SettingError, WorkerSettings
 
 
 def up(options: argparse.Namespace) -> None:

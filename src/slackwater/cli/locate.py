@@ -8,6 +8,7 @@ import os
 import time
 from pathlib import Path
 
+from slackwater.config.settings import SchedulerSettings, SettingError
 from slackwater.deploy import machine
 from slackwater.deploy.sources import load
 from slackwater.net.links import (
@@ -20,7 +21,6 @@ from slackwater.net.links import (
 )
 from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token
 from slackwater.runtime import StartError
-from slackwater.settings import SchedulerSettings, SettingError
 
 log = logging.getLogger(__name__)
 

@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from slackwater import __version__
+from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy.sources import ROLES, Settings, flag_of, unknown
-from slackwater.settings import SchedulerSettings, SettingError, WorkerSettings
 
 ADDRESS_HELP = "the scheduler, as tcp://HOST:PORT (default: SLACKWATER_ADDRESS, else this machine)"
 METAVARS: dict[type, str] = {int: "N", float: "NUMBER", str: "TEXT"}

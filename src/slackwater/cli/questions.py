@@ -15,9 +15,9 @@ from slackwater.cli import CommandError, tables
 from slackwater.cli.locate import scheduler_address
 from slackwater.client import Client
 from slackwater.client.errors import ClusterError
+from slackwater.config.settings import SettingError
 from slackwater.observe.text import printable
 from slackwater.protocol.views import Explanation, Report, Status
-from slackwater.settings import SettingError
 
 
 def status(options: argparse.Namespace) -> None:

@@ -7,12 +7,12 @@ import contextlib
 from dataclasses import replace
 
 from slackwater.cli.locate import given_token, kept_token, scheduler_address, wait_for_token
+from slackwater.config.settings import SchedulerSettings, WorkerSettings
 from slackwater.deploy import machine
 from slackwater.deploy.outcome import Outcome
 from slackwater.deploy.sources import load
 from slackwater.net.links import format_address
 from slackwater.net.tokens import published_token
-from slackwater.settings import SchedulerSettings, WorkerSettings
 
 
 def scheduler(options: argparse.Namespace) -> None:

@@ -17,11 +17,11 @@ from slackwater.client.futures import futures_of, usable
 from slackwater.client.link import Link
 from slackwater.client.ordering import keep_collections_in_order
 from slackwater.client.session import UNNUMBERED, Session, pieces
+from slackwater.config.versions import versions
 from slackwater.net.links import parse_address
 from slackwater.observe.access import dashboard_link
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Cancel
-from slackwater.versions import versions
 
 CONNECT_SECONDS = 30.0
 _CLIENT_ARGUMENTS = (

@@ -18,7 +18,7 @@ from slackwater.client.errors import SessionLost
 from slackwater.client.output import Printer
 from slackwater.client.session import Outgoing, Session
 from slackwater.client.transfers import Transfers
-from slackwater.limits import STALL_SECONDS
+from slackwater.config.limits import STALL_SECONDS
 from slackwater.net.channel import Channel
 from slackwater.net.links import (
     Purpose,

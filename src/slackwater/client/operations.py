@@ -28,9 +28,9 @@ from slackwater.client.naming import unique_token
 from slackwater.client.results import Deadline
 from slackwater.client.session import UNNUMBERED, pieces
 from slackwater.client.waiting import await_ends, fire_and_forget
-from slackwater.limits import MAX_FILE_BYTES
+from slackwater.config.limits import MAX_FILE_BYTES
+from slackwater.config.versions import versions
 from slackwater.protocol.clients import Options, UploadFile
-from slackwater.versions import versions
 
 LONGEST_POLL_SECONDS = 0.5
 ROLL_CALL_SECONDS = 2.0  # how often `run` checks that the workers it waits for are still there

@@ -24,7 +24,7 @@ import msgspec
 
 from slackwater.client.errors import ClusterError, LimitExceeded, as_exception
 from slackwater.client.holds import Hold, Holds, Lease
-from slackwater.limits import KIB, MAX_FRAME_BYTES, MIB
+from slackwater.config.limits import KIB, MAX_FRAME_BYTES, MIB
 from slackwater.protocol.base import COUNTER_BITS, SESSION_BITS, Failure, Message
 from slackwater.protocol.clients import (
     Ack,

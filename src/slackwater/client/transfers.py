@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from slackwater.client.session import Uploads
-from slackwater.limits import PUT_RUN_BYTES
+from slackwater.config.limits import PUT_RUN_BYTES
 from slackwater.net.blobs import receive_result
 from slackwater.net.links import Pool
 from slackwater.protocol.clients import Value

@@ -17,8 +17,8 @@ from slackwater.client.futures import Future
 from slackwater.client.holds import Lease
 from slackwater.client.results import collect
 from slackwater.client.session import UNNUMBERED, Session
+from slackwater.config.limits import MIB
 from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, compile_literals
-from slackwater.limits import MIB
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, Submit
 

@@ -10,6 +10,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Self
 
+from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
 from slackwater.deploy.outcome import Outcome
 from slackwater.deploy.sources import as_flags, load, names_of
@@ -18,7 +19,6 @@ from slackwater.net.addresses import format_address, parse_address
 from slackwater.net.tokens import TOKEN_VARIABLE, find_token, token_path
 from slackwater.observe.access import dashboard_link
 from slackwater.runtime import StartError
-from slackwater.settings import SchedulerSettings, SettingError, WorkerSettings
 
 if TYPE_CHECKING:
     from slackwater.client import Client

@@ -7,11 +7,11 @@ import sys
 from collections.abc import Mapping
 from dataclasses import replace
 
+from slackwater.config.limits import MIB, MIN_MEMORY_LIMIT
+from slackwater.config.settings import SettingError, WorkerSettings
 from slackwater.deploy import machine
 from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import Supervisor
-from slackwater.limits import MIB, MIN_MEMORY_LIMIT
-from slackwater.settings import SettingError, WorkerSettings
 
 WORKERS_SHARE = 0.8  # of the machine; the rest is for the system, a scheduler and clients
 COMFORTABLE_MEMORY = 512 * MIB

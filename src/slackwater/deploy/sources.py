@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import Field, fields
 from typing import Any, TypeVar
 
-from slackwater.settings import SchedulerSettings, SettingError, WorkerSettings
+from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 
 Settings = TypeVar("Settings", SchedulerSettings, WorkerSettings)
 

@@ -13,6 +13,7 @@ from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import DataNode
 from dask.utils import ensure_dict
 
+from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.graph import hazards
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
@@ -26,7 +27,6 @@ from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, order
 from slackwater.graph.splits import find_divided, only_reads
 from slackwater.graph.topology import Topology
-from slackwater.limits import MAX_SESSION_TASKS
 from slackwater.program import CARRIED, Expression
 from slackwater.protocol.clients import Options
 from slackwater.serialization import serialize

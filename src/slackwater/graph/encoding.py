@@ -10,10 +10,16 @@ from typing import Any
 
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
+from slackwater.config.limits import (
+    EMBEDDED_LITERAL_BYTES,
+    KIB,
+    MAX_BATCH_TASKS,
+    MAX_PAYLOAD_BYTES,
+    MIB,
+)
 from slackwater.graph import hazards
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.nodes import ATOMS, MEMO_ENTRIES, TRANSPARENT, Layout, Reader, is_fused
-from slackwater.limits import EMBEDDED_LITERAL_BYTES, KIB, MAX_BATCH_TASKS, MAX_PAYLOAD_BYTES, MIB
 from slackwater.program import (
     CACHED,
     CALL,

@@ -18,7 +18,7 @@ from typing import Any
 
 import dask
 
-from slackwater.limits import KIB, MIB
+from slackwater.config.limits import KIB, MIB
 
 ENABLED = "slackwater.plan-rechunks"  # a Dask setting, which is on while a client is the default
 BLOCK_BYTES = 16 * MIB  # for a stage's blocks, unless the array's own are larger

@@ -9,7 +9,7 @@ from typing import TypeVar
 import xxhash
 from msgspec.msgpack import Decoder
 
-from slackwater.limits import KIB, MIB, STALL_SECONDS
+from slackwater.config.limits import KIB, MIB, STALL_SECONDS
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.transfers import ABSENT, BUSY, Blob

@@ -15,7 +15,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 from msgspec.msgpack import Decoder
 
-from slackwater.limits import KIB, MAX_FRAME_BYTES, MIB, STALL_SECONDS
+from slackwater.config.limits import KIB, MAX_FRAME_BYTES, MIB, STALL_SECONDS
 from slackwater.net.tls import TlsLayer, TlsSession
 
 T = TypeVar("T")

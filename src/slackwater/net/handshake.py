@@ -20,7 +20,7 @@ import os
 import struct
 from enum import IntEnum
 
-from slackwater.limits import PROTOCOL_VERSION
+from slackwater.config.limits import PROTOCOL_VERSION
 from slackwater.net.channel import Channel
 from slackwater.net.tls import Certificate, TlsSession
 

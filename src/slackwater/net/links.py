@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-from slackwater.limits import STALL_SECONDS
+from slackwater.config.limits import STALL_SECONDS
 from slackwater.net.addresses import format_address, parse_address
 from slackwater.net.channel import Channel
 from slackwater.net.handshake import Purpose, WrongToken, WrongVersion, introduce

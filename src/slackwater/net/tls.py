@@ -12,8 +12,8 @@ import hashlib
 import ssl
 from typing import cast
 
-from slackwater.limits import KIB
-from slackwater.linux import memfd_create
+from slackwater.config.limits import KIB
+from slackwater.system.linux import memfd_create
 
 _RECORD_BYTES = 16 * KIB  # a MemoryBIO never shrinks, so it is given no more than this at once
 _HANDSHAKE_BYTES = 8 * KIB  # several times what an honest peer sends

@@ -11,7 +11,7 @@ import socket
 from collections.abc import Callable
 from functools import cached_property
 
-from slackwater.limits import STALL_SECONDS
+from slackwater.config.limits import STALL_SECONDS
 from slackwater.net.certificate import make_certificate
 from slackwater.net.tls import Certificate
 from slackwater.observe.access import scheme_for

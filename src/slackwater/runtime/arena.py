@@ -9,13 +9,13 @@ from __future__ import annotations
 import os
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from slackwater import pages
+from slackwater.config.limits import MIB, PAGE
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.ledger import ARENA_SPAN
-from slackwater.limits import MIB, PAGE
-from slackwater.linux import memfd_create
-from slackwater.pages import HUGE_PAGE, LEAST_HUGE
 from slackwater.runtime.measures import ARENA_NAME
+from slackwater.system import pages
+from slackwater.system.linux import memfd_create
+from slackwater.system.pages import HUGE_PAGE, LEAST_HUGE
 
 WARM_BYTES = 16 * MIB
 MOST_WARMERS = 8

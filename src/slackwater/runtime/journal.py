@@ -21,7 +21,7 @@ from typing import BinaryIO
 
 import xxhash
 
-from slackwater.limits import MIB, PAGE
+from slackwater.config.limits import MIB, PAGE
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError

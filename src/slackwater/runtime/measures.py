@@ -6,7 +6,7 @@ import contextlib
 import os
 from collections.abc import Iterable, Iterator
 
-from slackwater.limits import MIB, PAGE
+from slackwater.config.limits import MIB, PAGE
 
 REACTION_BYTES = 24 * MIB  # what a task may fill between two looks of the watchdog and the kill
 SHARED_MEMORY_FILES = ("/dev/shm/", "/memfd:")

@@ -13,9 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.msgpack import Decoder
 
+from slackwater.config.limits import MIB, PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.store import Store
-from slackwater.limits import MIB, PAGE
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool, Purpose

@@ -13,10 +13,10 @@ from collections.abc import Callable
 
 from msgspec.msgpack import Decoder
 
-from slackwater.linux import pidfd_open
 from slackwater.net.channel import Channel, wrap
 from slackwater.protocol.slots import FromSlot, ToSlot
 from slackwater.runtime.measures import command_line, process_tree
+from slackwater.system.linux import pidfd_open
 
 CLEAN_UP_SECONDS = 0.3  # for what a dead task process leaves in its group
 _FROM_SLOT: Decoder[FromSlot] = Decoder(FromSlot)

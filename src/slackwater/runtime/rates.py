@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from slackwater.limits import KIB
+from slackwater.config.limits import KIB
 
 _MEMORY = 0.9
 _LEAST_BYTES = 256 * KIB  # anything smaller measures latency

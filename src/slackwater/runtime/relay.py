@@ -13,9 +13,9 @@ from io import BufferedReader
 import xxhash
 from msgspec.msgpack import Decoder
 
+from slackwater.config.limits import MIB, PUT_RUN_BYTES
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.records import DONE, Task
-from slackwater.limits import MIB, PUT_RUN_BYTES
 from slackwater.net.blobs import REQUEST_BYTES, is_coming, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool

@@ -16,9 +16,11 @@ import msgspec
 import uvloop
 from msgspec.msgpack import Decoder
 
+from slackwater.config.limits import MIB
+from slackwater.config.settings import SchedulerSettings
+from slackwater.config.versions import versions
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.core.scheduler.records import Session, Worker
-from slackwater.limits import MIB
 from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose
@@ -32,8 +34,6 @@ from slackwater.runtime.policies import TimeLimit, load_policies
 from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
 from slackwater.runtime.serving import cannot_listen, listen_or_refuse, stop_on_error
-from slackwater.settings import SchedulerSettings
-from slackwater.versions import versions
 
 log = logging.getLogger(__name__)
 

@@ -20,10 +20,10 @@ from pathlib import Path
 
 import xxhash
 
+from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.deploy.machine import is_in_memory
-from slackwater.limits import KIB, MIB, PAGE
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena

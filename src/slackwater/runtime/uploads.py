@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections import OrderedDict, deque
 
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 from slackwater.protocol.transfers import Put
 from slackwater.runtime.journal import Journal
 

@@ -6,8 +6,8 @@ import gc
 import os
 import time
 
+from slackwater.config.limits import MIB
 from slackwater.core.worker.slots import Slot
-from slackwater.limits import MIB
 from slackwater.runtime.measures import (
     REACTION_BYTES,
     anonymous_memory,

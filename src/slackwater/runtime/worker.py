@@ -20,11 +20,13 @@ from typing import Any
 import uvloop
 from msgspec.msgpack import Decoder
 
+from slackwater.config.limits import HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
+from slackwater.config.settings import WorkerSettings
+from slackwater.config.versions import versions
 from slackwater.core.worker import effects
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.slots import FRESH_PROCESS
-from slackwater.limits import HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
 from slackwater.net import links
 from slackwater.net.channel import Channel
 from slackwater.protocol import workers as link
@@ -37,9 +39,7 @@ from slackwater.runtime.processes import TaskProcess
 from slackwater.runtime.serving import listen_or_refuse, stop_on_error
 from slackwater.runtime.spill import SpillFile, batches
 from slackwater.runtime.watchdog import CLOSE_WATCH_SECONDS, Watchdog
-from slackwater.settings import WorkerSettings
 from slackwater.task.environment import task_environment
-from slackwater.versions import versions
 
 log = logging.getLogger(__name__)
 

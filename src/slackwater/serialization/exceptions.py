@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from types import TracebackType
 from typing import Any
 
-from slackwater.limits import KIB
+from slackwater.config.limits import KIB
 from slackwater.serialization.values import deserialize, fingerprint, serialize
 
 MAX_EXCEPTION_BYTES = 32 * KIB  # for each exception in a chain

@@ -21,7 +21,7 @@ from typing import Any
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
-from slackwater.limits import KIB
+from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
 
 VERSION = 1

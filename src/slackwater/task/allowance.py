@@ -14,7 +14,7 @@ import resource
 import time
 from collections.abc import Callable, Iterator
 
-from slackwater.limits import KIB, MIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.slots import FromSlot, Granted, NeedMemory, Usage
 from slackwater.task import libc
 from slackwater.task.link import Link

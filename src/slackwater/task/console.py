@@ -9,7 +9,7 @@ import time
 import warnings
 from typing import Any
 
-from slackwater.limits import KIB
+from slackwater.config.limits import KIB
 from slackwater.protocol.base import Output
 from slackwater.task.link import Link
 

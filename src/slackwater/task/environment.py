@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 _THREADS = {
     "OMP_NUM_THREADS": "1",  # Arrow's compute pool follows this too

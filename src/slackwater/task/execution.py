@@ -8,8 +8,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from slackwater import program
-from slackwater.limits import INLINE_BYTES, MIB
-from slackwater.pages import LEAST_HUGE
+from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.slots import Execute, Granted, NeedInputs, NeedOutput, Placed, Usage
 from slackwater.serialization import (
@@ -21,6 +20,7 @@ from slackwater.serialization import (
     pack_exception,
     serialize,
 )
+from slackwater.system.pages import LEAST_HUGE
 from slackwater.task import libc
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill, helpers_for

@@ -15,10 +15,10 @@ from typing import Any
 
 from xxhash import xxh3_64
 
-from slackwater import pages
-from slackwater.limits import KIB, MIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import as_checksum
 from slackwater.serialization import Serialized
+from slackwater.system import pages
 from slackwater.task import libc
 
 PIECE_BYTES = 32 * MIB

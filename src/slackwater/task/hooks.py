@@ -17,7 +17,7 @@ from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoade
 from itertools import product
 from typing import Any
 
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 from slackwater.runtime.measures import (
     REACTION_BYTES,
     SHARED_MEMORY_FILES,

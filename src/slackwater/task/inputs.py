@@ -16,7 +16,7 @@ import weakref
 from dataclasses import dataclass
 from typing import Any, NoReturn
 
-from slackwater.limits import KIB
+from slackwater.config.limits import KIB
 from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, is_plain_data, pickle_bytes
 from slackwater.task.outputs import SpillFile

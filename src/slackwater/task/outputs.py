@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 
 from xxhash import xxh3_64_intdigest
 
-from slackwater.limits import KIB, MIB, PAGE
+from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.slots import DISK_FAILED_EXIT, Placed
 from slackwater.serialization import Serialized, deserialize

@@ -14,8 +14,8 @@ import time
 from collections.abc import Callable, Iterator
 from queue import SimpleQueue
 
-from slackwater import pages
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
+from slackwater.system import pages
 from slackwater.task.allowance import Allowance
 
 LEAST_BYTES = 256 * MIB  # of a block that is worth it

@@ -7,9 +7,9 @@ import mmap
 import time
 from typing import NoReturn
 
-from slackwater.pages import map_shared, unmap_pages
 from slackwater.protocol.base import Failure
 from slackwater.protocol.slots import Execute, Idle, Raised, Result, Shrink
+from slackwater.system.pages import map_shared, unmap_pages
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
 from slackwater.task.execution import Equipment, Execution

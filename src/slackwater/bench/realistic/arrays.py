@@ -6,7 +6,7 @@ import dask.array as da
 import numpy as np
 
 from slackwater.bench.realistic.job import CollectionJob
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 
 class ArrayJob(CollectionJob):

@@ -12,7 +12,7 @@ from dask.task_spec import Task, TaskRef
 from slackwater.bench import kernels
 from slackwater.bench.kernels import Words, fit, join, noise, scramble, smooth, summary
 from slackwater.bench.workload import Client, Connect, Figures, Size, Workload, digest, total_over
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 if TYPE_CHECKING:
     from slackwater.bench.audit import Usage

@@ -13,7 +13,7 @@ from slackwater.bench import kernels
 from slackwater.bench.kernels import Words, noise, query, traced_query
 from slackwater.bench.workload import Client, Figures, Size, Workload, digest, total_over
 from slackwater.bench.workloads.graphs import MODEL_BYTES, TABLE_BYTES
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 
 if TYPE_CHECKING:
     from slackwater.bench.audit import Usage

@@ -10,11 +10,11 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 from heapq import heapify, heappop, heappush
 from itertools import islice
 
+from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.history import Fact, History
 from slackwater.core.scheduler.records import DONE, Task, Worker
-from slackwater.limits import MIB
 from slackwater.protocol.workers import Stop
 
 AT_ONCE = 256  # results that one order works on in one tick

@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections.abc import Iterator
 from itertools import islice, takewhile
 
+from slackwater.config.limits import KIB, MIB
 from slackwater.core.replicas.interface import Add, Move, Node, Policy, Result, Suggestion, View
-from slackwater.limits import KIB, MIB
 
 HOT_RESULTS = 32  # looked at in one cycle
 MOST_NODES = 128  # that give, and that take, in one cycle

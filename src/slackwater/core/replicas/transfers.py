@@ -9,9 +9,9 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from itertools import islice
 
+from slackwater.config.limits import MIB
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.records import DONE, Task, Worker
-from slackwater.limits import MIB
 from slackwater.protocol.workers import Source
 
 TREE_BYTES = 2 * MIB  # anything smaller is sent sooner than it could be queued

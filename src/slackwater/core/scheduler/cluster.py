@@ -7,12 +7,12 @@ from collections.abc import Callable
 from heapq import nlargest
 from itertools import islice
 
+from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.keymap import KeyMap
 from slackwater.core.scheduler.records import Job, Session, Task, Worker
 from slackwater.protocol.clients import ToClient
 from slackwater.protocol.views import Totals
 from slackwater.protocol.workers import ToWorker
-from slackwater.settings import SchedulerSettings
 
 REMEMBERED_DECISIONS = 20_000
 TRACKED_LARGEST = 64

@@ -8,6 +8,7 @@ from itertools import count
 
 import msgspec
 
+from slackwater.config.limits import INLINE_BYTES, MAX_SESSION_TASKS
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.delivery import Delivery
@@ -16,7 +17,6 @@ from slackwater.core.scheduler.keymap import KeyMap
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import HOT_USES
 from slackwater.core.scheduler.records import DONE, FAILED, Batch, Group, Job, Session, Task
-from slackwater.limits import INLINE_BYTES, MAX_SESSION_TASKS
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, session_of
 from slackwater.protocol.views import GroupReport

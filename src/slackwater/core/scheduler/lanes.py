@@ -8,10 +8,10 @@ from __future__ import annotations
 from heapq import heappop, heappush
 from itertools import islice
 
+from slackwater.config.limits import MIB
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.pacing import last_use
 from slackwater.core.scheduler.records import Lane, Session, Task, Worker
-from slackwater.limits import MIB
 from slackwater.protocol.base import KEY_MASK
 
 LONGEST_RUN = 48  # of neighbouring tasks that one worker takes from a lane

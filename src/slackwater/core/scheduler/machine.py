@@ -14,6 +14,7 @@ from math import inf
 from statistics import median
 from typing import Any
 
+from slackwater.config.settings import SchedulerSettings
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.manager import Guard, Manager
@@ -34,7 +35,6 @@ from slackwater.core.scheduler.stealing import Stealing
 from slackwater.core.scheduler.turns import Turns
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output
-from slackwater.settings import SchedulerSettings
 
 TICK_SECONDS = 0.025
 LONGEST_TICK = 0.25  # a longer gap was the scheduler's own stall, and counts against no one

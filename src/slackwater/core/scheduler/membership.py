@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import deque
 
+from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler.cluster import Cluster
@@ -11,7 +12,6 @@ from slackwater.core.scheduler.history import History, Shelf
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.records import DONE, IDLE, QUEUED, WAITING, Worker
-from slackwater.limits import HEARTBEAT_SECONDS
 from slackwater.protocol import workers as link
 
 REMEMBERED_PROCESSES = 10_000

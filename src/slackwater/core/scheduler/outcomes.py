@@ -6,6 +6,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from slackwater.config.limits import STALL_SECONDS
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.replicas.transfers import SCHEDULER, Transfers
@@ -15,7 +16,6 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.records import DONE, RUNNING, WAITING, Group, Task, Worker
-from slackwater.limits import STALL_SECONDS
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options

@@ -11,6 +11,7 @@ from collections import Counter, deque
 from heapq import heappop, heappush
 from itertools import islice
 
+from slackwater.config.limits import KIB
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.lanes import SAMPLE, Lanes, missing_bytes, order_of
 from slackwater.core.scheduler.pacing import Pacing
@@ -24,7 +25,6 @@ from slackwater.core.scheduler.records import (
     Worker,
 )
 from slackwater.core.scheduler.runs import first_run
-from slackwater.limits import KIB
 from slackwater.protocol.base import KEY_MASK
 from slackwater.protocol.workers import Recall
 

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
+from slackwater.config.limits import KIB, MIB
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.pacing import last_use
 from slackwater.core.scheduler.records import DONE, Task
-from slackwater.limits import KIB, MIB
 from slackwater.protocol.workers import Input, Recall, Run
 
 MOST_UNRESERVED = 256 * KIB  # of a worker's memory, for each task in its queue

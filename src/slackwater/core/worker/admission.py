@@ -10,12 +10,12 @@ from __future__ import annotations
 from collections.abc import Callable
 from itertools import islice
 
+from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.slots import Job, Phase, Slot, Slots
 from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
-from slackwater.limits import INLINE_BYTES, MIB
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import Cause
 from slackwater.protocol.workers import Input

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from bisect import bisect_left, insort
 
-from slackwater.limits import PAGE
+from slackwater.config.limits import PAGE
 
 
 def whole_pages(size: int) -> int:

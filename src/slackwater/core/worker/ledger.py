@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
+from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Effect, Punch, Warm
 from slackwater.core.worker.extents import Extents
-from slackwater.limits import MIB
 
 # The arena's address space is sparse, and this much wider than the cap, so it never fragments.
 ARENA_SPAN = 64

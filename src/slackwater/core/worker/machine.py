@@ -7,6 +7,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from slackwater.config.limits import MIB
+from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.admission import LEAST_GRANT
 from slackwater.core.worker.effects import Busy, Effect, Exit, Install
 from slackwater.core.worker.extents import whole_pages
@@ -14,11 +16,9 @@ from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.slots import Phase, Slots
 from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
 from slackwater.core.worker.tasks import Tasks
-from slackwater.limits import MIB
 from slackwater.protocol import slots as process
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Output
-from slackwater.settings import WorkerSettings
 
 STUCK_SECONDS = 2.0  # waiting this much longer than its writes should take pauses a full worker
 LONGEST_WAIT = 15.0  # and so does this, whatever they should take

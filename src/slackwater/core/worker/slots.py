@@ -5,11 +5,11 @@ from __future__ import annotations
 from dataclasses import dataclass, field
 from enum import Enum
 
+from slackwater.config.limits import KIB, MIB
 from slackwater.core.worker.effects import Copy, Effect, Respawn, Tell
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.store import Store
-from slackwater.limits import KIB, MIB
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import Failure
 from slackwater.protocol.workers import Input, Run

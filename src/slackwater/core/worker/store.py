@@ -4,11 +4,11 @@ from __future__ import annotations
 
 from collections.abc import Container
 
+from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.core.worker.effects import Busy, Copy, Effect, Fetch, Fill, Punch, Read, Write
 from slackwater.core.worker.eviction import Eviction
 from slackwater.core.worker.extents import Extents, whole_pages
 from slackwater.core.worker.ledger import Ledger
-from slackwater.limits import KIB, MIB, PAGE
 from slackwater.protocol import workers as link
 
 COPY_BOOKKEEPING = 512  # bytes of heap for each result

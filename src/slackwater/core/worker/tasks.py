@@ -6,12 +6,12 @@ from collections import deque
 from collections.abc import Callable
 from signal import SIGABRT, SIGBUS, SIGSEGV
 
+from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.slots import Job, Slot, Slots
 from slackwater.core.worker.store import Store
-from slackwater.limits import MIB
 from slackwater.protocol import slots as process
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure, basis_of, session_of

@@ -5,14 +5,14 @@ from __future__ import annotations
 from math import exp, log
 from random import Random
 
-from slackwater.limits import INLINE_BYTES, KIB, MIB
+from simulator.client import Client, Wait
+from simulator.slot import FRESH_BYTES
+from simulator.work import LEAST_SIZE, Habits, Task
+from simulator.worker import OVERHEAD, WOBBLE
+from slackwater.config.limits import INLINE_BYTES, KIB, MIB
+from slackwater.config.settings import WorkerSettings
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause
-from slackwater.settings import WorkerSettings
-from slackwater.sim.client import Client, Wait
-from slackwater.sim.slot import FRESH_BYTES
-from slackwater.sim.work import LEAST_SIZE, Habits, Task
-from slackwater.sim.worker import OVERHEAD, WOBBLE
 
 
 def between(random: Random, low: float, high: float) -> float:

@@ -5,13 +5,13 @@ from __future__ import annotations
 from signal import SIGKILL
 from typing import Any
 
+from simulator.clock import Action
+from simulator.network import ANYONE
+from simulator.peer import Peer
+from simulator.scheduler import Scheduler
+from simulator.worker import Worker
+from simulator.world import World
 from slackwater.protocol.base import Cause
-from slackwater.sim.clock import Action
-from slackwater.sim.network import ANYONE
-from slackwater.sim.peer import Peer
-from slackwater.sim.scheduler import Scheduler
-from slackwater.sim.worker import Worker
-from slackwater.sim.world import World
 
 
 class Faults:

@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from slackwater.sim.clock import Clock, Process
+from simulator.clock import Clock, Process
 
 ANYONE = "*"
 LONGEST_TRACE = 2_000  # characters of one message

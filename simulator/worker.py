@@ -7,23 +7,23 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from simulator.clock import Action, Violation
+from simulator.peer import Peer
+from simulator.promises import WorkerWatch
+from simulator.slot import MESSAGE_SECONDS, Slot
+from simulator.space import Content, Space
+from simulator.transfers import Transfer
+from simulator.work import checksum_of, key_of
+from slackwater.config.limits import MIB, STALL_SECONDS
+from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.machine import WorkerMachine
-from slackwater.limits import MIB, STALL_SECONDS
 from slackwater.protocol import workers as link
 from slackwater.protocol.slots import FromSlot
-from slackwater.settings import WorkerSettings
-from slackwater.sim.clock import Action, Violation
-from slackwater.sim.peer import Peer
-from slackwater.sim.promises import WorkerWatch
-from slackwater.sim.slot import MESSAGE_SECONDS, Slot
-from slackwater.sim.space import Content, Space
-from slackwater.sim.transfers import Transfer
-from slackwater.sim.work import checksum_of, key_of
 
 if TYPE_CHECKING:
-    from slackwater.sim.world import Host, World
+    from simulator.world import Host, World
 
 PROCESS_BYTES = 15 * MIB
 OVERHEAD = PROCESS_BYTES + MIB  # far less slack than a real worker has, so that errors show

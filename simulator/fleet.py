@@ -1,4 +1,4 @@
-"""python -m slackwater.sim.fleet: a whole night at the fleet's real size, with faults."""
+"""python -m simulator.fleet: a whole night at the fleet's real size, with faults."""
 
 from __future__ import annotations
 
@@ -10,16 +10,16 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
+from simulator.client import Client, Wait
+from simulator.clock import Violation
+from simulator.faults import Faults
+from simulator.fleet_graph import SECONDS, nightly
+from simulator.fleet_world import Costs, MeasuredWorld, TrimToOne
+from simulator.graphs import between
+from simulator.work import Task
+from simulator.world import default_policies
 from slackwater.bench.options import number
 from slackwater.policy import Policy
-from slackwater.sim.client import Client, Wait
-from slackwater.sim.clock import Violation
-from slackwater.sim.faults import Faults
-from slackwater.sim.fleet_graph import SECONDS, nightly
-from slackwater.sim.fleet_world import Costs, MeasuredWorld, TrimToOne
-from slackwater.sim.graphs import between
-from slackwater.sim.work import Task
-from slackwater.sim.world import default_policies
 
 WORKERS = 2_000
 TASKS_A_WORKER = 1_500
@@ -149,7 +149,7 @@ def _longest_path(graph: list[Task]) -> float:
 
 
 def main(arguments: list[str] | None = None) -> int:
-    parser = argparse.ArgumentParser("python -m slackwater.sim.fleet", description=__doc__)
+    parser = argparse.ArgumentParser("python -m simulator.fleet", description=__doc__)
     add = parser.add_argument
     add("--workers", type=number(int, 2, 10_000), default=WORKERS, help="(default: %(default)s)")
     add("--tasks", type=number(int, 1, 10**7), help=f"(default: {TASKS_A_WORKER} a worker)")

@@ -8,6 +8,12 @@ from itertools import islice
 from random import Random
 from unittest.mock import patch
 
+from simulator.client import Client, Wait
+from simulator.faults import Faults
+from simulator.graphs import RandomUser, between
+from simulator.world import Pace, World, default_policies
+from slackwater.config.limits import MIB
+from slackwater.config.settings import SchedulerSettings
 from slackwater.core.replicas.interface import (
     Add,
     Drop,
@@ -19,13 +25,7 @@ from slackwater.core.replicas.interface import (
     View,
 )
 from slackwater.core.scheduler import chores, keymap, lifecycle, turns
-from slackwater.limits import MIB
 from slackwater.protocol.clients import Unpublish
-from slackwater.settings import SchedulerSettings
-from slackwater.sim.client import Client, Wait
-from slackwater.sim.faults import Faults
-from slackwater.sim.graphs import RandomUser, between
-from slackwater.sim.world import Pace, World, default_policies
 
 MEDDLING_SECONDS = 30.0
 FIRST_THIN_SEED = 1_000_000  # from here on, small graphs take many of the scheduler's slices

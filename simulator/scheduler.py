@@ -8,21 +8,21 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from simulator.client import Client
+from simulator.clock import Action, Process, Violation
+from simulator.network import Socket
+from simulator.promises import SchedulerWatch
+from simulator.transfers import Transfer
+from simulator.worker import Worker
 from slackwater.core.scheduler import records
 from slackwater.core.scheduler.history import Row
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.outcomes import MOST_SHUNS
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Ping
-from slackwater.sim.client import Client
-from slackwater.sim.clock import Action, Process, Violation
-from slackwater.sim.network import Socket
-from slackwater.sim.promises import SchedulerWatch
-from slackwater.sim.transfers import Transfer
-from slackwater.sim.worker import Worker
 
 if TYPE_CHECKING:
-    from slackwater.sim.world import World
+    from simulator.world import World
 
 MOST_BUSY_TURNS = 100_000
 _FROM_WORKER = msgspec.msgpack.Decoder(list[workers.FromWorker])

@@ -8,8 +8,8 @@ from __future__ import annotations
 import ctypes
 import mmap
 
-from slackwater.limits import MIB
-from slackwater.linux import checked, libc
+from slackwater.config.limits import MIB
+from slackwater.system.linux import checked, libc
 
 HUGE_PAGE = 2 * MIB
 LEAST_HUGE = 64 * MIB  # a smaller result mostly reuses ordinary pages, which is cheaper

@@ -6,7 +6,7 @@ import math
 from dataclasses import dataclass, field, fields
 from typing import Any
 
-from slackwater.limits import HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
+from slackwater.config.limits import HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
 
 
 class SettingError(ValueError):

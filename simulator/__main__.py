@@ -1,4 +1,4 @@
-"""python -m slackwater.sim --seed N [--trace], or --seeds A:B [--jobs J]"""
+"""python -m simulator --seed N [--trace], or --seeds A:B [--jobs J]"""
 
 from __future__ import annotations
 
@@ -7,8 +7,8 @@ import sys
 import traceback
 from multiprocessing import Pool
 
-from slackwater.sim import chaos
-from slackwater.sim.clock import Violation
+from simulator import chaos
+from simulator.clock import Violation
 
 
 def _seed_range(text: str) -> range:
@@ -45,7 +45,7 @@ def _replay(seed: int, trace: bool) -> None:
 
 
 def main(arguments: list[str] | None = None) -> int:
-    parser = argparse.ArgumentParser("python -m slackwater.sim", description="Simulates clusters.")
+    parser = argparse.ArgumentParser("python -m simulator", description="Simulates clusters.")
     which = parser.add_mutually_exclusive_group(required=True)
     which.add_argument("--seed", type=int, help="replay one seed")
     which.add_argument("--seeds", type=_seed_range, metavar="A:B", help="try A up to, not with, B")

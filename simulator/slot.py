@@ -6,15 +6,15 @@ from collections.abc import Generator, Iterable
 from signal import SIGABRT, SIGSEGV
 from typing import TYPE_CHECKING, Any
 
-from slackwater.limits import MIB
+from simulator.clock import Violation
+from simulator.space import Content
+from simulator.work import Task, checksum_of, tiny_bytes
+from slackwater.config.limits import MIB
 from slackwater.protocol import slots as link
 from slackwater.protocol.base import Cause, Failure
-from slackwater.sim.clock import Violation
-from slackwater.sim.space import Content
-from slackwater.sim.work import Task, checksum_of, tiny_bytes
 
 if TYPE_CHECKING:
-    from slackwater.sim.worker import Worker
+    from simulator.worker import Worker
 
 FRESH_BYTES = 12 * MIB
 START_SECONDS = 0.05

@@ -23,19 +23,19 @@ from itertools import islice
 from random import Random
 from typing import Any
 
+from simulator.client import Client, Program
+from simulator.clock import Action, Clock, Pipe, Violation
+from simulator.leaks import leaks
+from simulator.network import Network
+from simulator.scheduler import Journal, Scheduler
+from simulator.work import Work
+from simulator.worker import Worker
+from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
+from slackwater.config.settings import SchedulerSettings, WorkerSettings
 from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.policies import BUILT_IN
 from slackwater.core.scheduler.machine import TICK_SECONDS
-from slackwater.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol.base import Cause
-from slackwater.settings import SchedulerSettings, WorkerSettings
-from slackwater.sim.client import Client, Program
-from slackwater.sim.clock import Action, Clock, Pipe, Violation
-from slackwater.sim.leaks import leaks
-from slackwater.sim.network import Network
-from slackwater.sim.scheduler import Journal, Scheduler
-from slackwater.sim.work import Work
-from slackwater.sim.worker import Worker
 
 FIRST_PORT = 9000
 LOOPBACK_RATE = 5e9

@@ -6,10 +6,10 @@ from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
-from slackwater.limits import INLINE_BYTES
+from simulator.clock import Violation
+from slackwater.config.limits import INLINE_BYTES
 from slackwater.protocol.base import Cause, as_checksum
 from slackwater.protocol.clients import Options
-from slackwater.sim.clock import Violation
 
 LEAST_SIZE = 16  # of a result: its checksum and its key
 

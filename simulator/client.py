@@ -10,16 +10,16 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
-from slackwater.limits import MAX_BATCH_TASKS
+from simulator.clock import Action, Violation
+from simulator.peer import Peer
+from simulator.transfers import Transfer
+from simulator.work import LEAST_SIZE, Habits, Task, checksum_of, tiny_bytes
+from slackwater.config.limits import MAX_BATCH_TASKS
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import COUNTER_BITS, Cause, Failure, Ping, basis_of
-from slackwater.sim.clock import Action, Violation
-from slackwater.sim.peer import Peer
-from slackwater.sim.transfers import Transfer
-from slackwater.sim.work import LEAST_SIZE, Habits, Task, checksum_of, tiny_bytes
 
 if TYPE_CHECKING:
-    from slackwater.sim.world import World
+    from simulator.world import World
 
 T = TypeVar("T")
 Wait = Generator[None, None, T]

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from slackwater.core.scheduler.history import Shelf
 
 if TYPE_CHECKING:
-    from slackwater.sim.world import World
+    from simulator.world import World
 
 _SCHEDULER = [
     "cluster.tasks",

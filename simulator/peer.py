@@ -6,11 +6,11 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from slackwater.sim.clock import Process
-from slackwater.sim.network import Socket
+from simulator.clock import Process
+from simulator.network import Socket
 
 if TYPE_CHECKING:
-    from slackwater.sim.world import Host, World
+    from simulator.world import Host, World
 
 RECONNECT_SECONDS = 0.3
 

@@ -10,15 +10,15 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
+from simulator.clock import Violation
+from simulator.work import checksum_of
 from slackwater.core.scheduler import records
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.worker.store import COPY_BOOKKEEPING
 from slackwater.protocol import workers as link
-from slackwater.sim.clock import Violation
-from slackwater.sim.work import checksum_of
 
 if TYPE_CHECKING:
-    from slackwater.sim.worker import Worker
+    from simulator.worker import Worker
 
 
 class WorkerWatch:

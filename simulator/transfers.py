@@ -6,11 +6,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from slackwater.limits import STALL_SECONDS
-from slackwater.sim.clock import Process
+from simulator.clock import Process
+from slackwater.config.limits import STALL_SECONDS
 
 if TYPE_CHECKING:
-    from slackwater.sim.world import Host, World
+    from simulator.world import Host, World
 
 
 @dataclass(slots=True, eq=False)

@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
+from simulator.client import Client, Wait
+from simulator.work import Task
 from slackwater.bench.workload import Size
 from slackwater.bench.workloads.graphs import MODEL_BYTES, TABLE_BYTES, Storm
 from slackwater.bench.workloads.replicas import HotKeys, Waves
-from slackwater.limits import MIB
+from slackwater.config.limits import MIB
 from slackwater.protocol.clients import Options
-from slackwater.sim.client import Client, Wait
-from slackwater.sim.work import Task
 
 PACE = 0.05
 

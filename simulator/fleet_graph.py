@@ -10,14 +10,14 @@ from typing import Any
 import numpy as np
 from dask.task_spec import TaskRef
 
+from simulator.client import Client
+from simulator.work import Habits, Task
 from slackwater.bench import kernels
 from slackwater.bench.workload import Size
 from slackwater.bench.workloads.graphs import FAN_IN, GraphBuilder, Nightly
 from slackwater.graph.edges import Edges, compact
 from slackwater.graph.fusion import fuse
 from slackwater.graph.ordering import order
-from slackwater.sim.client import Client
-from slackwater.sim.work import Habits, Task
 
 TASKS_A_PART = 10 + 2 / (FAN_IN - 1)  # with its share of the two trees of totals
 PART_BYTES = int(40e12 / (3e6 / TASKS_A_PART))

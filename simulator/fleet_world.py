@@ -11,16 +11,16 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import Any
 
+from simulator.clock import Action, Violation
+from simulator.space import Content
+from simulator.worker import Worker
+from simulator.world import Host, Pace, World
+from slackwater.config.settings import SchedulerSettings, WorkerSettings
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler import records
 from slackwater.core.worker.effects import Copy
 from slackwater.policy import Drop, Policy, Suggestion, View
 from slackwater.protocol import workers as link
-from slackwater.settings import SchedulerSettings, WorkerSettings
-from slackwater.sim.clock import Action, Violation
-from slackwater.sim.space import Content
-from slackwater.sim.worker import Worker
-from slackwater.sim.world import Host, Pace, World
 
 PACE = Pace(scheduler_tick=0.25, turn=0.02, worker_tick=0.25, heartbeat=15.0, silence=60.0)
 SETTINGS = SchedulerSettings(policy_interval=1.0, worker_timeout=30.0, recovery_wait=60.0)

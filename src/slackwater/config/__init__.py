@@ -1,0 +1,1 @@
+"""Settings, fixed limits, and the versions that must agree across a cluster."""

@@ -1,0 +1,1 @@
+"""What Linux and libc offer, for both workers and task processes."""
