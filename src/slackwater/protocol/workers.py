@@ -6,7 +6,10 @@ an earlier connection counts on a later one. Within it, every copy has a number 
 
 from __future__ import annotations
 
+from msgspec import field
+
 from slackwater.protocol.base import Failure, Message, Output, Ping, Record, Rejected
+from slackwater.protocol.stamps import Stamps
 
 Made = tuple[int, int, int]  # a result's key, checksum and basis
 
@@ -18,6 +21,12 @@ class Held(Record):
     checksum: int
     basis: int
     on_disk: bool
+
+
+class Inventory(Message):
+    """A page of a long inventory, in a frame of its own. Register follows, with the last page."""
+
+    held: list[Held]
 
 
 class Register(Message):
@@ -32,6 +41,17 @@ class Register(Message):
     running: list[int]
     health: Health
     recent: list[Made] = []  # its latest results, held or not, which a restart may have missed
+    stamps: Stamps | None = None
+    met: list[int] = []  # the scheduler instances that recorded its copies, oldest first
+
+
+class SlotTime(Record):
+    """Slot-seconds: running tasks, and having a task but waiting, by what it waits for."""
+
+    running: float = 0.0
+    memory: float = 0.0
+    disk: float = 0.0
+    copies: float = 0.0
 
 
 class Health(Message):
@@ -51,6 +71,9 @@ class Health(Message):
     paused_seconds: float = 0.0
     disk_rate: float = 0.0  # bytes a second, as measured; 0 before the first measurement
     network_rate: float = 0.0
+    stalled: bool = False  # the pause has lasted, so it has handed back its queue
+    slot_time: SlotTime = field(default_factory=SlotTime)
+    unclaimed: int = 0  # bytes kept in case the scheduler has the wrong state folder
 
 
 class Done(Message):
@@ -111,8 +134,11 @@ class Offer(Message):
 
 
 class Vouched(Message):
+    """Answers a Vouch, in as many parts as it takes. Each key is answered once."""
+
     round: int
-    copies: list[tuple[int, int]]  # (key, copy) for each asked-for key that is really here
+    copies: list[tuple[int, int]]  # (key, copy) whose bytes have just passed their checksum
+    refused: list[int] = []  # keys that are absent or damaged
 
 
 class Spilled(Message):
@@ -132,6 +158,7 @@ class Damaged(Message):
 class WorkerWelcome(Message):
     instance: int
     certificate: bytes  # PEM, key included, for serving peers on other machines
+    strangers: list[int] = []  # those of Register.met whose work this state folder may lack
 
 
 class Input(Record):
@@ -207,8 +234,8 @@ class Stop(Message):
 
 
 FromWorker = (Register | Health | Done | Erred | Returned | Locate | Fetched | Declined) | (
-    Offer | Vouched | Spilled | Damaged | Describe | Output
+    Offer | Vouched | Spilled | Damaged | Describe | Output | Inventory
 )
 ToWorker = (WorkerWelcome | Rejected | Run | Recall | Source | Acquire | Vouch | Free) | (
-    Keep | File | Stop | Ping
+    Keep | File | Stop | Ping | Stamps
 )

@@ -19,6 +19,7 @@ from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol import slots as process
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Output
+from slackwater.protocol.stamps import Stamps
 
 STUCK_SECONDS = 2.0  # waiting this much longer than its writes should take pauses a full worker
 LONGEST_WAIT = 15.0  # and so does this, whatever they should take
@@ -41,6 +42,7 @@ class WorkerMachine:
         self._tasks = Tasks(self.store, self.slots, self.health, self.outbox, out_of_room)
         self.jobs, self.admission = self._tasks.jobs, self._tasks.admission
         self._wishes: list[tuple[link.Acquire, float]] = []
+        self._stamps = Stamps()
         self._files: dict[str, int] = {}
         self._moving_at = 0.0  # when the claimant last had the memory it needed
         self._spilled_by_then = 0
@@ -67,6 +69,7 @@ class WorkerMachine:
             [key for key, job in self.jobs.items() if not job.abandoned],
             self.measure(),
             list(reversed(self._tasks.recent)),
+            self._stamps,
         )
 
     def disconnected(self) -> None:
@@ -95,6 +98,8 @@ class WorkerMachine:
                 store.keep(message.key)
             case link.File():
                 self._install(message)
+            case Stamps():
+                self._stamps.merge(message)
             case link.Stop():
                 self.effects.append(Exit())
 
