@@ -24,7 +24,8 @@ from slackwater.core.replicas.interface import (
     Suggestion,
     View,
 )
-from slackwater.core.scheduler import chores, keymap, lifecycle, turns
+from slackwater.core.scheduler import chores, lifecycle, turns
+from slackwater.core.state import keymap
 from slackwater.protocol.clients import Unpublish
 
 MEDDLING_SECONDS = 30.0

@@ -12,8 +12,8 @@ from typing import TYPE_CHECKING
 
 from simulator.clock import Violation
 from simulator.work import checksum_of
-from slackwater.core.scheduler import records
-from slackwater.core.scheduler.cluster import Cluster
+from slackwater.core.state import records
+from slackwater.core.state.cluster import Cluster
 from slackwater.core.worker.store import COPY_BOOKKEEPING
 from slackwater.protocol import workers as link
 

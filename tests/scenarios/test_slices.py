@@ -8,8 +8,9 @@ import pytest
 from simulator import chaos
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler import chores, keymap, turns
+from slackwater.core.scheduler import chores, turns
 from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.state import keymap
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
 

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Iterator
 from typing import TypeVar
 
-from slackwater.core.scheduler.records import Task
+from slackwater.core.state.records import Task
 
 T = TypeVar("T")
 Chore = Iterator[None]  # yields between slices

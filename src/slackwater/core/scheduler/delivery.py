@@ -5,10 +5,10 @@ from __future__ import annotations
 from dataclasses import dataclass
 
 from slackwater.core.scheduler.chores import Chore
-from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.history import History
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.records import DONE, Session, Task, Watcher
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import DONE, Session, Task, Watcher
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, basis_of
 

@@ -11,7 +11,8 @@ from enum import IntEnum
 
 import msgspec
 
-from slackwater.core.scheduler.records import Batch, Session, Task
+from slackwater.core.state.facts import Fact as Fact
+from slackwater.core.state.records import Batch, Session, Task
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Ack, Submit, ToClient
 from slackwater.protocol.workers import Made
@@ -27,17 +28,6 @@ class Shelf(IntEnum):
     DATASET = 4  # name: a number of its own; the Publish
     FILE = 5  # name: a number of its own; the UploadFile
     WORKERS = 6  # the names to wait for after a restart
-
-
-class Fact(IntEnum):
-    CHECKSUM = 0  # 0 when the result was made from a generation that is gone
-    HELD = 1  # by that session
-    WANTED = 2
-    RELEASED = 3
-    DETACHED = 4  # 1 until it ends, then 0
-    DELIVERED = 5
-    FAILED = 6
-    COPIES = 7  # that a user asked for
 
 
 class History:

@@ -12,10 +12,11 @@ from collections.abc import Callable, Iterator
 
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore, Chores, consume, some_of
-from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.history import Fact, History
 from slackwater.core.scheduler.placement import Placement
-from slackwater.core.scheduler.records import (
+from slackwater.core.state import facts
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import (
     DONE,
     FAILED,
     FORGOTTEN,
@@ -86,7 +87,7 @@ class Lifecycle:
         task.refs += 1
         task.holds += 1
 
-    def let_go(self, task: Task) -> None:
+    def let_go(self, task: Task, stop: bool = False) -> None:
         task.holds -= 1
         task.refs -= 1
         if not task.refs:
@@ -101,6 +102,12 @@ class Lifecycle:
         if stack:
             self._revive(stack)
             self._reviving += stack
+
+    def restore_failures(self) -> None:
+        for task in self._cluster.tasks.values():
+            if task.failure is not None and task.state != FAILED:
+                task.state = FAILED
+                self._notify(task)
 
     def activate_all(self) -> None:
         """After a restart. All at once, so that tasks that are still running are found needed."""
@@ -143,9 +150,11 @@ class Lifecycle:
         return basis == basis_of(checksums) and 0 not in checksums
 
     def learn(self, task: Task, checksum: int) -> None:
-        task.checksum = checksum
-        task.group.job.finished += task.steps
-        self._history.fact(task, _CHECKSUM, checksum)
+        self._record(task, _CHECKSUM, checksum)
+
+    def _record(self, task: Task, fact: int, value: int | Failure) -> None:
+        self._history.fact(task, fact, value)
+        facts.apply(self._cluster, task, fact, value)
 
     def finish(self, task: Task, worker: Worker, copy: int, size: int, checksum: int) -> None:
         """Takes a result of a task that is not finished, made from its current inputs."""
@@ -187,6 +196,14 @@ class Lifecycle:
         failure.task = failure.task or task.name
         self._history.fact(task, Fact.FAILED, failure)
         self._fail(task, failure)
+
+    def cancel(self, task: Task, failure: Failure) -> None:
+        self.fail(task, failure)
+
+    def drop(self, tasks: list[Task]) -> None:
+        for task in reversed(tasks):
+            task.refs = task.children = 0
+            self._forget(task)
 
     def seen_as(self, task: Task, checksum: int) -> None:
         """A user has seen this generation of a result, whatever the record says."""
@@ -376,12 +393,9 @@ class Lifecycle:
             return False
         reason = f"it came out differently, so {len(derived)} tasks made from it are redone"
         self._cluster.note("recompute", task, None, reason)
-        task.group.job.finished -= task.steps
         for each in derived:
             if each.checksum:
-                each.checksum = 0
-                each.group.job.finished -= each.steps
-                self._history.fact(each, Fact.CHECKSUM, 0)
+                self._record(each, Fact.CHECKSUM, 0)
             if each.state != FAILED:
                 self._clear(each)
                 each.state = IDLE

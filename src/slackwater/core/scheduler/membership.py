@@ -7,11 +7,11 @@ from collections import deque
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.transfers import Transfers
-from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.history import History, Shelf
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Placement
-from slackwater.core.scheduler.records import DONE, IDLE, QUEUED, WAITING, Worker
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import DONE, IDLE, QUEUED, WAITING, Worker
 from slackwater.protocol import workers as link
 
 REMEMBERED_PROCESSES = 10_000
@@ -303,6 +303,7 @@ class Membership:
         if not back and cluster.now - self._workers_back < CLIENT_WAIT_SECONDS:
             return
         cluster.recovering = False
+        lifecycle.restore_failures()
         surviving = [(held.key, held.checksum, held.basis) for w, held in self._claims if w.alive]
         for key, checksum, basis in sorted(surviving + self.hints, key=lambda made: made[0]):
             task = cluster.tasks.get(key)

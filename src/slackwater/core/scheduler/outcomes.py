@@ -10,12 +10,12 @@ from slackwater.config.limits import STALL_SECONDS
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.replicas.transfers import SCHEDULER, Transfers
-from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.history import History
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.placement import Placement
-from slackwater.core.scheduler.records import DONE, RUNNING, WAITING, Group, Task, Worker
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import DONE, RUNNING, WAITING, Group, Task, Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options

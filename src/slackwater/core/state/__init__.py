@@ -1,0 +1,1 @@
+"""The scheduler's records, which both its own parts and the memory manager read."""
