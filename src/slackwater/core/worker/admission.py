@@ -36,12 +36,19 @@ class Admission:
         """`end` fails a job that will never fit here, or with no cause gives it back."""
         self.queue: list[Job] = []
         self.blocked = False  # the claimant is waiting for memory
+        self.reserve_share = 1 / 32  # of usable memory, which inputs fetched early leave free
         self._ledger = ledger
         self._store = store
         self._slots = slots
         self._end = end
 
-    def advance(self) -> None:
+    @property
+    def needed(self) -> int:
+        """What task processes need now, without what is only lent to them."""
+        return sum(slot.standing or slot.allowance for slot in self._slots.all)
+
+    def advance(self, depth: int | None = None) -> None:
+        """Answers running tasks, then works on the first `depth` queued ones (default: all)."""
         self.blocked = False
         asking = [slot for slot in self._slots.all if slot.need is not None]
         # Results go first: storing one ends a task, which frees memory for the rest.
@@ -49,13 +56,14 @@ class Admission:
         for slot in asking:
             if slot.need is not None and not self._feed(slot):
                 return
-        while self._advance_queue():
+        beyond = 0 if depth is None else max(len(self.queue) - depth, 0)
+        while self._advance_queue(min(len(self.queue) - beyond, LOOKAHEAD)):
             pass
 
-    def _advance_queue(self) -> bool:
+    def _advance_queue(self, depth: int) -> bool:
         """One pass over the queue. True if it took a task off it."""
         store, slot = self._store, self._slots.idle()
-        for place, job in enumerate(islice(self.queue, LOOKAHEAD)):
+        for place, job in enumerate(islice(self.queue, depth)):
             claimant = slot if place == 0 else None
             if job.run.outline:
                 return claimant is not None and self._make_room_for_run(job, claimant)
@@ -111,7 +119,7 @@ class Admission:
                     absent.append(each)
                     size += whole_pages(each.size) + COPY_BOOKKEEPING
         if absent:
-            margin = self._ledger.usable >> 5 if early else 0
+            margin = int(self._ledger.usable * self.reserve_share) if early else 0
             if (short := size + margin - self._ledger.available) > 0:
                 return short
             for each in absent:

@@ -4,20 +4,28 @@ from __future__ import annotations
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Effect, Punch, Warm
-from slackwater.core.worker.extents import Extents
+from slackwater.core.worker.extents import Extents, whole_pages
 
 # The arena's address space is sparse, and this much wider than the cap, so it never fragments.
 ARENA_SPAN = 64
-LEAST_WARMED = 256 * MIB
+LEAST_WARMED = 256 * MIB  # from this size, making a range's pages on several cores pays
 
 
 class Ledger:
+    """Divides a node's cap, and refuses what would pass it.
+
+        cap = overhead + heap + allowances + arena.used + available
+
+    `available` is negative only after memory was found to be in use already (a larger
+    `overhead`, or `Reservation.record`). Every request is then refused until enough is freed.
+    """
+
     def __init__(self, cap: int, overhead: int, effects: list[Effect]) -> None:
         self.cap = cap
-        self.overhead = overhead  # the worker process, and slack
+        self.overhead = overhead  # the worker process as measured, and slack
         self.heap = 0  # bookkeeping and tiny results, inside the worker process
-        self.allowances = 0  # task processes
-        self.arena = Extents(cap * ARENA_SPAN)
+        self.allowances = 0  # what task processes may hold
+        self.arena = Extents(cap * ARENA_SPAN)  # results, in shared memory
         self._effects = effects
 
     @property
@@ -30,8 +38,20 @@ class Ledger:
 
     @property
     def untouched(self) -> int:
-        """What is available without giving up warm pages."""
+        """What is available without giving up warm pages: freed ones that the arena still has."""
         return self.available - self.arena.warm
+
+    def for_heap(self) -> Reservation:
+        """An empty reservation for memory inside the worker process."""
+        return Reservation(self, in_worker=True)
+
+    def for_process(self) -> Reservation:
+        """An empty reservation for a task process and its children."""
+        return Reservation(self, in_worker=False)
+
+    def reserve_pages(self, size: int) -> int | None:
+        """The offset of a new range of the arena, or None if it does not fit."""
+        return self.allocate(size) if whole_pages(size) <= self.available else None
 
     def allocate(self, size: int) -> int:
         offset = self.arena.allocate(size)
@@ -42,6 +62,41 @@ class Ledger:
         return offset
 
     def settle(self) -> None:
-        """Makes new reservations real by giving back warm pages."""
+        """Gives back as many warm pages as stand in the way of what has been reserved."""
         if (short := -self.untouched) > 0:
             self._effects.extend(Punch(*extent) for extent in self.arena.cool(short))
+
+
+class Reservation:
+    """One holder's part of the ledger. `size` changes only through these methods."""
+
+    __slots__ = ("_in_worker", "_ledger", "size")
+
+    def __init__(self, ledger: Ledger, in_worker: bool) -> None:
+        self.size = 0
+        self._ledger = ledger
+        self._in_worker = in_worker
+
+    def grow(self, size: int) -> bool:
+        """Adds this much. False, with nothing changed, if it does not fit."""
+        if size > max(self._ledger.available, 0):
+            return False
+        self.record(self.size + size)
+        return True
+
+    def shrink(self, size: int) -> None:
+        assert 0 <= size <= self.size
+        self.record(self.size - size)
+
+    def release(self) -> None:
+        self.record(0)
+
+    def record(self, total: int) -> None:
+        """Sets the size to what is in use already, which it is too late to refuse."""
+        change, self.size = total - self.size, total
+        if self._in_worker:
+            self._ledger.heap += change
+        else:
+            self._ledger.allowances += change
+        if change > 0:
+            self._ledger.settle()

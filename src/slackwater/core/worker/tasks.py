@@ -7,18 +7,19 @@ from collections.abc import Callable
 from signal import SIGABRT, SIGBUS, SIGSEGV
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.admission import Admission
+from slackwater.core.worker.admission import LEAST_GRANT, Admission
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
-from slackwater.core.worker.slots import Job, Slot, Slots
+from slackwater.core.worker.slots import Job, Phase, Slot, Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol import workers as link
-from slackwater.protocol.base import Cause, Failure, basis_of, session_of
+from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_of
 
 MOST_CRASHES = 3
 RECENT_RESULTS = 1_024
 MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
+REST_SECONDS = 10.0  # an idle process then gives its caches back
 ABANDONED_SECONDS = 0.5  # a shorter task may finish, which is cheaper than a new process
 
 
@@ -41,6 +42,46 @@ class Tasks:
         self._health = health
         self._outbox = outbox
         self._out_of_room = out_of_room
+
+    def handle(self, message: link.Run | link.Recall) -> None:
+        if isinstance(message, link.Run):
+            self.accept(message)
+        else:
+            self.recall(message)
+
+    def slot_said(self, index: int, message: process.FromSlot) -> None:
+        slot = self._slots.all[index]
+        match message:
+            case process.Result():
+                self.finish(slot, message)
+            case process.Idle():
+                self._slots.rested(slot, message.usage)
+            case process.Raised():
+                self.raised(slot, message)
+            case Output():
+                self._outbox.append(message)
+            case process.NeedOutput():
+                slot.need = message
+                self._slots.drop_output(slot)
+                if not slot.unguarded:  # or the watchdog would find it too close to its limit
+                    held = message.usage.resident + LEAST_GRANT
+                    self._slots.allow(slot, min(slot.allowance, held))
+            case process.NeedInputs():
+                slot.need = message
+                self._slots.unpin(slot)
+            case process.NeedMemory():
+                slot.need = message
+
+    def tick(self, paused: bool) -> None:
+        """Stops cancelled tasks, and takes memory back from idle processes."""
+        self.end_abandoned()
+        slots, now = self._slots, self._store.now
+        for slot in slots.all:
+            resting = not self.admission.blocked and now - slot.started > REST_SECONDS
+            if slot.phase is Phase.IDLE and not slot.shrunk and (resting or paused):
+                slots.shrink(slot)
+            elif slot.phase is Phase.IDLE and paused and slots.is_bloated(slot):
+                slots.respawn(slot)  # no task will come to reclaim it, and a leak can't be spilled
 
     def accept(self, run: link.Run) -> None:
         known, reserved = self.jobs.get(run.key), 0
