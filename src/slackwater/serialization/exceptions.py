@@ -1,17 +1,28 @@
-"""Exceptions as bytes, of bounded size, with their chains and tracebacks."""
+"""Exceptions as bytes, of bounded size, with their chains and tracebacks.
+
+A packed exception is a brief form, in which large attributes are shortened. If any was, the whole
+exceptions follow, compressed. The last four bytes are the brief form's length, so that whoever is
+short of memory can keep only that.
+"""
 
 from __future__ import annotations
 
 import contextlib
+import io
 import pickle
+import zlib
 from collections.abc import Iterator
 from types import TracebackType
 from typing import Any
 
-from slackwater.config.limits import KIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.serialization.values import deserialize, fingerprint, serialize
 
-MAX_EXCEPTION_BYTES = 32 * KIB  # for each exception in a chain
+BRIEF_BYTES = 32 * KIB  # for each exception in a chain
+BRIEF_ATTRIBUTE_BYTES = KIB  # a larger attribute of a larger exception is shortened
+MAX_EXCEPTION_BYTES = 8 * MIB  # for a whole chain, compressed: it passes through the scheduler
+MAX_UNCOMPRESSED_BYTES = 64 * MIB
+LENGTH_BYTES = 4
 MAX_CHAIN = 8
 MAX_FRAMES = 100
 MAX_MESSAGE_CHARS = 4000
@@ -37,26 +48,34 @@ def exception_chain(error: BaseException) -> Iterator[BaseException]:
 
 
 def pack_exception(error: BaseException) -> bytes:
-    """Keeps the type, the chain and the tracebacks, as far as they can be kept."""
-    links = [
-        (
-            _pack_alone(link),
-            describe_exception(link),
-            _frames(link.__traceback__),
-            link.__cause__ is not None,
-            link.__suppress_context__,
-        )
-        for link, _ in zip(exception_chain(error), range(MAX_CHAIN), strict=False)
-    ]
-    return pickle.dumps(links, 5)
+    """Keeps the type, the attributes, the chain and the tracebacks, as far as they can be kept."""
+    links = []
+    wholes: dict[int, bytes] = {}
+    for place, link in zip(range(MAX_CHAIN), exception_chain(error), strict=False):
+        packed = _pack_alone(link, MAX_UNCOMPRESSED_BYTES)
+        if len(packed) > BRIEF_BYTES:
+            whole = zlib.compress(packed, 1)
+            if len(whole) + sum(map(len, wholes.values())) <= MAX_EXCEPTION_BYTES:
+                wholes[place] = whole
+            packed = _pack_alone(link, BRIEF_BYTES)
+        frames, caused = _frames(link.__traceback__), link.__cause__ is not None
+        links.append((packed, describe_exception(link), frames, caused, link.__suppress_context__))
+    brief = pickle.dumps(links, 5)
+    rest = pickle.dumps(wholes, 5) if wholes else b""
+    return brief + rest + len(brief).to_bytes(LENGTH_BYTES, "little")
 
 
 def unpack_exception(data: bytes, text: str) -> BaseException:
     """Never raises: an exception that can't be rebuilt here becomes a RemoteError."""
     inner: BaseException | None = None
     with contextlib.suppress(Exception):
-        for packed, description, frames, caused, suppress in reversed(pickle.loads(data)):
-            error = _unpack_alone(packed)
+        file = io.BytesIO(data)
+        links = pickle.load(file)
+        wholes = pickle.load(file) if len(data) - file.tell() > LENGTH_BYTES else {}
+        for place in reversed(range(len(links))):
+            packed, description, frames, caused, suppress = links[place]
+            error = _unpack_alone(zlib.decompress(wholes[place])) if place in wholes else None
+            error = _unpack_alone(packed) if error is None else error
             error = RemoteError(description) if error is None else error
             # Frozen dataclasses refuse plain assignment.
             BaseException.__setattr__(error, "__cause__" if caused else "__context__", inner)
@@ -76,21 +95,46 @@ def _message(error: BaseException) -> str:
     return text.encode(errors="backslashreplace").decode()
 
 
-def _pack_alone(error: BaseException) -> bytes:
-    """The most faithful form that is small and comes back with the same type."""
+def _pack_alone(error: BaseException, limit: int) -> bytes:
+    """The most faithful form that is within the limit and comes back with the same type."""
     kind, message = type(error), _message(error)
-    state = {name: value for name, value in vars(error).items() if fingerprint(value) is not None}
-    forms: list[Any] = [error, (kind, error.args, state)]
-    forms += [(kind, (message,), state), (kind, (message,), {})]
     for exact in (True, False):  # a message may hold an address, or quote its argument
-        for form in forms:
+        for form in _forms(error):
             with contextlib.suppress(Exception):
                 packed = serialize(form)
-                if packed.size <= MAX_EXCEPTION_BYTES:
+                if packed.size <= limit:
                     copy = _unpack_alone(data := packed.tobytes())
-                    if type(copy) is kind and (not exact or _message(copy) == message):
+                    if type(copy) is kind and (not exact or _agree(_message(copy), message)):
                         return data
     return b""
+
+
+def _agree(one: str, other: str) -> bool:
+    """Whether two messages are the same, as far as a shortened argument reaches."""
+    return one[: BRIEF_ATTRIBUTE_BYTES // 2] == other[: BRIEF_ATTRIBUTE_BYTES // 2]
+
+
+def _forms(error: BaseException) -> Iterator[Any]:
+    yield error
+    kind, message = type(error), _message(error)
+    state = {name: value for name, value in vars(error).items() if fingerprint(value) is not None}
+    yield kind, error.args, state
+    yield kind, (message,), state
+    short = {name: _shortened(value) for name, value in state.items()}
+    if state:
+        short["__notes__"] = [*short.get("__notes__", ()), "Its large attributes were shortened."]
+    yield kind, tuple(map(_shortened, error.args)), short
+    yield kind, (message,), short
+    yield kind, (message,), {}
+
+
+def _shortened(value: Any) -> Any:
+    if isinstance(value, str | bytes | bytearray):
+        return value[:BRIEF_ATTRIBUTE_BYTES]
+    with contextlib.suppress(Exception):
+        if serialize(value).size <= BRIEF_ATTRIBUTE_BYTES:
+            return value
+    return [] if isinstance(value, list) else f"<a {type(value).__name__} that was left out>"
 
 
 def _unpack_alone(data: bytes) -> BaseException | None:

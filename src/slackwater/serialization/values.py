@@ -10,12 +10,10 @@ from __future__ import annotations
 
 import ctypes
 import functools
-import io
 import pickle
 import struct
 import sys
 from collections.abc import Callable
-from operator import itemgetter
 from types import FunctionType, NoneType
 from typing import Any
 
@@ -23,6 +21,7 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
+from slackwater.serialization import canonical, sets
 
 VERSION = 1
 ALIGNMENT = 64
@@ -36,17 +35,21 @@ _IN_BAND_BYTES = 256  # a smaller array isn't worth its padding
 _LONG_TEXT = 1024 * KIB
 _WRITABLE = bytearray()
 _SCALARS = frozenset({NoneType, bool, int, float, str, bytes})
-_SET_OPCODES = (pickle.EMPTY_SET + pickle.MEMOIZE + pickle.MARK, pickle.FROZENSET + pickle.MEMOIZE)
 
 
 class Serialized:
-    """A value's bytes, in parts that may be views of the value itself."""
+    """A value's bytes, in parts that may be views of the value itself.
 
-    __slots__ = ("parts", "size")
+    `meaning` is 0, unless some of the bytes may never have been set. Then it is a digest of all
+    the others, so two runs of a task made the same value if their meanings are equal.
+    """
+
+    __slots__ = ("meaning", "parts", "size")
 
     def __init__(self, parts: list[memoryview], size: int) -> None:
         self.parts = parts
         self.size = size
+        self.meaning = 0
 
     def checksum(self) -> int:
         digest = xxh3_64()
@@ -82,17 +85,19 @@ def serialize(value: Any) -> Serialized:
         return _assemble(0, _pickled_in_place(value), [])
     if _is_array(kind) and value.nbytes > _IN_BAND_BYTES and value.flags.c_contiguous:
         code = _dtype_code(value.dtype)
-        if code is not None:
+        if code is not None and not canonical.is_padded(value.dtype):
             head = _array_head(kind, code, value.shape)
             return Serialized([head, _bytes_of(value)], len(head) + value.nbytes)
     chunks: list[Any] = []
-    buffers = _dump(value, chunks.append, chunks.clear)
-    if not _may_hold_sets(chunks):
-        return _assemble(0, chunks, [[buffer] for buffer in buffers])
-    chunks.clear()
-    buffers.clear()
-    buffers = _dump(value, chunks.append, chunks.clear, True)
-    return _assemble(_SORTED_SETS, chunks, [[buffer] for buffer in buffers])
+    output = _dump(value, chunks.append, chunks.clear)
+    if sort := sets.may_be_in(chunks):
+        chunks.clear()
+        output.buffers.clear()
+        output = _dump(value, chunks.append, chunks.clear, sort)
+    result = _assemble(_SORTED_SETS if sort else 0, chunks, [[each] for each in output.buffers])
+    if output.has_unset_bytes:
+        result.meaning = as_checksum(_digest(value, sort, only_meaning=True))
+    return result
 
 
 def deserialize(view: memoryview, *, copy: bool = False) -> Any:
@@ -114,7 +119,7 @@ def deserialize(view: memoryview, *, copy: bool = False) -> Any:
     if flags & _BUNDLE:
         return [Packed([memoryview(buffer)], len(buffer)) for buffer in buffers]
     if flags & _SORTED_SETS:
-        return _SetUnpickler(stream, buffers).load()
+        return sets.Unpickler(stream, buffers).load()
     return pickle.loads(stream, buffers=buffers)
 
 
@@ -135,11 +140,15 @@ def fingerprint(value: Any) -> int | None:
         if _is_array(type(value)) and value.flags.c_contiguous and not value.dtype.hasobject:
             layout = hash((value.dtype, value.shape)) & 0xFFFF_FFFF_FFFF_FFFF
             return xxh3_64_intdigest(_bytes_of(value), layout)
-        digest = xxh3_64()
-        for buffer in _dump(value, digest.update, digest.reset):
-            digest.update(buffer)
+        return _digest(value)
     except Exception:
         return None
+
+
+def _digest(value: Any, sort: bool = False, only_meaning: bool = False) -> int:
+    digest = xxh3_64()
+    for buffer in _dump(value, digest.update, digest.reset, sort, only_meaning).buffers:
+        digest.update(buffer)
     return digest.intdigest()
 
 
@@ -188,20 +197,10 @@ def _dtype_code(dtype: Any) -> str | None:
     return dtype.str if plain and dtype.metadata is None and dtype.names is None else None
 
 
-class _Reduced:
-    """Pickles as a call."""
-
-    def __init__(self, *call: Any) -> None:
-        self._call = call
-
-    def __reduce__(self) -> Any:
-        return self._call
-
-
 @functools.lru_cache(maxsize=256)
 def _array_head(ndarray: Any, code: str, shape: tuple[int, ...]) -> memoryview:
     """Everything before a plain array's data, which depends only on its dtype and shape."""
-    template = _Reduced(ndarray, (shape, code, pickle.PickleBuffer(_WRITABLE)))
+    template = canonical.Call(ndarray, (shape, code, pickle.PickleBuffer(_WRITABLE)))
     stream = pickle.dumps(template, 5, buffer_callback=lambda _: False)
     size = ndarray((), code).itemsize
     for length in shape:
@@ -213,10 +212,12 @@ def _array_head(ndarray: Any, code: str, shape: tuple[int, ...]) -> memoryview:
 class _Output:
     """The file that a pickler writes to, and the buffers that it leaves out of band."""
 
-    __slots__ = ("arrays", "buffers", "write")
+    __slots__ = ("arrays", "buffers", "has_unset_bytes", "only_meaning", "write")
 
-    def __init__(self, write: Callable[[Any], object]) -> None:
+    def __init__(self, write: Callable[[Any], object], only_meaning: bool) -> None:
         self.write = write
+        self.only_meaning = only_meaning  # the pickle is to be hashed, and never loaded
+        self.has_unset_bytes = False
         self.buffers: list[memoryview] = []
         self.arrays: dict[int, memoryview] = {}  # by the id of the buffer that stands in
 
@@ -224,7 +225,22 @@ class _Output:
         view = self.arrays.pop(id(buffer), None)
         self.buffers.append(buffer.raw() if view is None else view)
 
-    def reduce_array(self, array: Any) -> Any:
+    def reduce(self, value: Any) -> Any:
+        kind: Any = type(value)
+        if _is_array(kind):
+            return self._reduce_array(value)
+        stored, meant = canonical.reducers_for(kind)
+        if meant is not None:
+            self.has_unset_bytes = True
+            if self.only_meaning:
+                return meant(value)
+        return NotImplemented if stored is None else stored(value)
+
+    def _reduce_array(self, array: Any) -> Any:
+        if array.nbytes > _IN_BAND_BYTES and not all(array.strides):
+            reduced = canonical.reduce_broadcast(array)
+            if reduced is not NotImplemented:
+                return reduced
         if array.dtype.hasobject or not array.dtype.itemsize:
             return NotImplemented
         dense, strides = array, None
@@ -236,6 +252,8 @@ class _Output:
             dense = array.transpose(axes)
             dense = dense if dense.flags.c_contiguous else dense.copy()
             strides = tuple(dense.strides[axes.index(axis)] for axis in range(array.ndim))
+        if canonical.is_padded(array.dtype):
+            dense = canonical.without_padding(_bytes_of(dense), array.dtype)
         data: Any
         if array.nbytes <= _IN_BAND_BYTES:
             data = bytearray(dense.tobytes())
@@ -252,9 +270,9 @@ class _PlainPickler(pickle.Pickler):
 
     def reducer_override(self, value: Any) -> Any:
         kind = type(value)
-        if _is_array(kind):
-            return self.output.reduce_array(value)
-        if (kind is FunctionType or issubclass(kind, type)) and value.__module__ == "__main__":
+        if kind is not FunctionType and not issubclass(kind, type):
+            return self.output.reduce(value)
+        if value.__module__ == "__main__":
             raise pickle.PicklingError("another process has another __main__")
         return NotImplemented
 
@@ -267,28 +285,29 @@ def _cloud_pickler() -> Any:
         output: _Output
 
         def reducer_override(self, value: Any) -> Any:
-            if _is_array(type(value)):
-                return self.output.reduce_array(value)
-            return super().reducer_override(value)
+            reduced = self.output.reduce(value)
+            return super().reducer_override(value) if reduced is NotImplemented else reduced
 
     return CloudPickler
 
 
 def _dump(
-    value: Any, write: Callable[[Any], object], rewind: Callable[[], object], sort: bool = False
-) -> list[memoryview]:
-    """Writes a pickle, with plain pickle if that is safe, and returns its buffers."""
+    value: Any,
+    write: Callable[[Any], object],
+    rewind: Callable[[], object],
+    sort: bool = False,
+    only_meaning: bool = False,
+) -> _Output:
+    """Writes a pickle, with plain pickle if that is safe."""
 
-    def attempt(kind: Any) -> list[memoryview]:
-        output = _Output(write)
-        pickler = (_with_sorted_sets(kind) if sort else kind)(
-            output, 5, buffer_callback=output.take
-        )
+    def attempt(kind: Any) -> _Output:
+        output = _Output(write, only_meaning)
+        pickler = (sets.sorting(kind) if sort else kind)(output, 5, buffer_callback=output.take)
         pickler.output = output
         if sort:
             pickler.sets = {}
         pickler.dump(value)
-        return output.buffers
+        return output
 
     registry = getattr(sys.modules.get("cloudpickle"), "list_registry_pickle_by_value", None)
     if not (registry and registry()):
@@ -299,83 +318,3 @@ def _dump(
         except Exception:
             rewind()
     return attempt(_cloud_pickler())
-
-
-def _may_hold_sets(chunks: list[Any]) -> bool:
-    """A chunk that is much longer than pickle's 64 KiB frames is one bytes or string."""
-    for chunk in chunks:
-        if len(chunk) <= 128 * KIB and (_SET_OPCODES[0] in chunk or _SET_OPCODES[1] in chunk):
-            return True
-    return False
-
-
-def _sort_key(member: Any) -> str:
-    """Orders set members the same in every process. Raises TypeError for unknown kinds."""
-    kind = type(member)
-    if kind in _SCALARS:
-        return hex(member) if kind is int else repr(member)
-    if isinstance(member, tuple) and not hasattr(member, "__dict__"):
-        return f"({','.join(map(_sort_key, member))})"
-    if kind is frozenset:
-        return f"{{{','.join(sorted(map(_sort_key, member)))}}}"
-    if kind.__module__ in ("datetime", "decimal", "numpy", "uuid") or kind is type:
-        return repr(member)
-    raise TypeError
-
-
-def _sorted_if_unstable(members: Any) -> list[Any] | None:
-    """None, NaN and classes hash by address, so sets that hold them vary between processes.
-
-    Other sets are left in their own order, which is the one that a single machine would see.
-    """
-    if set(map(type, members)) <= {str, bytes, int, bool}:
-        return None
-    try:
-        keys = list(map(_sort_key, members))
-    except TypeError:
-        return None
-    if not any(word in key for key in keys for word in ("None", "nan", "NaN", "NaT", "<class")):
-        return None
-    return [member for _, member in sorted(zip(keys, members, strict=True), key=itemgetter(0))]
-
-
-@functools.cache
-def _with_sorted_sets(base: Any) -> Any:
-    class SortingPickler(base):  # type: ignore[misc]
-        sets: dict[int, tuple[Any, Any]]
-
-        def persistent_id(self, value: Any) -> Any:
-            kind = type(value)
-            if kind is not set and kind is not frozenset:
-                return None
-            if id(value) not in self.sets:
-                members = _sorted_if_unstable(value)
-                stand_in = (len(self.sets), kind is set, members) if members else None
-                self.sets[id(value)] = (value, stand_in)
-            return self.sets[id(value)][1]
-
-    return SortingPickler
-
-
-class _ViewReader(io.RawIOBase):
-    """A file over a view, which BytesIO would copy."""
-
-    def __init__(self, view: memoryview) -> None:
-        self.rest = view
-
-    def readinto(self, target: Any) -> int:
-        size = min(len(target), len(self.rest))
-        target[:size], self.rest = self.rest[:size], self.rest[size:]
-        return size
-
-
-class _SetUnpickler(pickle.Unpickler):
-    def __init__(self, stream: memoryview, buffers: list[memoryview]) -> None:
-        super().__init__(_ViewReader(stream), buffers=buffers)
-        self.sets: dict[int, Any] = {}
-
-    def persistent_load(self, stand_in: Any) -> Any:
-        number, mutable, members = stand_in
-        if number not in self.sets:
-            self.sets[number] = set(members) if mutable else frozenset(members)
-        return self.sets[number]

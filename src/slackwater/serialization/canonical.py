@@ -1,0 +1,169 @@
+"""Pickles that hold a value and nothing else: no padding, addresses or rest of a larger buffer.
+
+Bytes that a computation never set differ from run to run, which would make a recomputed result
+look like a different one. Where no user can see them they are zeroed. Where one can, as under a
+numpy mask, they are stored as they are and only left out of the value's `meaning`.
+
+A library is imported here only when one of its objects is at hand.
+"""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+Reducer = Callable[[Any], Any]  # as `Pickler.reducer_override`
+
+_X87_MANTISSA_BITS = 63
+_X87_BYTES = 10  # of the 12 or 16 that such a long double takes
+_TREE_NODE_WORDS = 9  # in SciPy's ckdtreenode
+_TREE_NODE_POINTERS = slice(5, 7)  # SciPy sets them again as it loads a tree
+_SLICE_SLACK_BYTES = 256  # Arrow rounds its buffers up
+
+
+class Call:
+    """Pickles as a call."""
+
+    def __init__(self, *call: Any) -> None:
+        self._call = call
+
+    def __reduce__(self) -> Any:
+        return self._call
+
+
+@functools.lru_cache(maxsize=1024)
+def reducers_for(kind: type) -> tuple[Reducer | None, Reducer | None]:
+    """How to store an object of this type, and how to pickle only its meaning. None: as usual."""
+    names = {(str(base.__module__).partition(".")[0], base.__name__) for base in kind.__mro__}
+    if meant := next((reducer for name, reducer in _MEANT.items() if name in names), None):
+        return None, meant
+    return next((reducer for name, reducer in _STORED.items() if name in names), None), None
+
+
+def is_padded(dtype: Any) -> bool:
+    return dtype.char in "gGV" and not dtype.hasobject and _byte_mask(dtype) is not None
+
+
+def without_padding(data: Any, dtype: Any) -> Any:
+    """A copy of the bytes of some items of a padded `dtype`, as a flat array."""
+    import numpy as np
+
+    return (np.frombuffer(data, "B").reshape(-1, dtype.itemsize) & _byte_mask(dtype)).ravel()
+
+
+def reduce_broadcast(array: Any) -> Any:
+    """Stores each repeated item once. It is loaded whole, so that a task may write to it."""
+    import numpy as np
+
+    core = array[tuple(slice(None if stride else 1) for stride in array.strides)]
+    if core.size == array.size:
+        return NotImplemented
+    return np.ndarray.copy, (Call(np.broadcast_to, (core, array.shape)),)
+
+
+@functools.lru_cache(maxsize=256)
+def _byte_mask(dtype: Any) -> Any:
+    """0xFF for each byte of an item that holds part of its value. None if they all do."""
+    import numpy as np
+
+    mask = np.zeros(dtype.itemsize, "B")
+
+    def mark(part: Any, start: int) -> None:
+        if part.names is not None:
+            for field, offset, *_ in part.fields.values():
+                mark(field, start + offset)
+        elif part.subdtype is not None:
+            for at in range(start, start + part.itemsize, part.base.itemsize or 1):
+                mark(part.base, at)
+        elif part.char in "gG" and np.finfo(np.longdouble).nmant == _X87_MANTISSA_BITS:
+            numbers = mask[start : start + part.itemsize].reshape(-1, np.dtype("g").itemsize)
+            numbers[:, slice(_X87_BYTES) if part.isnative else slice(-_X87_BYTES, None)] = 0xFF
+        else:
+            mask[start : start + part.itemsize] = 0xFF
+
+    mark(dtype, 0)
+    return None if mask.all() else mask
+
+
+def _numpy_scalar(value: Any) -> Any:
+    if not is_padded(value.dtype):
+        return NotImplemented
+    rebuild, (dtype, data) = value.__reduce__()
+    return rebuild, (dtype, without_padding(data, dtype).tobytes())
+
+
+def _array_subclass(array: Any) -> Any:
+    if not is_padded(array.dtype):
+        return NotImplemented
+    import numpy as np
+
+    copy = array.copy(order="A")
+    items = np.asarray(copy).ravel(order="K").view("B")
+    items[:] = without_padding(items, array.dtype)
+    return copy.__reduce_ex__(5)
+
+
+def _kd_tree(tree: Any) -> Any:
+    rebuild, arguments, state, *rest = tree.__reduce_ex__(5)
+    if type(state) is not tuple or state[0].nbytes != 8 * _TREE_NODE_WORDS * tree.size:
+        return NotImplemented  # a subclass with a state of its own
+    nodes = state[0].copy()
+    words = nodes.view("i8").reshape(-1, _TREE_NODE_WORDS)
+    words[:, _TREE_NODE_POINTERS] = 0
+    words[words[:, 0] == -1, 2] = words[words[:, 0] == -1, 7:] = 0  # a leaf's split and children
+    return rebuild, arguments, (nodes, *state[1:]), *rest
+
+
+def _nullable_column(column: Any) -> Any:
+    if not column._mask.any() or not column._data[column._mask].any():
+        return NotImplemented
+    data = column._data.copy()
+    data[column._mask] = 0
+    return type(column)(data, column._mask).__reduce_ex__(5)
+
+
+def _arrow_array(array: Any) -> Any:
+    """Arrow pickles all the buffers that a slice points into."""
+    import pyarrow as pa
+
+    try:
+        if array.get_total_buffer_size() <= array.nbytes * 9 // 8 + _SLICE_SLACK_BYTES:
+            return NotImplemented
+        return pa.concat_arrays([array]).__reduce_ex__(5)
+    except (pa.ArrowNotImplementedError, pa.ArrowTypeError):  # a type that it can't measure
+        return NotImplemented
+
+
+def _masked_meaning(array: Any) -> Any:
+    import numpy as np
+
+    if array.dtype.hasobject or type(array) is not np.ma.MaskedArray:
+        return NotImplemented
+    shown = np.asarray(array.filled(np.zeros((), array.dtype)))
+    return type(array), (shown, array.mask, array._fill_value)
+
+
+def _torch_meaning(storage: Any) -> Any:
+    """Torch names a pickled storage by its address."""
+    import torch
+
+    whole = getattr(storage, "_untyped_storage", storage).cpu()
+    data = torch.empty(0, dtype=torch.uint8).set_(whole).numpy()
+    return tuple, (str(getattr(storage, "dtype", "")), data)
+
+
+_STORED: dict[tuple[str, str], Reducer] = {
+    ("numpy", "longdouble"): _numpy_scalar,
+    ("numpy", "clongdouble"): _numpy_scalar,
+    ("numpy", "void"): _numpy_scalar,
+    ("numpy", "ndarray"): _array_subclass,
+    ("pandas", "BaseMaskedArray"): _nullable_column,
+    ("pyarrow", "Array"): _arrow_array,
+    ("scipy", "cKDTree"): _kd_tree,
+}
+_MEANT: dict[tuple[str, str], Reducer] = {
+    ("numpy", "MaskedArray"): _masked_meaning,
+    ("torch", "TypedStorage"): _torch_meaning,
+    ("torch", "UntypedStorage"): _torch_meaning,
+}

@@ -1,0 +1,97 @@
+"""Pickles a set in the same order in every process."""
+
+from __future__ import annotations
+
+import functools
+import io
+import pickle
+from operator import itemgetter
+from types import NoneType
+from typing import Any
+
+from slackwater.config.limits import KIB
+
+_SCALARS = frozenset({NoneType, bool, int, float, str, bytes})
+_SET_OPCODES = (pickle.EMPTY_SET + pickle.MEMOIZE + pickle.MARK, pickle.FROZENSET + pickle.MEMOIZE)
+
+
+def may_be_in(chunks: list[Any]) -> bool:
+    """A chunk that is much longer than pickle's 64 KiB frames is one bytes or string."""
+    for chunk in chunks:
+        if len(chunk) <= 128 * KIB and (_SET_OPCODES[0] in chunk or _SET_OPCODES[1] in chunk):
+            return True
+    return False
+
+
+def _sort_key(member: Any) -> str:
+    """Orders set members the same in every process. Raises TypeError for unknown kinds."""
+    kind = type(member)
+    if kind in _SCALARS:
+        return hex(member) if kind is int else repr(member)
+    if isinstance(member, tuple) and not hasattr(member, "__dict__"):
+        return f"({','.join(map(_sort_key, member))})"
+    if kind is frozenset:
+        return f"{{{','.join(sorted(map(_sort_key, member)))}}}"
+    if kind.__module__ in ("datetime", "decimal", "numpy", "uuid") or kind is type:
+        return repr(member)
+    raise TypeError
+
+
+def _sorted_if_unstable(members: Any) -> list[Any] | None:
+    """None, NaN and classes hash by address, so sets that hold them vary between processes.
+
+    Other sets are left in their own order, which is the one that a single machine would see.
+    """
+    if set(map(type, members)) <= {str, bytes, int, bool}:
+        return None
+    try:
+        keys = list(map(_sort_key, members))
+    except TypeError:
+        return None
+    if not any(word in key for key in keys for word in ("None", "nan", "NaN", "NaT", "<class")):
+        return None
+    return [member for _, member in sorted(zip(keys, members, strict=True), key=itemgetter(0))]
+
+
+@functools.cache
+def sorting(base: Any) -> Any:
+    """A subclass of the pickler `base` that writes such sets as persistent ids."""
+
+    class SortingPickler(base):  # type: ignore[misc]
+        sets: dict[int, tuple[Any, Any]]
+
+        def persistent_id(self, value: Any) -> Any:
+            kind = type(value)
+            if kind is not set and kind is not frozenset:
+                return None
+            if id(value) not in self.sets:
+                members = _sorted_if_unstable(value)
+                stand_in = (len(self.sets), kind is set, members) if members else None
+                self.sets[id(value)] = (value, stand_in)
+            return self.sets[id(value)][1]
+
+    return SortingPickler
+
+
+class _ViewReader(io.RawIOBase):
+    """A file over a view, which BytesIO would copy."""
+
+    def __init__(self, view: memoryview) -> None:
+        self.rest = view
+
+    def readinto(self, target: Any) -> int:
+        size = min(len(target), len(self.rest))
+        target[:size], self.rest = self.rest[:size], self.rest[size:]
+        return size
+
+
+class Unpickler(pickle.Unpickler):
+    def __init__(self, stream: memoryview, buffers: list[memoryview]) -> None:
+        super().__init__(_ViewReader(stream), buffers=buffers)
+        self.sets: dict[int, Any] = {}
+
+    def persistent_load(self, stand_in: Any) -> Any:
+        number, mutable, members = stand_in
+        if number not in self.sets:
+            self.sets[number] = set(members) if mutable else frozenset(members)
+        return self.sets[number]

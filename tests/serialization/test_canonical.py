@@ -1,0 +1,151 @@
+"""Bytes that are no part of a value don't count, and are not stored."""
+
+import subprocess
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from scipy.spatial import KDTree
+from sklearn.neighbors import BallTree
+from sklearn.tree import DecisionTreeRegressor
+
+from slackwater.config.limits import KIB, MIB
+from slackwater.serialization import deserialize, pack_exception, serialize, unpack_exception
+
+RECORD = np.dtype([("flag", "u1"), ("value", "f8")], align=True)
+NESTED = np.dtype([("a", "u1"), ("pair", RECORD, (2,)), ("long", "G")], align=True)
+POINTS = np.random.default_rng(0).random((300, 2))
+
+
+def round_trip(value):
+    return deserialize(memoryview(bytearray(serialize(value).tobytes())))
+
+
+def dirty(junk, dtype, count=100):
+    """Stands for `np.empty` in a process whose heap holds `junk`."""
+    return np.full(count * np.dtype(dtype).itemsize, junk, "B").view(dtype)
+
+
+def records(junk, count=100):
+    table = dirty(junk, RECORD, count)
+    table["flag"], table["value"] = 1, np.arange(count)
+    return table
+
+
+def long_doubles(junk, dtype="g"):
+    numbers = dirty(junk, dtype)
+    return np.divide(np.arange(100).astype(dtype), 3, out=numbers)
+
+
+def nested(junk):
+    table = dirty(junk, NESTED)
+    table["a"], table["pair"]["flag"], table["pair"]["value"] = 1, 2, 3
+    np.add(np.ones(100, "G"), 1j, out=table["long"])
+    return table
+
+
+def nullable(junk):
+    data = dirty(junk, "i8")
+    data[::2] = 7
+    return pd.Series(pd.arrays.IntegerArray(data, np.arange(100) % 2 == 1))
+
+
+PADDED = {
+    "records": records,
+    "few records": lambda junk: records(junk, 3),
+    "strided records": lambda junk: records(junk).reshape(10, 10).T[::2],
+    "one record": lambda junk: records(junk)[5],
+    "record array": lambda junk: records(junk).view(np.recarray),
+    "nested": nested,
+    "long doubles": long_doubles,
+    "complex long doubles": lambda junk: long_doubles(junk, "G"),
+    "swapped long doubles": lambda junk: long_doubles(junk).byteswap().view(">g"),
+    "one long double": lambda junk: long_doubles(junk)[5],
+    "frame": lambda junk: pd.DataFrame({"a": long_doubles(junk)}, copy=False),
+    "nullable": nullable,
+}
+
+
+@pytest.mark.parametrize("name", PADDED)
+def test_padding_never_changes_the_bytes(name):
+    one, other = PADDED[name](1), PADDED[name](2)
+    assert serialize(one).tobytes() == serialize(other).tobytes()
+    copy = round_trip(one)
+    assert type(copy) is type(one)
+    assert copy.equals(one) if hasattr(one, "equals") else np.array_equal(copy, one)
+
+
+def test_a_view_of_some_fields_leaves_the_others_alone():
+    table = np.ones(100, [("a", "i8"), ("b", "i8")])
+    assert round_trip(table[["a"]])["a"].sum() == table["b"].sum() == 100
+
+
+@pytest.mark.parametrize(
+    "build", [KDTree, BallTree, lambda x: DecisionTreeRegressor(random_state=0).fit(x, x[:, 0])]
+)
+def test_trees_are_the_same_wherever_they_were_built(build):
+    trees = []
+    for junk in range(1, 5):
+        for size in (64, 512, 4096, 32768):
+            dirty(junk, "B", size)
+        trees.append(build(POINTS))
+    assert len({serialize(tree).tobytes() for tree in trees}) == 1
+    use = "query" if hasattr(trees[0], "query") else "predict"
+    answers = [getattr(tree, use)(POINTS + 0.01) for tree in (trees[0], round_trip(trees[0]))]
+    assert np.array_equal(*answers)
+
+
+def test_data_under_a_mask_is_kept_but_has_no_meaning():
+    def masked(junk, value=1.5):
+        array = np.ma.array(dirty(junk, "f8"), mask=True)
+        array[::2] = value
+        return {"array": array}
+
+    one, other, different = map(serialize, (masked(1), masked(2), masked(1, 2.5)))
+    assert one.checksum() != other.checksum()
+    assert 0 != one.meaning == other.meaning != different.meaning
+    assert round_trip(masked(1))["array"].data.tobytes() == masked(1)["array"].data.tobytes()
+    assert serialize(POINTS).meaning == 0
+    for odd in (np.ma.masked, np.ma.array(records(1), mask=True)[0], np.ma.array([{}], mask=[1])):
+        assert serialize(odd).meaning
+
+
+def test_slices_and_broadcasts_are_stored_at_their_own_size():
+    count = 100_000
+    words = pa.array(["a", "b"] * (count // 2))
+    lists = pa.array([[1, None]] * count)
+    table = pa.table(
+        {"n": np.arange(count), "w": words, "d": words.dictionary_encode(), "l": lists}
+    )
+    for part in (table[5:15], table["w"][5:15], table.to_batches()[0][5:15], words[:3], words[:0]):
+        assert serialize(part).size < 4 * KIB
+        assert round_trip(part).equals(part)
+    for item in (0.5, np.arange(40), np.array("text", object), records(1, 40)):
+        wide = np.broadcast_to(item, (1000, 40))
+        assert serialize(wide).size < 4 * KIB
+        assert np.array_equal(round_trip(wide), wide)
+
+
+def failed_command(output):
+    try:
+        raise RuntimeError("outer") from subprocess.CalledProcessError(3, "make", output)
+    except RuntimeError as error:
+        return pack_exception(error)
+
+
+def test_a_large_exception_keeps_its_attributes():
+    output = np.random.default_rng(0).bytes(MIB)
+    error = unpack_exception(failed_command(output), "").__cause__
+    assert (error.returncode, error.cmd, error.output) == (3, "make", output)
+    assert unpack_exception(pack_exception(KeyError("x" * MIB, 2)), "").args == ("x" * MIB, 2)
+
+
+def test_a_huge_exception_keeps_its_small_attributes_and_says_so():
+    output = np.random.default_rng(0).bytes(9 * MIB)
+    large = failed_command(output[:MIB])
+    for data in (failed_command(output), large[: int.from_bytes(large[-4:], "little")]):
+        assert len(data) < 8 * KIB
+        error = unpack_exception(data, "").__cause__
+        assert (error.returncode, error.output) == (3, output[:KIB])
+        assert "shortened" in error.__notes__[0]
