@@ -3,6 +3,7 @@ import contextlib
 import os
 import random
 import resource
+import shutil
 import socket
 import sqlite3
 import subprocess
@@ -18,6 +19,7 @@ from slackwater.protocol.base import KEY_MASK, as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime import journal as journal_module
 from slackwater.runtime.journal import Journal
+from tests.cluster.rig import eventually
 
 
 @pytest.fixture
@@ -54,7 +56,7 @@ async def upload(journal, key, data, checksum=None):
     near, far = [await wrap(sock) for sock in socket.socketpair()]
     checksum = checksum or as_checksum(xxhash.xxh3_64_intdigest(data))
     sending = asyncio.create_task(near.send_bytes(memoryview(data + b"next")))
-    outcome = await journal.receive_blob(key, len(data), checksum, far)
+    outcome = await journal.literals.receive(key, len(data), checksum, far)
     assert await far.receive_exactly(4) == b"next"
     await sending
     near.close()
@@ -110,8 +112,8 @@ def test_a_call_may_hold_more_rows_than_a_statement(journal):
 def test_space_is_given_back(journal, folder):
     write_now(journal, [(0, name, bytes(MIB)) for name in range(40)])
     write_now(journal, [(0, name, None) for name in range(40)])
-    write_now(journal, [])
-    assert sum(path.stat().st_size for path in folder.iterdir()) < 6 * MIB
+    journal_files = list(folder.glob("journal*"))
+    eventually(lambda: sum(path.stat().st_size for path in journal_files) < 6 * MIB)
 
 
 WRITER = """
@@ -145,12 +147,12 @@ def test_a_full_disk_delays_writes_and_loses_none(journal):
         assert await upload(journal, 5, b"blob") == ""
         with full_disk():
             first = write(journal, [(0, 1, bytes(4 * MIB))])
-            journal.delete_blobs([5])
+            journal.delete_literals([5])
             second = write(journal, [(0, 2, b"later")])
             while not journal.error:
                 await asyncio.sleep(0.01)
             assert not first.done() and not second.done()
-            assert not journal.has_blob(5)
+            assert journal.literals.open(5) is None
             assert await upload(journal, 5, b"again") == ""  # before its deletion is carried out
         await second
         assert first.done()
@@ -158,7 +160,7 @@ def test_a_full_disk_delays_writes_and_loses_none(journal):
     uvloop.run(main())
     assert journal.error == ""
     assert list(journal.load()) == [(0, 1, bytes(4 * MIB)), (0, 2, b"later")]
-    with journal.open_blob(5) as file:
+    with journal.literals.open(5) as file:
         assert file.read() == b"again"
 
 
@@ -214,6 +216,35 @@ def test_damage_is_refused(journal, folder, damage):
         reload(folder)
 
 
+def test_no_damaged_byte_in_any_file_brings_back_an_older_row(journal, folder, tmp_path):
+    for version in range(20):
+        write_now(journal, [(0, 0, None), (0, 0, b"%d" % version)])
+    rng, refusals = random.Random(0), 0
+    for trial in range(60):
+        copy = shutil.copytree(folder, tmp_path / str(trial), ignore=lambda *_: ["ballast"])
+        path = copy / rng.choice(["journal.sqlite-wal"] * 4 + ["journal.sqlite", "written"])
+        data = bytearray(path.read_bytes())
+        data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
+        path.write_bytes(data)
+        try:
+            assert reload(copy) == [(0, 0, b"19")]
+        except StartError:
+            refusals += 1
+    assert refusals > 20
+
+
+def test_an_operator_can_go_on_without_the_lost_writes(journal, folder, tmp_path):
+    for name in range(2):
+        write_now(journal, [(0, name, b"row")])
+    copy = shutil.copytree(folder, tmp_path / "copy")
+    os.truncate(copy / "journal.sqlite-wal", (copy / "journal.sqlite-wal").stat().st_size - 1)
+    for _ in range(2):
+        with pytest.raises(StartError, match=r"lacks the last 1 writes.*delete the file `written`"):
+            reload(copy)
+    (copy / "written").unlink()
+    assert reload(copy) == [(0, 0, b"row")]
+
+
 @pytest.mark.parametrize("size", [0, 10, MIB, 17 * MIB + 3])
 def test_a_blob_survives_a_restart_until_deleted(journal, folder, size):
     data = random.Random(size).randbytes(size)
@@ -221,11 +252,11 @@ def test_a_blob_survives_a_restart_until_deleted(journal, folder, size):
     journal.close()
     (folder / "blobs" / "crashed.part").touch()
     with contextlib.closing(Journal(folder)) as journal:
-        assert journal.blob_keys() == [KEY_MASK] and journal.has_blob(KEY_MASK)
-        with journal.open_blob(KEY_MASK) as file:
+        assert journal.literals.stored() == [KEY_MASK]
+        with journal.literals.open(KEY_MASK) as file:
             assert file.read() == data
-        journal.delete_blobs([KEY_MASK, 404])
-        assert journal.blob_keys() == [] and journal.open_blob(KEY_MASK) is None
+        journal.delete_literals([KEY_MASK, 404])
+        assert journal.literals.stored() == [] and journal.literals.open(KEY_MASK) is None
     assert os.listdir(folder / "blobs") == []
 
 
@@ -238,7 +269,7 @@ def test_a_failed_upload_is_read_to_its_end_and_leaves_nothing(journal, folder):
         near.write(bytes(2 * MIB))
         near.close()
         with pytest.raises(ConnectionError):
-            await journal.receive_blob(3, 3 * MIB, 7, far)
+            await journal.literals.receive(3, 3 * MIB, 7, far)
 
     uvloop.run(main())
     assert os.listdir(folder / "blobs") == []
@@ -247,8 +278,8 @@ def test_a_failed_upload_is_read_to_its_end_and_leaves_nothing(journal, folder):
 def test_a_group_of_blobs_keeps_only_the_intact_ones(journal, folder):
     checksum = as_checksum(xxhash.xxh3_64_intdigest(b"good"))
     group = [(1, checksum, b"good"), (2, checksum, b"bad"), (3, checksum, b"good")]
-    assert [bool(error) for error in journal.store_blobs(group)] == [False, True, False]
+    assert [bool(error) for error in journal.literals.store(group)] == [False, True, False]
     with full_disk():
-        assert "can't write" in journal.store_blobs([(4, checksum, bytes(3 * MIB))])[0]
+        assert "can't write" in journal.literals.store([(4, checksum, bytes(3 * MIB))])[0]
     assert sorted(os.listdir(folder / "blobs")) == ["1", "3"]
     assert (folder / "blobs" / "3").read_bytes() == b"good"

@@ -1,4 +1,4 @@
-"""The scheduler's state folder: ordered rows in SQLite, and large literals as files."""
+"""The scheduler's state folder: ordered, checksummed rows in SQLite, beside its literals."""
 
 from __future__ import annotations
 
@@ -8,65 +8,65 @@ import fcntl
 import logging
 import os
 import queue
+import shutil
 import sqlite3
-import tempfile
+import struct
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
-from io import BufferedReader
-from itertools import compress
 from pathlib import Path
-from typing import BinaryIO
 
 import xxhash
 
-from slackwater.config.limits import MIB, PAGE
-from slackwater.net.channel import Channel
+from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
+from slackwater.runtime.literals import Literals, sync_folder
 
 log = logging.getLogger(__name__)
 
 Entry = tuple[int, int, bytes | None]
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # only adds to format 1, whose rows are read as they are
 RETRY_SECONDS = 0.5
+_PAGE_BYTES = 4 * KIB
 _STATEMENT_ROWS = 4_000  # SQLite takes 32,766 values in a statement
 _WAL_BYTES = 4 * MIB  # what the log shrinks back to after a burst
-_PIECE_BYTES = MIB
-_DIRTY_BYTES = 16 * MIB  # most of an upload that is in the page cache at once
-_SCHEMA = f"""
-    BEGIN;
+_BALLAST_BYTES = 4 * MIB  # given up when the disk is full, since deleting rows takes room too
+_VACUUM_PAGES = 256  # moved in one step, which must fit in the ballast's room
+_COMMITS = -1  # the shelf of the journal's own row, which counts its commits
+_COUNT = struct.Struct("<qq")  # a count of commits, and its checksum
+_SCHEMA = """
     CREATE TABLE entries (
         position INTEGER PRIMARY KEY, shelf INTEGER, name INTEGER, checksum INTEGER, blob BLOB
     );
     CREATE INDEX by_name ON entries (shelf, name);
-    PRAGMA user_version = {FORMAT_VERSION};
-    COMMIT;
 """
 
 
 @dataclass(eq=False)
 class _Call:
     entries: list[Entry] = field(default_factory=list)
-    done: tuple[asyncio.AbstractEventLoop, Callable[[], None]] | None = None
-    blobs: list[int] = field(default_factory=list)  # to delete
+    done: Callable[[], object] = lambda: None  # called on the writer's thread
+    replaces_all: bool = False
 
 
 class Journal:
-    """Rows of (shelf, name, blob). What is on disk is always a prefix of the calls to `write`."""
+    """Rows of (shelf, name, blob). What is on disk is always a prefix of the calls to `write`.
+
+    SQLite takes damage in its log for the log's end, and silently drops what follows. So the
+    number of commits is also kept in the file `written`, and a journal with fewer is refused.
+    """
 
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self.error = ""  # why writes are stuck, while they are
+        self.free = 0  # bytes that the disk had left a moment ago
         self._folder = Path(folder).expanduser().absolute()
         self._path = self._folder / "journal.sqlite"
-        self._blobs = self._folder / "blobs"
+        self._ballast = self._folder / "ballast"
         self._calls: queue.SimpleQueue[_Call] = queue.SimpleQueue()
         self._closing = threading.Event()
-        # A key may be uploaded again while its deletion is queued, which calls the deletion off.
-        self._doomed: dict[int, _Call] = {}
-        self._renaming = threading.Lock()
         with self._refusing(), contextlib.ExitStack() as resources:
             self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
             lock = resources.enter_context(open(self._folder / "lock", "ab"))
@@ -74,13 +74,15 @@ class Journal:
             self._path.touch(mode=0o600)
             self._database = resources.enter_context(self._connect())
             self._prepare_database()
-            self._blobs.mkdir(mode=0o700, exist_ok=True)
-            for draft in self._blobs.glob("*.part"):
-                draft.unlink()
-            _sync_folder(self._folder)
+            self._written = os.open(self._folder / "written", os.O_RDWR | os.O_CREAT, 0o600)
+            resources.callback(os.close, self._written)
+            self._commits = self._commits_synced = self._count_commits()
+            self.literals = Literals(self._folder / "blobs")
+            sync_folder(self._folder)
             with contextlib.suppress(PermissionError):  # a parent need not be readable
-                _sync_folder(self._folder.parent)
+                sync_folder(self._folder.parent)
             self._resources = resources.pop_all()
+        self._tidy()
         self._writer = threading.Thread(target=self._write_calls, name="journal", daemon=True)
         self._writer.start()
 
@@ -113,20 +115,36 @@ class Journal:
             raise self._refusal(
                 f"has format {version}, from a later Slackwater; this one reads {FORMAT_VERSION}"
             )
-        (finding,) = execute("PRAGMA quick_check(1)").fetchone()
+        # Not `quick_check`: a row that its index has lost would outlive its deletion.
+        (finding,) = execute("PRAGMA integrity_check(1)").fetchone()
         if finding != "ok":
             raise sqlite3.DatabaseError(" ".join(finding.split()))
         self._database.executescript(f"""
-            PRAGMA page_size = {PAGE};
-            PRAGMA auto_vacuum = FULL;
-            PRAGMA journal_mode = WAL;
+            PRAGMA page_size = {_PAGE_BYTES};
+            PRAGMA journal_size_limit = {_WAL_BYTES};
             PRAGMA synchronous = FULL;
             PRAGMA secure_delete = OFF;
             PRAGMA temp_store = MEMORY;
-            PRAGMA journal_size_limit = {_WAL_BYTES};
         """)
         if version != FORMAT_VERSION:
-            self._database.executescript(_SCHEMA)
+            self._database.executescript(f"""
+                PRAGMA auto_vacuum = INCREMENTAL;
+                PRAGMA journal_mode = WAL;
+                BEGIN;
+                {"" if version else _SCHEMA}
+                PRAGMA user_version = {FORMAT_VERSION};
+                COMMIT;
+            """)
+
+    def _count_commits(self) -> int:
+        row = self._database.execute("SELECT blob FROM entries WHERE shelf = ?", [_COMMITS])
+        commits = max((_unpack_count(blob) for (blob,) in row), default=0)
+        if (missing := _unpack_count(os.pread(self._written, _COUNT.size, 0)) - commits) > 0:
+            raise self._refusal(
+                f"is damaged (its journal lacks the last {missing} writes): restore it, "
+                "or delete the file `written` in it to go on without them"
+            )
+        return commits
 
     def load(self) -> Iterator[tuple[int, int, bytes]]:
         """Yields every durable row in the order appended. Raises StartError at a damaged one."""
@@ -138,14 +156,27 @@ class Journal:
                 typed = type(shelf) is type(name) is int and type(blob) is bytes
                 if not typed or checksum != _row_checksum(shelf, name, blob):
                     raise sqlite3.DatabaseError("a row does not match its checksum")
-                yield shelf, name, blob
+                if shelf != _COMMITS:
+                    yield shelf, name, blob
 
-    def write(self, entries: list[Entry], done: Callable[[], None]) -> None:
+    def write(
+        self, entries: Iterable[Entry], done: Callable[[], object], replaces_all: bool = False
+    ) -> None:
         """Each entry appends a row or, with None for a blob, deletes all of its shelf and name.
 
         Never blocks. `done` is called on this loop once the entries, and all before, are durable.
         """
-        self._calls.put(_Call(list(entries), (asyncio.get_running_loop(), done)))
+        loop = asyncio.get_running_loop()
+
+        def report() -> None:
+            with contextlib.suppress(RuntimeError):  # the loop has closed
+                loop.call_soon_threadsafe(done)
+
+        self._calls.put(_Call(list(entries), report, replaces_all))
+
+    def delete_literals(self, keys: Iterable[int]) -> None:
+        """Hides them at once, and removes their files when earlier writes are durable."""
+        self._calls.put(_Call(done=self.literals.hide(keys)))
 
     def close(self) -> None:
         """Flushes and unlocks. If the disk is failing, what is still queued is never `done`."""
@@ -158,14 +189,19 @@ class Journal:
         calls: list[_Call] = []
         while True:
             if not calls and not self._closing.is_set():
-                calls.append(self._calls.get())
+                try:
+                    calls.append(self._calls.get(timeout=RETRY_SECONDS))
+                except queue.Empty:
+                    self._tidy(idle=True)
+                    continue
             last_turn = self._closing.is_set()
             calls.extend(self._calls.get() for _ in range(self._calls.qsize()))
             if self._try_commit(calls):
-                self._finish(calls)
-                if any(blob is None for call in calls for _, _, blob in call.entries):
-                    self._give_space_back()
+                self._measure()
+                for call in calls:
+                    call.done()
                 calls.clear()
+                self._tidy()
             else:
                 self._closing.wait(RETRY_SECONDS)
             if last_turn:
@@ -173,34 +209,44 @@ class Journal:
 
     def _try_commit(self, calls: list[_Call]) -> bool:
         try:
-            self._commit([entry for call in calls for entry in call.entries])
+            self._commit(calls)
         except Exception as error:
             text = f"can't write to the state folder {self._folder}: {error}"
             if text != self.error:
                 log.error("%s; trying again until it works", text)
             self.error = text
+            with contextlib.suppress(OSError, sqlite3.Error):
+                self._ballast.unlink(missing_ok=True)
+                self._database.execute("PRAGMA wal_checkpoint(RESTART)")
+            self._measure()
             return False
         if self.error:
             log.warning("the state folder %s can be written again", self._folder)
             self.error = ""
         return True
 
-    def _commit(self, entries: list[Entry]) -> None:
-        if not entries:
+    def _commit(self, calls: list[_Call]) -> None:
+        fresh = [index for index, call in enumerate(calls) if call.replaces_all]
+        entries = [entry for call in calls[max(fresh, default=0) :] for entry in call.entries]
+        if not entries and not fresh:
             return
+        count = _pack_count(self._commits + 1)
+        deleted, appended = _net_effect([*entries, (_COMMITS, 0, None), (_COMMITS, 0, count)])
         # Not `executemany`: it gives up the GIL for each row, and a busy loop keeps it for 5 ms.
-        deleted, appended = _net_effect(entries)
         with self._database:
             execute = self._database.execute
             execute("BEGIN IMMEDIATE")
-            for shelf, names in deleted.items():
-                ordered = sorted(names)
-                for start in range(0, len(ordered), _STATEMENT_ROWS):
-                    some = ordered[start : start + _STATEMENT_ROWS]
-                    marks = ",".join("?" * len(some))
-                    execute(
-                        f"DELETE FROM entries WHERE shelf = ? AND name IN ({marks})", [shelf, *some]
-                    )
+            if fresh:
+                execute("DELETE FROM entries")
+            places = [(shelf, name) for shelf, names in deleted.items() for name in sorted(names)]
+            for start in range(0, len(places), _STATEMENT_ROWS):
+                some = places[start : start + _STATEMENT_ROWS]
+                execute(
+                    "DELETE FROM entries WHERE position IN (SELECT position FROM (VALUES "
+                    + ",".join(["(?,?)"] * len(some))
+                    + ") CROSS JOIN entries ON shelf = column1 AND name = column2)",
+                    [value for place in some for value in place],
+                )
             for start in range(0, len(appended), _STATEMENT_ROWS):
                 rows = appended[start : start + _STATEMENT_ROWS]
                 marks = ",".join(["(?,?,?,?)"] * len(rows))
@@ -208,153 +254,44 @@ class Journal:
                     f"INSERT INTO entries (shelf, name, checksum, blob) VALUES {marks}",
                     [value for row in rows for value in row],
                 )
+        self._commits += 1
+        with contextlib.suppress(OSError):  # a count that lags refuses nothing wrongly
+            os.pwrite(self._written, count, 0)
 
-    def _give_space_back(self) -> None:
-        # The file only shrinks at a checkpoint, which a quiet scheduler would not reach for long.
+    def _tidy(self, idle: bool = False) -> None:
+        """Gives space back to the disk, in steps that need little of it. A write comes first."""
         with contextlib.suppress(OSError, sqlite3.Error):
-            (pages,) = self._database.execute("PRAGMA page_count").fetchone()
-            if self._path.stat().st_size > pages * PAGE + _WAL_BYTES:
-                self._database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            if self._unused_bytes() > _WAL_BYTES:
+                while self._unused_bytes() and self._calls.empty():
+                    self._database.executescript(f"""
+                        PRAGMA incremental_vacuum({_VACUUM_PAGES});
+                        PRAGMA wal_checkpoint(PASSIVE);
+                    """)
+            if idle and self._commits_synced != self._commits:
+                os.fdatasync(self._written)
+                self._commits_synced = self._commits
+            if idle and self.free > 4 * _BALLAST_BYTES and not self._ballast.exists():
+                with open(self._ballast, "wb") as file:
+                    os.posix_fallocate(file.fileno(), 0, _BALLAST_BYTES)
+        if idle or not self.free:
+            self._measure()
 
-    def _finish(self, calls: list[_Call]) -> None:
-        for call in calls:
-            for key in call.blobs:
-                self._unlink_blob(key, call)
-            if call.done is not None:
-                loop, done = call.done
-                with contextlib.suppress(RuntimeError):  # the loop has closed
-                    loop.call_soon_threadsafe(done)
+    def _unused_bytes(self) -> int:
+        return int(self._database.execute("PRAGMA freelist_count").fetchone()[0]) * _PAGE_BYTES
 
-    async def receive_blob(self, key: int, size: int, checksum: int, channel: Channel) -> str:
-        """Reads `size` raw bytes and stores them durably. Returns "", or why they were not kept.
-
-        Raises OSError only if the channel fails.
-        """
-        piece = memoryview(bytearray(min(size, _PIECE_BYTES)))
-        draft = _Draft(self._blobs)
-        try:
-            for start in range(0, size, _PIECE_BYTES):
-                await channel.receive_into(piece[: size - start])
-                await asyncio.to_thread(draft.append, piece[: size - start])
-            return (await asyncio.to_thread(self._publish, [(key, checksum, draft)]))[0]
-        finally:
-            await asyncio.to_thread(draft.discard)
-
-    def store_blobs(self, blobs: list[tuple[int, int, bytearray]]) -> list[str]:
-        """Like `receive_blob` for each (key, checksum, bytes), but blocks, and shares the syncs."""
-        drafts = [(key, checksum, _Draft(self._blobs)) for key, checksum, _ in blobs]
-        try:
-            for (_, _, draft), (_, _, data) in zip(drafts, blobs, strict=True):
-                draft.append(memoryview(data))
-            return self._publish(drafts)
-        finally:
-            for _, _, draft in drafts:
-                draft.discard()
-
-    def _publish(self, drafts: list[tuple[int, int, _Draft]]) -> list[str]:
-        try:
-            # Every file is synced before any is renamed, or each rename would cost a commit.
-            intact = [draft.seal() == checksum for _, checksum, draft in drafts]
-            for key, _, draft in compress(drafts, intact):
-                with self._renaming:
-                    os.replace(draft.path, self._blob_path(key))
-                    self._doomed.pop(key, None)
-            _sync_folder(self._blobs)
-        except OSError as error:
-            text = f"the scheduler can't write to its state folder {self._folder}: {error}"
-            return [text] * len(drafts)
-        return ["" if each else "the upload does not match its checksum" for each in intact]
-
-    def open_blob(self, key: int) -> BufferedReader | None:
-        if key in self._doomed:
-            return None
-        try:
-            return open(self._blob_path(key), "rb")
-        except FileNotFoundError:
-            return None
-
-    def has_blob(self, key: int) -> bool:
-        return key not in self._doomed and self._blob_path(key).exists()
-
-    def blob_keys(self) -> list[int]:
-        doomed = self._doomed.copy()
-        keys = (int(name) for name in os.listdir(self._blobs) if name.isdecimal())
-        return sorted(key for key in keys if key not in doomed)
-
-    def delete_blobs(self, keys: Iterable[int]) -> None:
-        """Hides the blobs at once, and removes their files when earlier writes are durable."""
-        call = _Call(blobs=list(keys))
-        self._doomed.update(dict.fromkeys(call.blobs, call))
-        self._calls.put(call)
-
-    def _unlink_blob(self, key: int, call: _Call) -> None:
-        with self._renaming:
-            if self._doomed.get(key) is call:
-                try:
-                    self._blob_path(key).unlink(missing_ok=True)
-                except OSError as error:
-                    log.warning("can't delete from the state folder: %s", error)
-                del self._doomed[key]
-
-    def _blob_path(self, key: int) -> Path:
-        return self._blobs / str(key)
+    def _measure(self) -> None:
+        with contextlib.suppress(OSError):
+            self.free = shutil.disk_usage(self._folder).free
 
 
-class _Draft:
-    """A blob on its way in. A disk error waits for `seal`, so the upload is read to its end."""
+def _pack_count(count: int) -> bytes:
+    return _COUNT.pack(count, _row_checksum(_COMMITS, count, b""))
 
-    def __init__(self, folder: Path) -> None:
-        self.path = ""
-        self._folder = folder
-        self._file: BinaryIO | None = None
-        self._hash = xxhash.xxh3_64()
-        self._dirty = 0
-        self._error: OSError | None = None
-        self._busy = threading.Lock()  # a cancelled upload's last write may still be running
 
-    def append(self, piece: memoryview) -> None:
-        with self._busy:
-            if self._error is not None:
-                return
-            self._hash.update(piece)
-            try:
-                file = self._opened()
-                self._dirty += file.write(piece)
-                file.flush()
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # starts the writing
-                if self._dirty >= _DIRTY_BYTES:
-                    self._sync()
-            except OSError as error:
-                self._error = error
-
-    def seal(self) -> int:
-        """Makes the bytes durable and returns their checksum."""
-        with self._busy:
-            if self._error is not None:
-                raise self._error
-            self._sync()
-            return as_checksum(self._hash.intdigest())
-
-    def discard(self) -> None:
-        with self._busy:
-            self._error = OSError("the upload was abandoned")
-            if self._file is not None:
-                with contextlib.suppress(OSError):
-                    os.unlink(self.path)
-                with contextlib.suppress(OSError):
-                    self._file.close()
-
-    def _opened(self) -> BinaryIO:
-        if self._file is None:
-            descriptor, self.path = tempfile.mkstemp(suffix=".part", dir=self._folder)
-            self._file = os.fdopen(descriptor, "wb")
-        return self._file
-
-    def _sync(self) -> None:
-        file = self._opened()
-        os.fsync(file)
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        self._dirty = 0
+def _unpack_count(data: bytes) -> int:
+    """0 if it is missing or damaged."""
+    count = int.from_bytes(data[:7], "little")
+    return count if data == _pack_count(count) else 0
 
 
 def _net_effect(
@@ -375,11 +312,3 @@ def _net_effect(
 def _row_checksum(shelf: int, name: int, blob: bytes) -> int:
     # SQLite checks the shape of its pages, but not what they hold.
     return as_checksum(xxhash.xxh3_64_intdigest(blob, seed=name) + shelf)
-
-
-def _sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -63,15 +63,15 @@ class Relay:
                 unanswered[-1].add_done_callback(answer)
             else:
                 key, size, checksum = request.key, request.size, request.checksum
-                error = await self._journal.receive_blob(key, size, checksum, channel)
+                error = await self._journal.literals.receive(key, size, checksum, channel)
                 channel.send(PutDone(error))
 
     def sweep(self) -> None:
         """Deletes uploads that no task refers to, and whose client has gone."""
         cluster = self._machine.cluster
-        unknown = (key for key in self._journal.blob_keys() if key not in cluster.tasks)
+        unknown = (key for key in self._journal.literals.stored() if key not in cluster.tasks)
         if orphans := [key for key in unknown if session_of(key) not in cluster.sessions]:
-            self._journal.delete_blobs(orphans)
+            self._journal.delete_literals(orphans)
 
     async def _send(self, channel: Channel, task: Task | None, checksum: int) -> None:
         if task is None or task.state != DONE or task.checksum != checksum:
@@ -98,7 +98,7 @@ class Relay:
             digest.update(piece)
             return piece
 
-        if file := self._journal.open_blob(task.key):
+        if file := self._journal.literals.open(task.key):
             with file:
                 while file.tell() < task.size and (piece := await asyncio.to_thread(read, file)):
                     if file.tell() < task.size or as_checksum(digest.intdigest()) == task.checksum:

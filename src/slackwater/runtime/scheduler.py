@@ -297,7 +297,7 @@ class Scheduler:
             self._journal.write(rows, partial(self._acknowledge, acks))
         if dead := history.dead_literals:
             history.dead_literals = []
-            self._journal.delete_blobs(dead)
+            self._journal.delete_literals(dead)
 
     def _acknowledge(self, acks: list[tuple[Session, clients.ToClient]]) -> None:
         if acks:

@@ -40,7 +40,7 @@ class Uploads:
         try:
             while group := [queue.popleft() for _ in range(min(len(queue), GROUP_LITERALS))]:
                 blobs = [(put.key, put.checksum, data) for put, data, _ in group]
-                errors = await asyncio.to_thread(self._journal.store_blobs, blobs)
+                errors = await asyncio.to_thread(self._journal.literals.store, blobs)
                 for (put, data, outcome), error in zip(group, errors, strict=True):
                     outcome.set_result(error)
                     if not error:
