@@ -11,9 +11,9 @@ from __future__ import annotations
 import copy
 import itertools
 import pickle
+import sys
 from collections.abc import Callable, Mapping, Sequence
-from functools import lru_cache
-from types import GeneratorType
+from types import BuiltinFunctionType, GeneratorType
 from typing import Any
 
 from slackwater.serialization import Bundle, Packed, deserialize
@@ -22,7 +22,7 @@ Expression = Any
 
 INPUT = 0  # position: one of the task's inputs or, in a subgraph, one of its own values
 CARRIED = 1  # the previous step's result
-CACHED = 2  # serialised bytes: a function or subgraph, which is loaded once a process
+CACHED = 2  # serialised bytes: a function or subgraph, loaded once if it can hold no state
 FRESH = 3  # serialised bytes: anything else, loaded for each use
 CALL = 4  # keyword names, function, positional arguments..., keyword values...
 LIST = 5  # items...
@@ -44,7 +44,55 @@ def _load_fresh(data: bytes) -> Any:
     return deserialize(memoryview(bytearray(data)))
 
 
-_load_cached = lru_cache(maxsize=CACHED_PICKLES)(_load_fresh)
+_cached: dict[bytes, Any] = {}
+_added_attributes: list[tuple[type, str]] = []
+
+
+def _load_cached(data: bytes) -> Any:
+    """A function that was pickled by value brings its globals, closure and defaults with it.
+
+    A call may change those, so it is loaded again for each use, which takes 10 to 20 µs.
+    """
+    if (value := _cached.get(data)) is None:
+        value = _load_fresh(data)
+        if type(value) is list or _is_importable(value):  # a subgraph's body is never changed
+            if len(_cached) >= CACHED_PICKLES:
+                del _cached[next(iter(_cached))]
+            _cached[data] = value
+    return value
+
+
+def _is_importable(function: Any) -> bool:
+    found = sys.modules.get(function.__module__)
+    for name in function.__qualname__.split("."):
+        found = getattr(found, name, None)
+    return found is function or isinstance(function, BuiltinFunctionType)
+
+
+def _call(function: Callable[..., Any], arguments: list[Any], keywords: dict[str, Any]) -> Any:
+    """Notes the attributes that a call adds to classes that were pickled by value.
+
+    cloudpickle keeps one class for all the pickles of it, so that `isinstance` works, and each
+    load overwrites only the attributes that it brings.
+    """
+    before = [(kind, set(vars(kind))) for kind in pickled_classes()]
+    try:
+        return function(*arguments, **keywords)
+    finally:
+        for kind, names in before:
+            _added_attributes.extend((kind, name) for name in vars(kind).keys() - names)
+
+
+def keep_class_attributes() -> None:
+    """Lets what the latest task added to classes live on, as set-up should."""
+    _added_attributes.clear()
+
+
+def pickled_classes() -> list[type]:
+    """The classes that came to this process by value."""
+    module = sys.modules.get("cloudpickle.cloudpickle")
+    tracked = getattr(module, "_DYNAMIC_CLASS_TRACKER_BY_CLASS", None)
+    return [kind for kind in tracked if isinstance(kind, type)] if tracked else []
 
 
 class Step:
@@ -69,13 +117,17 @@ class Step:
 
 
 def load(payload: bytes) -> list[Step]:
-    """Runs none of the user's code: a missing module is reported by the step that needs it."""
+    """Begins a task, but runs none of its code: a step reports a missing module itself."""
+    while _added_attributes:
+        kind, name = _added_attributes.pop()
+        if name in vars(kind):
+            type.__delattr__(kind, name)
     return list(itertools.starmap(Step, pickle.loads(payload)))
 
 
 def forget_functions() -> None:
     """Empties the cache, to free its memory or because a module has been replaced."""
-    _load_cached.cache_clear()
+    _cached.clear()
 
 
 def split(whole: Any, select: Callable[..., Any], selections: Sequence[Sequence[Any]]) -> Bundle:
@@ -98,8 +150,8 @@ def _evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -
         function, *arguments = [_evaluate(part, carried, values) for part in expression[2:]]
         if names := expression[1]:
             keywords = dict(zip(names, arguments[-len(names) :], strict=True))
-            return function(*arguments[: -len(names)], **keywords)
-        return function(*arguments)
+            return _call(function, arguments[: -len(names)], keywords)
+        return _call(function, arguments, {})
     if operation == CARRIED:
         return carried
     if operation == CONSTANT:

@@ -6,6 +6,8 @@ keeps the kernel's limit in step with it, and blocks on a Need until the worker 
 
 from __future__ import annotations
 
+import signal
+
 from slackwater.protocol.base import Failure, Message, Output, Record
 
 
@@ -29,6 +31,7 @@ class Execute(Message):
     allowance: int
     output_offset: int  # arena space set aside for the result
     output_size: int  # 0 if there is none
+    code: tuple[str, ...] = ()  # the uploaded files that it sees, within their folder
 
 
 class Granted(Message):
@@ -83,6 +86,7 @@ class Result(Message):
     seconds: float
     data: bytes | None = None  # a result of up to INLINE_BYTES, which is written nowhere else
     tainted: bool = False  # user code still refers to the arena, so the process must be replaced
+    meaning: int = 0  # see Serialized.meaning
 
 
 class Raised(Message):
@@ -94,4 +98,5 @@ class Raised(Message):
 ToSlot = Execute | Granted | Shrink
 FromSlot = Idle | NeedMemory | NeedInputs | NeedOutput | Result | Raised | Output
 
+INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED
 DISK_FAILED_EXIT = 75  # how a task process ends when the spill file refuses its result

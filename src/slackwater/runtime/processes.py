@@ -62,6 +62,10 @@ class TaskProcess:
         assert self._channel is not None
         self._channel.send(message)
 
+    def send_signal(self, number: int) -> None:
+        if self.pid:
+            _signal(self.pid, number)
+
     def kill(self) -> None:
         self._killed = True
         self._end_tree()

@@ -58,7 +58,7 @@ def main(link: str, arena: str, arena_bytes: str, spill_path: str, files: str, w
     _keep_from_children(int(link), int(arena))
     _add_uploads_to_path(files)
     del sys.argv[1:]  # user code that parses its arguments should find none
-    Slot(int(link), int(arena), int(arena_bytes), spill_path).serve()
+    Slot(int(link), int(arena), int(arena_bytes), spill_path, files).serve()
 
 
 if __name__ == "__main__":

@@ -7,10 +7,11 @@ import mmap
 import time
 from typing import NoReturn
 
-from slackwater.protocol.base import Failure
+from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.slots import Execute, Idle, Raised, Result, Shrink
 from slackwater.system.pages import map_shared, unmap_pages
 from slackwater.task.allowance import Allowance
+from slackwater.task.code import Code
 from slackwater.task.console import Console
 from slackwater.task.execution import Equipment, Execution
 from slackwater.task.hooks import Hooks
@@ -19,12 +20,17 @@ from slackwater.task.link import Link
 from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
 from slackwater.task.shortage import ShortageWatch
+from slackwater.task.stopping import Stopper
 
 FREEZE_AFTER_IMPORT_SECONDS = 0.02
 
 
 class Slot:
-    def __init__(self, link: int, arena: int, arena_bytes: int, spill_path: str) -> None:
+    def __init__(
+        self, link: int, arena: int, arena_bytes: int, spill_path: str, files: str
+    ) -> None:
+        self._code = Code(files)
+        self._stopper = Stopper()
         self._link = Link(link)
         self._console = Console(self._link)
         spill_file = SpillFile(spill_path)
@@ -55,6 +61,8 @@ class Slot:
 
     def _execute(self, order: Execute) -> None:
         kit, link, allowance = self._kit, self._link, self._kit.allowance
+        self._code.use(order.code)
+        self._stopper.stopped = False
         self._console.begin_task()
         kit.hooks.begin_task()
         kit.inputs.may_keep = True
@@ -63,6 +71,8 @@ class Slot:
         allowance.enforce()
         self._prefaulter.begin_task()
         outcome = Execution(kit, order).run()
+        if self._stopper.stopped:  # whatever it made of the exception is not its result
+            outcome = Failure(Cause.CANCELLED, "was cancelled")
         set_up = max(link.seconds_waited, kit.hooks.import_seconds)  # these overlap
         seconds = max(time.perf_counter() - started - set_up, 0.0)
         allowance.relax()

@@ -4,19 +4,24 @@ from __future__ import annotations
 
 from dataclasses import dataclass, field
 from enum import Enum
+from typing import Any
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.core.worker.effects import Copy, Effect, Respawn, Tell
+from slackwater.core.worker.effects import Copy, Respawn, Tell
 from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.files import Code, Files
 from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.slot_effects import Interrupt
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
-from slackwater.protocol.base import Failure
+from slackwater.protocol.base import Failure, session_of
+from slackwater.protocol.tasks import File, ForgetFile
 from slackwater.protocol.workers import Input, Run
 
 FRESH_PROCESS = 18 * MIB  # reserved while a task process starts
 ALWAYS_SHARED = 4 * MIB  # larger inputs are mapped, not copied, until a task writes to one
 SHARED_IF_HOT = 256 * KIB
+REST_SECONDS = 10.0  # an idle process then gives its caches back
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
@@ -80,6 +85,8 @@ class Slot:
     need: process.NeedMemory | process.NeedInputs | process.NeedOutput | None = None
     unguarded: bool = False  # this task can take memory that no kernel limit sees
     retired: Retired | None = None
+    code: Code = ()  # the uploaded files that its latest task saw
+    interrupted: Job | None = None
 
 
 @dataclass(slots=True)
@@ -91,13 +98,58 @@ class Retired:
 
 
 class Slots:
-    def __init__(self, count: int, ledger: Ledger, store: Store, effects: list[Effect]) -> None:
+    """A worker's task processes: what each is doing, and what is pinned and reserved for it."""
+
+    def __init__(self, count: int, ledger: Ledger, store: Store, effects: list[Any]) -> None:
         self.all = [Slot(index) for index in range(count)]
+        self.parents: list[Slot] = []  # they run no tasks, and fork those that do
+        self.files = Files(effects.append)
         self._ledger = ledger
         self._store = store
         self._effects = effects
         for slot in self.all:
             self.respawn(slot)
+
+    @property
+    def everyone(self) -> list[Slot]:
+        return self.all + self.parents if self.parents else self.all
+
+    def idle_for(self, job: Job) -> Slot | None:
+        """A process that can start this task now. Without one, later tasks may still go."""
+        return self.idle()
+
+    def drop_unused_parent(self) -> bool:
+        """Frees a live object that no running task uses. False if there is none."""
+        return False
+
+    def interrupt(self, slot: Slot) -> None:
+        """Makes the running task unwind. It ends as CANCELLED, unless it has ended already."""
+        slot.interrupted = slot.job
+        self._effects.append(Interrupt(slot.index))
+
+    def handle(self, message: File | ForgetFile) -> None:
+        if isinstance(message, File):
+            self.files.add(message)
+        else:
+            self.files.forget(message.version)
+            self.files.remove_unused({path for slot in self.all if slot.job for path in slot.code})
+
+    def connected(self) -> None:
+        self.files.forget_all()
+
+    def tick(self, blocked: bool, paused: bool) -> None:
+        """`blocked` says that a task is waiting for memory."""
+        for slot in self.all:
+            if slot.interrupted is not None and slot.interrupted is slot.job:
+                self.interrupt(slot)
+            if slot.phase is not Phase.IDLE:
+                continue
+            slot.interrupted = None
+            resting = not blocked and self._store.now - slot.started > REST_SECONDS
+            if not slot.shrunk and (resting or paused):
+                self.shrink(slot)
+            elif paused and self.is_bloated(slot):  # a leak can't be spilled
+                self.respawn(slot)
 
     def idle(self) -> Slot | None:
         for slot in self.all:
@@ -115,6 +167,9 @@ class Slots:
         self._ledger.settle()
 
     def tell(self, slot: Slot, message: process.ToSlot) -> None:
+        if isinstance(message, process.Execute) and slot.job is not None:
+            newest = getattr(slot.job.run, "files", 0)
+            slot.code = message.code = self.files.code(newest, session_of(message.key))
         self._effects.append(Tell(slot.index, message))
 
     def respawn(self, slot: Slot) -> None:

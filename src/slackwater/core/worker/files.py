@@ -1,0 +1,67 @@
+"""The versions of uploaded files that a worker has, and which of them a task sees."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import lru_cache
+
+from xxhash import xxh3_128
+
+from slackwater.core.worker.slot_effects import Install, SlotEffect, Uninstall
+from slackwater.protocol.tasks import File
+
+Code = tuple[str, ...]  # uploaded files, as paths within the worker's folder for them
+
+
+@dataclass(frozen=True, slots=True)
+class _Version:
+    name: str
+    session: int
+    folder: str  # a digest, so that uploading the same file again changes no task's code
+
+
+class Files:
+    """A task sees the files that were there when it was submitted.
+
+    Of each name it sees the newest that its own client uploaded, or else the newest of all.
+    """
+
+    def __init__(self, emit: Callable[[SlotEffect], None]) -> None:
+        self._emit = emit
+        self._versions: dict[tuple[int, str], _Version] = {}
+        self._installed: set[str] = set()
+        self.code = lru_cache(maxsize=1024)(self._resolve)
+
+    def add(self, file: File) -> None:
+        digest = xxh3_128(file.name.encode() + b"/")
+        digest.update(file.content)
+        name, folder = file.name.rpartition("/")[2], digest.hexdigest()
+        self._versions[file.version, name] = _Version(name, file.session, folder)
+        self.code.cache_clear()
+        if folder not in self._installed:
+            self._installed.add(folder)
+            self._emit(Install(folder, name, file.content))
+
+    def forget(self, version: int) -> None:
+        self._versions = {at: each for at, each in self._versions.items() if at[0] != version}
+        self.code.cache_clear()
+
+    def forget_all(self) -> None:
+        """For a new connection, on which the scheduler sends every version again."""
+        self._versions.clear()
+        self.code.cache_clear()
+
+    def remove_unused(self, running: set[str]) -> None:
+        """Deletes forgotten files, but for those in the code of running tasks."""
+        kept = {each.folder for each in self._versions.values()}
+        kept.update(path.partition("/")[0] for path in running)
+        for folder in sorted(self._installed - kept):
+            self._emit(Uninstall(folder))
+        self._installed &= kept
+
+    def _resolve(self, newest: int, session: int) -> Code:
+        seen = [each for at, each in sorted(self._versions.items()) if at[0] <= newest]
+        seen.sort(key=lambda each: each.session == session)
+        chosen = {each.name: each.folder for each in seen}
+        return tuple(f"{folder}/{name}" for name, folder in sorted(chosen.items()))

@@ -1,0 +1,87 @@
+"""The messages about tasks and their code, on the link between a worker and the scheduler."""
+
+from __future__ import annotations
+
+from slackwater.protocol.base import Failure, Message, Output, Record
+
+Made = tuple[int, int, int]  # a result's key, checksum and basis
+
+
+class Input(Record):
+    key: int
+    size: int
+    checksum: int
+    hot: bool = False
+    data: bytes | None = None
+
+
+class Run(Message):
+    key: int
+    priority: int  # higher starts first, and then the lower key
+    payload: bytes
+    inputs: list[Input]
+    steps: int
+    size_hint: int  # what similar tasks returned, or 0
+    scratch: int  # what similar tasks needed, or 0
+    writes_inputs: bool
+    next_use: int  # the last task known to want the result, or 0, as a hint for eviction
+    urgent: bool = False
+    overflow: float = 0.0  # the share of results like this one that are not going to fit in memory
+    bulk: int = 0  # the memory that this message takes to handle, if that must be reserved
+    outline: bool = False  # payload and inputs are left out, until the worker sends Describe
+    files: int = 0  # the newest uploaded file's version when it was submitted
+
+
+class Recall(Message):
+    """Give these tasks back if they have not started. With `stop`, end them even if they have."""
+
+    keys: list[int]
+    stop: bool = False
+
+
+class File(Message):
+    """One version of an uploaded file. It comes before any Run that could use it."""
+
+    name: str
+    content: bytes
+    version: int = 0  # rises with every upload to the cluster
+    session: int = 0  # the uploader's, or 0 if that is not known
+
+
+class ForgetFile(Message):
+    """No task can use this version any more."""
+
+    version: int
+
+
+class Done(Message):
+    key: int
+    copy: int
+    size: int
+    checksum: int
+    basis: int
+    seconds: float
+    data: bytes | None = None  # the result itself, if it is tiny
+    scratch: int = 0  # the grant that it took, if the first was too small
+    writes_inputs: bool = False
+
+
+class Erred(Message):
+    key: int
+    failure: Failure
+
+
+class Returned(Message):
+    """Tasks that this worker gives back, unfinished and blameless."""
+
+    keys: list[int]
+
+
+class Describe(Message):
+    """Asks for the whole of a Run that came in outline, now that there is room for it."""
+
+    key: int
+
+
+ToTasks = Run | Recall | File | ForgetFile
+FromTasks = Done | Erred | Returned | Describe | Output

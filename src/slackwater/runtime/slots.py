@@ -1,0 +1,164 @@
+"""Carries out what a worker's state machine asks of its task processes, and reports back."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import os
+import shutil
+import signal
+from collections.abc import Callable
+from functools import partial
+
+from slackwater.config.limits import MIB
+from slackwater.config.settings import WorkerSettings
+from slackwater.core.worker import slot_effects as effects
+from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.machine import WorkerMachine
+from slackwater.protocol.base import Output
+from slackwater.protocol.slots import INTERRUPT_SIGNAL, FromSlot, Raised, Result, Usage
+from slackwater.runtime import StartError
+from slackwater.runtime.arena import Arena
+from slackwater.runtime.processes import TaskProcess
+from slackwater.runtime.spill import SpillFile
+from slackwater.runtime.watchdog import CLOSE_WATCH_SECONDS, Watchdog
+from slackwater.task.environment import task_environment
+
+log = logging.getLogger(__name__)
+
+
+class SlotDriver:
+    """Owns the task processes and the folder of uploaded files.
+
+    After reporting anything to the machine it calls `step`, which must advance the machine and
+    carry out its effects. While `congested` is true, what tasks print is dropped.
+    """
+
+    def __init__(
+        self,
+        machine: WorkerMachine,
+        arena: Arena,
+        spill: SpillFile,
+        settings: WorkerSettings,
+        step: Callable[[], None],
+        congested: Callable[[], bool],
+    ) -> None:
+        self._machine = machine
+        self._arena = arena
+        self._spill = spill
+        self._settings = settings
+        self._step = step
+        self._congested = congested
+        self._loop = asyncio.get_running_loop()
+        self._files = spill.path.with_name(spill.path.name + "-files").absolute()
+        self._watchdog = Watchdog(settings.memory_limit)
+        self._processes: dict[int, TaskProcess] = {}
+        self._watching = self._closed = False
+        self._measured_heap = 0
+        shutil.rmtree(self._files, ignore_errors=True)
+        self._measure()
+
+    async def close(self) -> None:
+        self._closed = True
+        for process in self._processes.values():
+            process.kill()
+        shutil.rmtree(self._files, ignore_errors=True)
+        await asyncio.gather(*(p.life for p in self._processes.values()), return_exceptions=True)
+
+    def tick(self) -> None:
+        """Measures the node."""
+        machine = self._machine
+        overhead = self._measure()
+        held = self._inspect() + overhead - self._watchdog.slack + machine.ledger.heap
+        machine.health.peak = max(machine.health.peak, held + self._arena.resident)
+
+    def before_step(self) -> None:
+        if self._machine.ledger.heap < self._measured_heap - MIB:
+            self._measure()  # heap that the ledger has freed may still be resident
+
+    def perform(self, effect: effects.SlotEffect) -> None:
+        match effect:
+            case effects.Tell():
+                slot = self._machine.slots.all[effect.slot]
+                if slot.output is not None and slot.output.offset >= 0:
+                    self._arena.claim(slot.output.offset, slot.output.size)
+                self._processes[effect.slot].tell(effect.message)
+                if slot.unguarded and not self._watching:
+                    self._watching = True
+                    self._loop.call_soon(self._watch_closely)
+            case effects.Respawn():
+                self._respawn(effect.slot)
+            case effects.Interrupt():
+                self._processes[effect.slot].send_signal(INTERRUPT_SIGNAL)
+            case effects.Install():
+                self._install(effect)
+            case effects.Uninstall():
+                shutil.rmtree(self._files / effect.folder, ignore_errors=True)
+
+    def _measure(self) -> int:
+        self._measured_heap = self._machine.ledger.heap
+        self._machine.measured(overhead := self._watchdog.overhead(self._measured_heap))
+        return overhead
+
+    def _inspect(self) -> int:
+        """Ends any task that is over its allowance. Returns what the task processes hold."""
+        total = 0
+        for slot in self._machine.slots.all:
+            if pid := self._processes[slot.index].pid:
+                total += (held := self._watchdog.held(slot, pid))
+                if slot.retired is None and self._watchdog.has_overrun(slot, held):
+                    self._machine.slot_died(slot.index, -signal.SIGKILL, overran=True)
+        return total
+
+    def _watch_closely(self) -> None:
+        self._inspect()
+        self._step()
+        self._watching = any(slot.unguarded for slot in self._machine.slots.all)
+        if self._watching:
+            self._loop.call_later(CLOSE_WATCH_SECONDS, self._watch_closely)
+
+    def _slot_said(self, index: int, message: FromSlot) -> None:
+        if isinstance(message, Output) and self._congested():
+            return
+        slot = self._machine.slots.all[index]
+        ended = slot.unguarded and isinstance(message, Result | Raised)
+        if ended and self._watchdog.has_leftovers(self._processes[index].pid):
+            assert isinstance(message, Result | Raised)
+            slot.outdated, message.usage = True, Usage(slot.allowance, 0)
+        if isinstance(message, Result) and (output := slot.output) and output.offset >= 0:
+            ends = (output.offset + whole_pages(size) for size in (message.size, output.size))
+            self._arena.separate(*ends)  # from the space that the result did not need
+        self._machine.slot_said(index, message)
+        self._step()
+
+    def _slot_died(self, index: int, code: int) -> None:
+        if not self._processes[index].has_spoken and code >= 0:
+            raise StartError(f"a task process could not start (exit code {code})")
+        self._machine.slot_died(index, code)
+        self._step()
+
+    def _install(self, file: effects.Install) -> None:
+        try:
+            (self._files / file.folder).mkdir(parents=True, exist_ok=True)
+            (self._files / file.folder / file.name).write_bytes(file.content)
+        except (OSError, ValueError) as error:
+            log.error("can't store the uploaded file %r: %s", file.name, error)
+
+    def _respawn(self, index: int) -> None:
+        if predecessor := self._processes.get(index):
+            if predecessor.pid:
+                shutil.rmtree(self._files / str(predecessor.pid), ignore_errors=True)
+            predecessor.kill()
+        if self._closed:
+            return
+        arena, pid = self._arena, os.getpid()
+        spill_path = f"/proc/{pid}/fd/{self._spill.descriptor}"
+        self._processes[index] = process = TaskProcess(
+            [str(arena.descriptor), str(arena.span), spill_path, str(self._files), str(pid)],
+            arena.descriptor,
+            task_environment(os.environ, self._settings.memory_limit),
+            predecessor,
+            partial(self._slot_said, index),
+            partial(self._slot_died, index),
+        )
+        process.life.add_done_callback(lambda life: life.cancelled() or life.result())
