@@ -28,6 +28,7 @@ class Options(Record):
     workers: list[str] = []  # names, addresses or hosts
     allow_other_workers: bool = False
     urgent: bool = False  # goes ahead of a worker's queue
+    team: tuple[int, int] | None = None  # (r, K): prefers the r-th of K equal parts of the cluster
 
 
 class Literal(Record):

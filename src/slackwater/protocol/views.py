@@ -22,6 +22,10 @@ class Totals(Struct):
     drops_unconfirmed: int = 0  # proposed drops that no other holder vouched for in time
     workers_lost: int = 0
     policy_errors: int = 0
+    slot_seconds_running: float = 0.0
+    slot_seconds_memory: float = 0.0  # a slot had a task, which waited for this
+    slot_seconds_disk: float = 0.0
+    slot_seconds_copies: float = 0.0
 
 
 class WorkerView(Struct):
@@ -42,6 +46,7 @@ class WorkerView(Struct):
     spilled: int
     read_back: int
     paused_seconds: float
+    unclaimed: int = 0  # bytes that this state folder does not know, kept for a while
 
 
 class JobView(Struct):

@@ -15,7 +15,7 @@ from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import MIB, PUT_RUN_BYTES
 from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.core.scheduler.records import DONE, Task
+from slackwater.core.state.records import DONE, Task
 from slackwater.net.blobs import REQUEST_BYTES, is_coming, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool

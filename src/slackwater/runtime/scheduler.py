@@ -20,7 +20,7 @@ from slackwater.config.limits import MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.config.versions import versions
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
-from slackwater.core.scheduler.records import Session, Worker
+from slackwater.core.state.records import Session, Worker
 from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose

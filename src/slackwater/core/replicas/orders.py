@@ -12,9 +12,9 @@ from itertools import islice
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
-from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.history import Fact, History
-from slackwater.core.scheduler.records import DONE, Task, Worker
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import DONE, Task, Worker
 from slackwater.protocol.workers import Stop
 
 AT_ONCE = 256  # results that one order works on in one tick

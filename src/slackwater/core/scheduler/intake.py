@@ -4,46 +4,32 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Iterable
+from functools import partial
 from itertools import count
 
 import msgspec
 
-from slackwater.config.limits import INLINE_BYTES, MAX_SESSION_TASKS
+from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.core.scheduler.chores import Chore
-from slackwater.core.scheduler.cluster import Cluster
-from slackwater.core.scheduler.delivery import Delivery
+from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.history import Fact, History, Shelf
-from slackwater.core.scheduler.keymap import KeyMap
-from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.placement import HOT_USES
-from slackwater.core.scheduler.records import DONE, FAILED, Batch, Group, Job, Session, Task
+from slackwater.core.state import facts
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import DONE, Batch, Session, Task
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, session_of
-from slackwater.protocol.views import GroupReport
 from slackwater.protocol.workers import File
 
-MOST_GROUPS = 1_000  # of one job; tasks with further names share one group
 decode = msgspec.msgpack.decode
 
 
-class _NewTasks(dict[int, Task]):
-    """One batch's tasks. Most inputs are among them, and are found with no call in Python."""
-
-    def __init__(self, earlier: KeyMap[Task]) -> None:
-        self._earlier = earlier
-
-    def __missing__(self, key: int) -> Task:
-        return self._earlier[key]
-
-
 class Intake:
-    def __init__(
-        self, cluster: Cluster, history: History, lifecycle: Lifecycle, delivery: Delivery
-    ) -> None:
+    def __init__(self, cluster: Cluster, history: History, engine: Engine) -> None:
         self._cluster = cluster
         self._history = history
-        self._lifecycle = lifecycle
-        self._delivery = delivery
+        self._lifecycle = engine.lifecycle
+        self._batches = engine.batches
+        self._delivery = engine.delivery
         self.datasets: dict[str, tuple[int, link.Publish, list[Task]]] = {}
         self.files: dict[str, tuple[int, File]] = {}
         self._detached: dict[int, Task] = {}
@@ -65,7 +51,7 @@ class Intake:
             case link.Cancel():
                 for task in self._known(change.keys):
                     if task.group.session is session:
-                        self._lifecycle.fail(task, Failure(Cause.CANCELLED, "was cancelled"))
+                        self._lifecycle.cancel(task, Failure(Cause.CANCELLED, "was cancelled"))
             case link.Detach():
                 for task in self._known(change.keys):
                     self._detach(task)
@@ -104,6 +90,7 @@ class Intake:
             elif shelf == Shelf.SESSION:
                 session = self._session(name)
                 session.user, session.seq = decode(blob)
+                session.principal = cluster.users.named(session.user)
                 present.add(name)
             elif shelf == Shelf.DATASET:
                 datasets.append((name, decode(blob, type=link.Publish)))
@@ -126,12 +113,10 @@ class Intake:
         return self._cluster.sessions.setdefault(number, Session(number, ""))
 
     def _replay(self, task: Task, fact: int, value: int | Failure) -> None:
+        facts.apply(self._cluster, task, fact, value)
         if isinstance(value, Failure):
-            task.state, task.failure = FAILED, value
-        elif fact == Fact.CHECKSUM:
-            task.group.job.finished += task.steps * (bool(value) - bool(task.checksum))
-            task.checksum = value
-        elif fact in (Fact.HELD, Fact.WANTED):
+            return
+        if fact in (Fact.HELD, Fact.WANTED):
             self._hold(self._session(value), task, fact == Fact.WANTED)
         elif fact == Fact.RELEASED:
             self._let_go(self._session(value), task.key)
@@ -140,10 +125,6 @@ class Intake:
         elif fact == Fact.DETACHED and task.key in self._detached:
             del self._detached[task.key]
             self._lifecycle.let_go(task)
-        elif fact == Fact.DELIVERED:
-            task.delivered = True
-        elif fact == Fact.COPIES:
-            self._cluster.requested_copies[task.key] = value
 
     def _known(self, keys: list[int]) -> list[Task]:
         return [task for key in keys if (task := self._cluster.tasks.get(key))]
@@ -166,89 +147,7 @@ class Intake:
             self._cluster.reply(session, link.JobFailed(submit.job, failure))
 
     def _add_batch(self, session: Session, submit: link.Submit, batch: Batch) -> bool:
-        """False if some tasks were left out, because an input of theirs is forgotten."""
-        cluster, new = self._cluster, _NewTasks(self._cluster.tasks)
-        job = self._job(session, submit)
-        groups = [self._group(job, name) for name in submit.groups]
-        hot_uses = max(HOT_USES, 4 * len(cluster.workers))
-        find, shared = new.__getitem__, set()
-        for spec in submit.tasks:
-            try:
-                deps = tuple(map(find, spec.deps)) if spec.deps else ()
-            except KeyError:
-                continue
-            group = groups[spec.group]
-            task = new[spec.key] = Task(
-                spec.key,
-                spec.name,
-                group,
-                batch,
-                deps,
-                spec.payload,
-                spec.uses,
-                spec.steps,
-                spec.options,
-            )
-            if spec.divided:
-                task.divided = True
-            for dep in deps:
-                dep.children += 1
-                if dep.dependents is None:
-                    dep.dependents = [task]
-                else:
-                    dep.dependents.append(task)
-                    if dep.children >= HOT_USES or dep.uses >= HOT_USES:
-                        shared.add(dep)
-            if spec.literal is not None:
-                task.literal, task.state = True, DONE
-                task.size, task.checksum = spec.literal.size, spec.literal.checksum
-                task.data = spec.payload if task.size <= INLINE_BYTES else None
-                job.finished += spec.steps
-            group.live += 1
-            group.last_key = spec.key
-            job.received += spec.steps
-        cluster.tasks.add_all(new)
-        added = new.values()
-        batch.live = len(added)
-        job.live += len(added)
-        session.tasks += len(added)
-        if not added:
-            self._history.emptied(batch)
-        for keys, wanted in ((submit.hold, False), (submit.want, True)):
-            for task in self._known(keys):
-                self._hold(session, task, wanted)
-        # In order, so that they are queued in order, and then by need alone.
-        for task in added:
-            if task.refs:
-                self._lifecycle.activate(task)
-        self._lifecycle.unneeded.extend([task for task in added if not task.refs])
-        for dep in sorted(shared, key=lambda each: each.key):
-            # Partitions that many rounds read are not hot: their tasks should stay with them.
-            uses = max(dep.uses, dep.refs)
-            if dep.literal or uses >= max(hot_uses, 16 * dep.group.live):
-                cluster.mark_hot(dep)
-        return len(added) == len(submit.tasks)
-
-    def _job(self, session: Session, submit: link.Submit) -> Job:
-        if (job := session.jobs.get(submit.job)) is None:
-            name, now = f"{session.number}-{submit.job}", self._cluster.now
-            job = Job(name, submit.job, submit.job_name, session, now, submit.job_steps, ended=now)
-            session.jobs[submit.job] = self._cluster.jobs[name] = job
-        return job
-
-    def _group(self, job: Job, name: str) -> Group:
-        if name not in job.groups and len(job.groups) >= MOST_GROUPS:
-            name = "other"
-        if (group := job.groups.get(name)) is None:
-            latest = job.session.latest_groups
-            group = job.groups[name] = Group(job, job.session, GroupReport(name))
-            if earlier := latest.pop(name, None):
-                group.seconds, group.size = earlier.seconds, earlier.size
-                group.scratch, group.writes_inputs = earlier.scratch, earlier.writes_inputs
-            latest[name] = group
-            if len(latest) > MOST_GROUPS:
-                del latest[next(iter(latest))]
-        return group
+        return self._batches.add(session, submit, batch, partial(self._hold, session))
 
     def _hold(self, session: Session, task: Task, wanted: bool) -> None:
         if task.key not in session.held:
@@ -266,22 +165,22 @@ class Intake:
         if gone := [key for key in keys if key not in session.held]:
             self._cluster.reply(session, link.Failed(gone, Failure(Cause.LOST, "was released")))
 
-    def _let_go(self, session: Session, key: int) -> Task | None:
+    def _let_go(self, session: Session, key: int, stop: bool = False) -> Task | None:
         if (task := session.held.get(key)) is not None:
             del session.held[key]
             if key in session.wanted:
                 del session.wanted[key]
-            self._lifecycle.let_go(task)
+            self._lifecycle.let_go(task, stop)
         return task
 
-    def _release(self, session: Session, keys: list[int]) -> None:
+    def _release(self, session: Session, keys: list[int], stop: bool = False) -> None:
         for key in keys:
-            if task := self._let_go(session, key):
+            if task := self._let_go(session, key, stop):
                 self._history.fact(task, Fact.RELEASED, session.number)
 
     def _release_all(self, session: Session) -> Chore:
         for tasks in session.held.pages():
-            self._release(session, [task.key for task in tasks])
+            self._release(session, [task.key for task in tasks], stop=True)
             yield
 
     def _detach(self, task: Task, record: bool = True) -> None:

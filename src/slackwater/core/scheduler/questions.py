@@ -14,11 +14,11 @@ from msgspec.structs import asdict
 
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.replicas.orders import Order, OrderFailed, Orders
-from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.intake import Intake
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import SHUN_REASON, Membership
-from slackwater.core.scheduler.records import DONE, RUNNING, STATE_NAMES, WAITING, Job, Task, Worker
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import DONE, RUNNING, STATE_NAMES, WAITING, Job, Task, Worker
 from slackwater.protocol import views
 from slackwater.protocol.base import Cause, Failure
 
@@ -107,7 +107,7 @@ class Questions:
         def cancel(tasks: list[Task]) -> None:
             for task in tasks:
                 if task.holds and task.group.job is found and task.state < DONE:
-                    self._lifecycle.fail(task, failure)
+                    self._lifecycle.cancel(task, failure)
 
         return self._scan(cancel)
 
@@ -220,6 +220,7 @@ class Questions:
             health.spilled,
             health.read_back,
             health.paused_seconds,
+            health.unclaimed,
         )
 
     def _job_view(self, job: Job) -> views.JobView:
