@@ -34,7 +34,7 @@ MECHANISMS = {
     "a paused worker's backlog": (
         Placement,
         "closed",
-        lambda _, worker: worker.worth_waiting_for and worker.backlog,
+        lambda placement, worker: worker.worth_waiting_for and placement._backlogs[worker].queues,
     ),
     "a task seen through a pause": (WorkerMachine, "_hand_back", lambda _, keep=0: keep),
     "a new generation": (Lifecycle, "_new_generation", lambda *_: True),

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.core.scheduler.cluster import Cluster
-from slackwater.core.scheduler.pacing import last_use
-from slackwater.core.scheduler.records import DONE, Task
+from slackwater.core.scheduler.placement.pacing import last_use
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Task
 from slackwater.protocol.workers import Input, Recall, Run
 
 MOST_UNRESERVED = 256 * KIB  # of a worker's memory, for each task in its queue
@@ -41,7 +41,7 @@ def describe(task: Task) -> Run | Recall:
 def _overflow(task: Task, next_use: int, cluster: Cluster) -> float:
     """The share of a group that must be spilled, if none is let go before the last is made."""
     group = task.group
-    if next_use < group.last_key and not task.holds:
+    if next_use < group.last_key and not task.result.holds:
         return 0.0
     kept = group.in_memory + group.report.bytes_spilled + group.active * group.size
     room = cluster.room - cluster.in_memory + group.in_memory
@@ -51,7 +51,7 @@ def _overflow(task: Task, next_use: int, cluster: Cluster) -> float:
 def _inputs(task: Task) -> tuple[list[Input] | None, int]:
     inputs, inline, bookkeeping = [], 0, 0
     for dep in task.deps:
-        if dep.state != DONE:
+        if not dep.ready:
             return None, 0
         if dep.data is not None and inline < MOST_INLINE_BYTES:
             inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, dep.data))
@@ -74,6 +74,6 @@ def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
         group.size,
         group.scratch,
         group.writes_inputs,
-        last_use(task),
+        last_use(task.result),
         urgent,
     )

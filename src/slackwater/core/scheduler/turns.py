@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from collections import OrderedDict
 
-from slackwater.core.scheduler.records import Worker
+from slackwater.core.state.records import Worker
 
 WORKERS_AT_ONCE = 128
 WORKERS_WHEN_BEHIND = 8  # whose windows bring fewer reports than were just read

@@ -1,0 +1,27 @@
+"""Decides where each ready task runs, and when it is sent.
+
+A worker is sent only a short *window* of tasks, so almost all waiting happens here, where it
+costs no memory and can be changed. A ready task waits in the first of these places that applies:
+
+1. If its user named workers: the *backlog* of the one that could start it soonest. While none of
+   them is open it is *parked*, unless other workers are allowed.
+2. If it has inputs worth staying with: the backlog of the worker that holds most (`locality`).
+   Inputs that are *hot* don't count, since they are copied to wherever their users run (`hot`).
+3. Otherwise: a *lane*, from which any worker may take a *run* of neighbouring tasks (`lanes`).
+
+A worker with room in its window takes from the client that has least of its *share* (`shares`),
+from its backlog before the lanes, and in order of *rank* (`queues`). Four things bend that:
+
+- A small job's tasks are *urgent*: they skip these queues, and the worker's own (`shares`).
+- A nearly full worker waits for its results to be used before it makes more (`pacing`).
+- An idle worker takes tasks that would wait longer than their inputs take to move (`stealing`).
+- When the scheduler is the bottleneck, workers take turns to be filled (`turns`).
+
+`Placement` is the whole interface. Every tuned number is in `tuning`, with its reason.
+"""
+
+from slackwater.core.scheduler.placement.dispatch import Assignment
+from slackwater.core.scheduler.placement.former import Placement
+from slackwater.core.scheduler.placement.tuning import HOT_USES
+
+__all__ = ["HOT_USES", "Assignment", "Placement"]

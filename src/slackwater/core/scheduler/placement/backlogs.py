@@ -1,0 +1,114 @@
+"""What waits for each worker, and which workers have too little or too much."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import KeysView
+from dataclasses import dataclass, field
+
+from slackwater.core.scheduler.placement.queues import Queue
+from slackwater.core.scheduler.placement.shares import Share
+from slackwater.core.scheduler.placement.tuning import FILLING
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Task, Worker
+
+
+@dataclass(slots=True, eq=False)
+class Backlog:
+    """The tasks that wait at the scheduler for one worker, in a queue for each client."""
+
+    worker: Worker
+    queues: dict[Share, Queue] = field(default_factory=dict)
+    due: float = 0.0  # when one of the worker's slots is expected to come free
+
+    @property
+    def tasks(self) -> int:
+        """With those that have been sent."""
+        return len(self.worker.assigned) + sum(map(len, self.queues.values()))
+
+    def seconds_to_a_free_slot(self, now: float) -> float:
+        """A task that is overdue is likely to stay so for as long again."""
+        return abs(self.due - now)
+
+
+class Backlogs(dict[Worker, Backlog]):
+    """Every worker's backlog, made when it is first asked for."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._changed: dict[Worker, None] = {}
+        self._long: dict[Worker, None] = {}  # may have more tasks than slots
+
+    def __missing__(self, worker: Worker) -> Backlog:
+        backlog = self[worker] = Backlog(worker)
+        return backlog
+
+    @property
+    def any_changed(self) -> bool:
+        return bool(self._changed)
+
+    @property
+    def any_long(self) -> bool:
+        return bool(self._long)
+
+    def add(self, task: Task, share: Share, worker: Worker) -> None:
+        queues = self[worker].queues
+        if (queue := queues.get(share)) is None:
+            queue = queues[share] = Queue(self._cluster.tasks, worker)
+        queue.push(task)
+        self._changed[worker] = self._long[worker] = None
+
+    def empty(self, worker: Worker) -> list[Task]:
+        queues = self[worker].queues
+        tasks = [task for queue in queues.values() for task in reversed(queue.last(len(queue)))]
+        queues.clear()
+        for task in tasks:
+            task.worker = None
+        return tasks
+
+    def touch(self, worker: Worker) -> None:
+        """Notes that a worker may have room in its window."""
+        self._changed[worker] = None
+
+    def take_changed(self) -> dict[Worker, None]:
+        changed, self._changed = self._changed, {}
+        return changed
+
+    def surpluses(self) -> list[tuple[Worker, int]]:
+        """The workers that have more tasks than they can run now, with how many more."""
+        counts = ((w, self[w].tasks - w.slots * w.open) for w in self._long if w.alive)
+        surpluses = [each for each in counts if each[1] > 0]
+        self._long = dict.fromkeys(worker for worker, _ in surpluses)
+        return surpluses
+
+    def tick(self) -> None:
+        for worker in [each for each in self if not each.alive]:
+            del self[worker]
+
+
+class Idle:
+    """Open workers that have a free slot and nothing to put in it, in the order to use them."""
+
+    def __init__(self) -> None:
+        self._workers: dict[Worker, None] = {}
+        self.workers: KeysView[Worker] = self._workers.keys()
+
+    def add(self, worker: Worker) -> None:
+        self._workers[worker] = None
+
+    def discard(self, worker: Worker) -> None:
+        self._workers.pop(worker, None)
+
+    def move_to_end(self, worker: Worker) -> None:
+        if worker in self._workers:
+            self._workers[worker] = self._workers.pop(worker)
+
+    def sort(self) -> None:
+        """Puts the emptiest first, taking machines in turn."""
+        turn: Counter[str] = Counter()
+        places = {}
+        for worker in sorted(self._workers, key=lambda each: round(each.load, 1)):
+            turn[worker.host] += 1
+            places[worker] = worker.load > FILLING / 2, turn[worker.host]
+        self._workers.clear()
+        self._workers.update(dict.fromkeys(sorted(places, key=places.__getitem__)))

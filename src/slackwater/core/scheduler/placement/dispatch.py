@@ -1,0 +1,263 @@
+"""Takes ready tasks into the queues, and fills workers' windows from them."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from itertools import islice
+
+from slackwater.core.scheduler.placement import hot
+from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs, Idle
+from slackwater.core.scheduler.placement.lanes import Lane, Lanes
+from slackwater.core.scheduler.placement.locality import Locality
+from slackwater.core.scheduler.placement.pacing import Pacing
+from slackwater.core.scheduler.placement.queues import priority, rank
+from slackwater.core.scheduler.placement.shares import Share, Shares
+from slackwater.core.scheduler.placement.stealing import Stealing
+from slackwater.core.scheduler.placement.tuning import (
+    LEAST_DEPTH,
+    MOST_DEPTH,
+    SAMPLE,
+    WINDOW_SECONDS,
+)
+from slackwater.core.scheduler.placement.turns import Turns
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import QUEUED, Result, Task, Worker
+
+Assignment = tuple[Task, Worker, bool]  # true if the task goes ahead of that worker's queue
+
+
+class Placement:
+    """Owns where every queued or running task is: `Task.worker`, `Worker.assigned` and the queues.
+
+    It never changes a task's state. Its caller reports the tasks that become QUEUED with `add`,
+    starts those that `assignments` returns, and reports with `remove` each that stops being
+    queued or running. With `by_memory`, work that grows moves from full workers to empty ones.
+    """
+
+    def __init__(self, cluster: Cluster, by_memory: bool) -> None:
+        self._cluster = cluster
+        self._new: list[Task] = []
+        self._parked: list[Task] = []
+        self._assignments: list[Assignment] = []
+        self._shares = Shares(cluster)
+        self._backlogs = Backlogs(cluster)
+        self._idle = Idle()
+        self._lanes = Lanes(cluster, self._shares, self._backlogs)
+        self._locality = Locality(cluster, self._backlogs, self._idle, by_memory)
+        self._stealing = Stealing(cluster, self._backlogs, self._idle)
+        self._pacing = Pacing(cluster)
+        self._turns = Turns()
+
+    @property
+    def busy(self) -> bool:
+        """Whether `assignments` has more to do, even if nothing else happens."""
+        return bool(self._new or self._backlogs.any_changed or self._turns)
+
+    @property
+    def in_use(self) -> bool:
+        """Whether any client still has tasks out at workers, or in lanes."""
+        return bool(self._shares.active or self._lanes)
+
+    def longest_wait(self, now: float) -> float:
+        """For how long some worker has waited for the scheduler to get round to filling it."""
+        return self._turns.longest_wait(now)
+
+    def parked(self) -> list[tuple[Task, list[Worker]]]:
+        """The first tasks that wait for particular workers to open, with those workers."""
+        self._parked = [task for task in self._parked if task.state == QUEUED and not task.worker]
+        find, first = self._cluster.find_workers, self._parked[: 3 * SAMPLE]
+        return [(task, find(task.options.workers)) for task in first if task.options]
+
+    def shared(self, results: Iterable[Result]) -> None:
+        """These results have gained users, which may make them hot."""
+        hot.mark(self._cluster, results)
+
+    def add(self, tasks: list[Task]) -> None:
+        self._new += tasks
+
+    def adopt(self, task: Task, worker: Worker) -> None:
+        """A task turns out to be running on this worker already."""
+        self._enter_window(task, self._shares.of(task.group.session), self._backlogs[worker], False)
+
+    def remove(self, task: Task) -> None:
+        worker, task.worker = task.worker, None
+        if worker is None or worker.assigned.pop(task.key, None) is None:
+            return
+        self._shares.returned(task.group.session, task.key)
+        self._backlogs.touch(worker)
+        for following in worker.assigned.values():
+            self._backlogs[worker].due = self._cluster.now + following.group.seconds / worker.slots
+            break
+
+    def opened(self, worker: Worker) -> None:
+        self._backlogs.touch(worker)
+        self._locality.opened(worker)
+        self._new += dict.fromkeys(self._parked)
+        self._parked = []
+
+    def closed(self, worker: Worker) -> list[Task]:
+        """A worker takes no work. Returns the tasks that no longer wait for it, to be added again.
+
+        One that will soon be back keeps its backlog. Idle workers may steal from it, but full
+        ones would only spill to take its inputs.
+        """
+        self._idle.discard(worker)
+        self._pacing.forget(worker)
+        return [] if worker.worth_waiting_for else self._backlogs.empty(worker)
+
+    def assignments(self, behind: bool = False) -> list[Assignment]:
+        """The tasks to send now. `behind` means that the scheduler has reports waiting."""
+        if self._new:
+            new, self._new = self._new, []
+            hot.mark_inputs(self._cluster, new)
+            for task in new:
+                if task.state == QUEUED and task.worker is None:
+                    self._route(task)
+        workers = self._turns.admit(self._backlogs.take_changed(), self._cluster.now, behind)
+        workers.update(dict.fromkeys(self._pacing.woken(self._lanes.any_grown)))
+        # Every free slot is filled before any window, so that no task queues beside an idle worker.
+        for worker in workers:
+            if worker.open and len(worker.assigned) < worker.slots:
+                self._fill(worker, ahead=False)
+                if len(worker.assigned) < worker.slots and not self._pacing.is_waiting(worker):
+                    self._idle.add(worker)
+        for lane in self._lanes.take_grown():
+            workers.update(dict.fromkeys(self._offer(lane)))
+        for worker in workers:
+            if worker.open:
+                self._fill(worker, ahead=True)
+        assignments, self._assignments = self._assignments, []
+        return assignments
+
+    def steal(self) -> None:
+        """Called once the assignments have been sent, since it may recall some."""
+        if not self._turns:  # or tasks would be moved for a delay that is the scheduler's
+            self._stealing.balance()
+
+    def tick(self) -> None:
+        """Called once a policy cycle."""
+        self._idle.sort()
+        self._lanes.tick()
+        self._backlogs.tick()
+        self._shares.tick()
+
+    def _route(self, task: Task) -> None:
+        """Puts a ready task where it is to wait, or sends it at once if it is urgent."""
+        options, share = task.options, self._shares.of(task.group.session)
+        if worker := self._stealing.thief_of(task):
+            self._backlogs.add(task, share, worker)
+            return
+        if options is not None:
+            share.has_priorities |= bool(options.priority)
+            if named := [w for w in self._cluster.find_workers(options.workers) if w.open]:
+                worker = self._locality.soonest_of(task, named)
+            elif options.workers and not options.allow_other_workers:
+                self._parked.append(task)
+                return
+        worker = worker or self._locality.home(task)
+        urgent = (options is not None and options.urgent) or self._shares.is_owed_a_turn(share)
+        if urgent and worker is None and not self._idle.workers:
+            worker = self._locality.soonest_free(task)
+        if worker is None:
+            self._lanes.add(task, share)
+        elif urgent and worker.open:
+            backlog = self._backlogs[worker]
+            backlog.due += task.group.seconds / worker.slots
+            self._assign(task, share, backlog, urgent=True)
+        else:
+            self._backlogs.add(task, share, worker)
+
+    def _offer(self, lane: Lane) -> list[Worker]:
+        """Deals a lane's runs to idle workers, those that have its inputs first. Returns them."""
+        idle, takers = self._idle.workers, []
+
+        def deal(worker: Worker) -> None:
+            self._lanes.take_run(lane, worker)
+            self._fill(worker, ahead=False, from_lanes=False)
+            self._idle.move_to_end(worker)
+            takers.append(worker)
+
+        if lane.hot and (holders := lane.hot[0].holders):
+            fewer, more = sorted((holders.keys(), idle), key=len)
+            for worker in list(islice((w for w in fewer if w in more), len(lane))):
+                deal(worker)
+        while lane and idle and self._lanes.is_worth_joining(lane, worker := next(iter(idle))):
+            deal(worker)
+        return takers
+
+    def _fill(self, worker: Worker, ahead: bool, from_lanes: bool = True) -> None:
+        """Assigns tasks to a worker's free slots and, with `ahead`, to the rest of its window."""
+        assigned, backlog, pacing = worker.assigned, self._backlogs[worker], self._pacing
+        queues = backlog.queues
+        while ahead or len(assigned) < worker.slots:
+            share = self._next_share(backlog, from_lanes)
+            if share is None:
+                pacing.release(worker)
+                return
+            queue = queues[share]
+            if (task := queue.first()) is None:
+                del queues[share]
+                continue
+            if len(assigned) >= worker.slots * _depth(task.group.seconds):
+                return
+            if pacing.overfills_window(task, worker):
+                return
+            if len(queues) == 1 and not share.has_priorities and pacing.delays(task, worker):
+                if self._take_earlier_run(task, share, worker):
+                    continue
+                self._idle.discard(worker)
+                return
+            queue.drop_first()
+            if not queue:
+                del queues[share]
+            pacing.release(worker)
+            self._assign(task, share, backlog, urgent=False)
+
+    def _next_share(self, backlog: Backlog, from_lanes: bool) -> Share | None:
+        """The client to serve next. If its best task was in a lane, that is now in the backlog."""
+        queues, lanes = backlog.queues, self._lanes
+        if len(queues) == 1:
+            (share,) = queues
+            if not (share.has_priorities or lanes.has_others_than(share)):
+                return share
+        if not (from_lanes and lanes):
+            return min(queues, key=Share.usage) if queues else None
+        for share in sorted([*queues, *lanes.next_in_turn()], key=Share.usage):
+            while share in lanes and (share not in queues or share.has_priorities):
+                if (choice := lanes.choose(share, backlog.worker)) is None:
+                    break
+                own = queues[share].first() if share in queues else None
+                if own is not None and priority(choice[1]) <= priority(own):
+                    break
+                lanes.take_run(choice[0], backlog.worker)
+            if share in queues:
+                return share
+        return None
+
+    def _take_earlier_run(self, delayed: Task, share: Share, worker: Worker) -> bool:
+        choice = self._lanes.choose(share, worker) if share in self._lanes else None
+        if choice is None or rank(choice[1]) > rank(delayed):
+            return False
+        self._lanes.take_run(choice[0], worker)
+        return True
+
+    def _assign(self, task: Task, share: Share, backlog: Backlog, urgent: bool) -> None:
+        self._enter_window(task, share, backlog, urgent)
+        self._assignments.append((task, backlog.worker, urgent))
+
+    def _enter_window(self, task: Task, share: Share, backlog: Backlog, urgent: bool) -> None:
+        worker = task.worker = backlog.worker
+        assigned = worker.assigned
+        if not assigned:
+            backlog.due = self._cluster.now + task.group.seconds / worker.slots
+        assigned[task.key] = task
+        if len(assigned) == worker.slots:
+            self._idle.discard(worker)
+        self._shares.sent(share, task.key, urgent)
+
+
+def _depth(seconds: float) -> int:
+    """How many tasks of this length a worker is sent for each slot."""
+    if seconds * (MOST_DEPTH - LEAST_DEPTH) <= WINDOW_SECONDS:
+        return MOST_DEPTH
+    return LEAST_DEPTH + int(WINDOW_SECONDS / seconds)

@@ -1,0 +1,209 @@
+"""Ready tasks that belong on no worker in particular, in one lane for each set of hot inputs.
+
+Workers keep to the lanes whose inputs they hold, and take runs of neighbouring tasks.
+"""
+
+from __future__ import annotations
+
+from heapq import heappop, heappush
+from itertools import islice
+
+from slackwater.core.scheduler.placement import shuffles
+from slackwater.core.scheduler.placement.backlogs import Backlogs
+from slackwater.core.scheduler.placement.locality import missing_bytes
+from slackwater.core.scheduler.placement.pacing import last_use
+from slackwater.core.scheduler.placement.queues import Queue, priority, rank
+from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
+from slackwater.core.scheduler.placement.tuning import (
+    CHEAP_TO_JOIN,
+    LANE_INPUT,
+    LEAST_DEPTH,
+    LEAST_WAITING,
+    LONGEST_RUN,
+    RUN_ROOM,
+    SAMPLE,
+    SHORTEST_RUN_SECONDS,
+    TASKS_A_ROOT,
+)
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Result, Task, Worker
+
+
+class Lane(Queue):
+    """One client's tasks that take the same hot inputs."""
+
+    __slots__ = ("added", "hot", "share")
+
+    def __init__(self, cluster: Cluster, share: Share, hot: tuple[Result, ...]) -> None:
+        super().__init__(cluster.tasks, None)
+        self.share = share
+        self.hot = hot
+        self.added = 0
+
+
+class Lanes:
+    """Every lane. Tasks leave one only through `take_run`, for a worker's backlog."""
+
+    def __init__(self, cluster: Cluster, shares: Shares, backlogs: Backlogs) -> None:
+        self._cluster = cluster
+        self._shares = shares
+        self._backlogs = backlogs
+        self._lanes: dict[Share, dict[tuple[Result, ...], Lane]] = {}
+        self._turns: dict[UserShare, dict[Share, None]] = {}  # the longest unserved first
+        self._grown: dict[Lane, None] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._lanes)
+
+    def __contains__(self, share: Share) -> bool:
+        return share in self._lanes
+
+    @property
+    def any_grown(self) -> bool:
+        return bool(self._grown)
+
+    def add(self, task: Task, share: Share) -> None:
+        hot = tuple([dep for dep in task.deps if dep.hot and dep.size >= LANE_INPUT])
+        if (lanes := self._lanes.get(share)) is None:
+            lanes = self._lanes[share] = {}
+            self._turns.setdefault(share.user, {})[share] = None
+        if (lane := lanes.get(hot)) is None:
+            lane = lanes[hot] = Lane(self._cluster, share, hot)
+        lane.push(task)
+        lane.added += 1
+        self._grown[lane] = None
+
+    def take_grown(self) -> dict[Lane, None]:
+        """The lanes that idle workers have not been offered since they grew."""
+        grown, self._grown = self._grown, {}
+        return grown
+
+    def tick(self) -> None:
+        """Has lanes offered again, since one that was not worth joining may be by now."""
+        for lanes in self._lanes.values():
+            self._grown.update(dict.fromkeys(islice(lanes.values(), SAMPLE)))
+
+    def has_others_than(self, share: Share) -> bool:
+        return len(self._lanes) > (share in self._lanes)
+
+    def next_in_turn(self) -> list[Share]:
+        """A sample of the clients that have lanes, in which no user can crowd out another."""
+        each = max(SAMPLE // max(len(self._turns), 1), 2)
+        users = islice(self._turns.values(), SAMPLE)
+        return [share for shares in users for share in islice(shares, each)]
+
+    def choose(self, share: Share, worker: Worker) -> tuple[Lane, Task] | None:
+        """The earliest lane whose inputs are here, or else the one that is shortest of workers.
+
+        Returns it with its first task.
+        """
+        heads = {}
+        for lane in list(islice(self._lanes[share].values(), SAMPLE)):
+            if (head := lane.first()) is None:
+                self._close(lane)
+            else:
+                heads[lane] = head
+        lanes = list(heads)
+        if len(lanes) > 1:
+            lanes.sort(key=lambda lane: rank(heads[lane]))
+            lanes = [lane for lane in lanes if priority(heads[lane]) == priority(heads[lanes[0]])]
+        for lane in lanes:
+            if all(each.key in worker.held and each.key not in worker.on_disk for each in lane.hot):
+                return lane, heads[lane]
+        if len(worker.assigned) >= worker.slots:
+            # A busy worker queues only for inputs that are on their way, or that all will need.
+            lanes = [lane for lane in lanes if _is_expecting(worker, lane)] or [
+                lane for lane in lanes if len(lane) > LEAST_DEPTH * self._cluster.slots
+            ]
+        if lanes := [lane for lane in lanes if self.is_worth_joining(lane, worker)]:
+            lane = max(lanes, key=lambda lane: len(lane) / (1 + len(lane.hot[0].holders or ())))
+            return lane, heads[lane]
+        return None
+
+    def is_worth_joining(self, lane: Lane, worker: Worker) -> bool:
+        """Whether a lane's tasks would wait longer for its holders than its inputs take to copy."""
+        missing = missing_bytes(lane.hot, worker)
+        if missing < CHEAP_TO_JOIN or (head := lane.first()) is None:
+            return True
+        holders = min((each.holders or {} for each in lane.hot), key=len)
+        sample = [each for each in islice(holders, SAMPLE) if each.open]
+        if not sample:
+            return True
+        now, seconds = self._cluster.now, head.group.seconds
+        wait = min(
+            self._backlogs[each].seconds_to_a_free_slot(now)
+            + len(each.assigned) * seconds / each.slots
+            for each in sample
+        )
+        slots = len(holders) * sum(each.slots for each in sample) / len(sample)
+        return wait + len(lane) * seconds / slots > missing / self._cluster.network_rate
+
+    def take_run(self, lane: Lane, worker: Worker) -> None:
+        """Moves the first tasks of a lane to a worker's backlog."""
+        if (task := lane.first()) is not None:
+            run, length = [], min(self._run_length(lane, task, worker), LONGEST_RUN)
+            while task is not None:
+                run.append(task)
+                lane.drop_first()
+                task = lane.first() if len(run) < length else None
+            fitting = self._fitting(run, worker)
+            for task in run[fitting:]:
+                lane.push(task)
+            for task in run[:fitting]:
+                self._backlogs.add(task, lane.share, worker)
+        if lane:
+            self._served(lane.share)
+        else:
+            self._close(lane)
+
+    def _served(self, share: Share) -> None:
+        user, turns = share.user, self._turns
+        turns[user][share] = turns[user].pop(share)
+        if len(turns) > SAMPLE and user.sent + 1 >= self._shares.slots_due(user):
+            turns[user] = turns.pop(user)
+
+    def _close(self, lane: Lane) -> None:
+        share = lane.share
+        lanes = self._lanes.get(share, {})
+        if lanes.get(lane.hot) is lane:
+            del lanes[lane.hot]
+            if not lanes:
+                del self._lanes[share], self._turns[share.user][share]
+                if not self._turns[share.user]:
+                    del self._turns[share.user]
+
+    def _run_length(self, lane: Lane, head: Task, worker: Worker) -> int:
+        """A worker's part of the lane, but at least enough to be worth a message."""
+        if roots := shuffles.roots_a_partition(head):
+            return roots
+        job = head.group.job
+        to_come = max(job.declared - job.received, 0) // TASKS_A_ROOT
+        part = (lane.added + to_come) * worker.slots // self._cluster.slots
+        return max(part, int(SHORTEST_RUN_SECONDS / (head.group.seconds + 5e-5)), 1)
+
+    def _fitting(self, run: list[Task], worker: Worker) -> int:
+        """How much of a run to take, so that results that are soon used don't overfill a worker.
+
+        Several workers then share the roots of one reduction, and end it before they start more.
+        """
+        budget = int(RUN_ROOM * self._cluster.room * worker.slots / self._cluster.slots)
+        waiting: list[tuple[int, int]] = []  # a heap of last uses, with sizes
+        used = 0
+        for count, task in enumerate(run if budget else ()):
+            group = task.group
+            if (size := group.size or budget // LEAST_WAITING) * len(run) <= budget:
+                continue
+            while waiting and waiting[0][0] < task.key:
+                used -= heappop(waiting)[1]
+            if used + size > budget and len(waiting) >= LEAST_WAITING:
+                return count
+            # One that outlasts its group is kept wherever it runs, so it is no reason to stop.
+            if 0 < (freed := last_use(task.result)) < group.last_key:
+                heappush(waiting, (freed, size))
+                used += size
+        return len(run)
+
+
+def _is_expecting(worker: Worker, lane: Lane) -> bool:
+    latest = next(reversed(worker.assigned.values()))
+    return all(each in latest.deps for each in lane.hot)

@@ -1,0 +1,123 @@
+"""Chooses a worker for a task by where its inputs are."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Iterable
+from itertools import islice
+
+from slackwater.core.scheduler.placement import hot, shuffles
+from slackwater.core.scheduler.placement.backlogs import Backlogs, Idle
+from slackwater.core.scheduler.placement.tuning import (
+    FILLING,
+    HOT_HOLDERS,
+    NEGLIGIBLE_INPUT,
+    SAMPLE,
+)
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Result, Task, Worker
+
+
+def missing_bytes(inputs: Iterable[Result], worker: Worker) -> int:
+    """What a worker would have to copy. An input with no holder costs the same anywhere."""
+    held, incoming = worker.held, worker.incoming
+    return sum(
+        each.size
+        for each in inputs
+        if each.key not in held and each.key not in incoming and each.holders and each.data is None
+    )
+
+
+def growth(task: Task) -> int:
+    """The bytes that a task is expected to add to memory, less those that it lets go."""
+    return task.group.size - sum(dep.size for dep in task.deps if dep.refs == 1)
+
+
+class Locality:
+    """Answers questions about the best worker for a task. It queues nothing."""
+
+    def __init__(self, cluster: Cluster, backlogs: Backlogs, idle: Idle, by_memory: bool) -> None:
+        self._cluster = cluster
+        self._backlogs = backlogs
+        self._idle = idle
+        self._by_memory = by_memory
+        self._rotation: deque[Worker] = deque()  # every worker, to be sampled in turn
+
+    def opened(self, worker: Worker) -> None:
+        if worker not in self._rotation:
+            self._rotation.append(worker)
+
+    def home(self, task: Task) -> Worker | None:
+        """The worker that holds most of a task's inputs, or None if any worker will do."""
+        largest = None
+        for dep in task.deps:
+            if dep.holders and not dep.hot and (largest is None or dep.size > largest.size):
+                largest = dep
+        if largest is None or largest.size <= NEGLIGIBLE_INPUT or not largest.holders:
+            return None
+        if len(largest.holders) == 1 and len(task.deps) == 1:
+            worker: Worker | None = next(iter(largest.holders))
+        elif len(largest.holders) > HOT_HOLDERS:
+            hot.mark(self._cluster, [largest])
+            return self.home(task) if largest.hot else None
+        else:
+            worker = self._holder_of_most(task, largest)
+        if worker is None or not worker.worth_waiting_for:
+            return None
+        if self._idle.workers and self._by_memory and worker.load > FILLING:
+            return self._emptier(task, largest, worker) or worker
+        return worker
+
+    def soonest_of(self, task: Task, workers: list[Worker]) -> Worker:
+        """The one where the task would start first, if it waited its turn."""
+
+        def wait(worker: Worker) -> float:
+            copying = missing_bytes(task.deps, worker) / self._cluster.network_rate
+            return self._backlogs[worker].tasks * task.group.seconds / worker.slots + copying
+
+        return min(workers, key=wait)
+
+    def soonest_free(self, task: Task) -> Worker | None:
+        """Of a sample of workers, the one where the task would start first if it went ahead."""
+        rotation, sample = self._rotation, []
+        for _ in range(min(len(rotation), 2 * SAMPLE)):
+            if (worker := rotation.popleft()).alive:
+                rotation.append(worker)
+                if worker.open:
+                    sample.append(worker)
+        now, rate = self._cluster.now, self._cluster.network_rate
+
+        def wait(worker: Worker) -> float:
+            copying = missing_bytes(task.deps, worker) / rate
+            return self._backlogs[worker].seconds_to_a_free_slot(now) + copying
+
+        return min(sample, key=wait, default=None)
+
+    def _holder_of_most(self, task: Task, largest: Result) -> Worker | None:
+        local: dict[Worker, int] = {}
+        for dep in task.deps:
+            if dep.holders and not dep.hot:
+                for holder in islice(dep.holders, HOT_HOLDERS):
+                    local[holder] = local.get(holder, 0) + dep.size
+        if len(local) == 1:
+            return next(iter(local))
+        # Hot inputs draw no task to a worker, but they decide among those that it is drawn to.
+        if len(local) <= SAMPLE and (hot_inputs := [dep for dep in task.deps if dep.hot]):
+            for holder in local:
+                local[holder] -= missing_bytes(hot_inputs, holder)
+        backlogs = self._backlogs
+        worker = max(local, key=lambda w: (w.open, local[w], -backlogs[w].tasks / w.slots))
+        if shuffles.is_piece(largest) and 2 * local[worker] < sum(local.values()):
+            return None  # its siblings would all choose this worker too, and wait there
+        return worker
+
+    def _emptier(self, task: Task, largest: Result, filling: Worker) -> Worker | None:
+        """An idle worker with more room, for a task that adds more to memory than it would copy."""
+        if growth(task) <= largest.size // 4:
+            return None
+        emptiest = min(islice(self._idle.workers, SAMPLE), key=lambda each: each.load)
+        if emptiest.load >= filling.load - FILLING / 2:
+            return None
+        self._cluster.note("place", task, emptiest, f"{filling.name} is filling up")
+        self._idle.discard(emptiest)
+        return emptiest

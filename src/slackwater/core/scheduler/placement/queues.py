@@ -1,0 +1,72 @@
+"""The queue that backlogs and lanes are made of."""
+
+from __future__ import annotations
+
+from heapq import heappop, heappush
+
+from slackwater.core.state.keymap import KeyMap
+from slackwater.core.state.records import QUEUED, Task, Worker
+from slackwater.protocol.base import KEY_MASK
+
+_KEY_BITS = KEY_MASK.bit_length()
+
+
+def rank(task: Task) -> int:
+    """Lower goes first: by the user's priority, then by key, which is the graph's running order."""
+    return task.key if task.options is None else task.key - (task.options.priority << _KEY_BITS)
+
+
+def priority(task: Task) -> int:
+    return 0 if task.options is None else task.options.priority
+
+
+class Queue:
+    """Tasks that wait for one worker, or for any if that is None, in order of rank.
+
+    It is never searched. A task that is cancelled or moved leaves its entry behind, which is
+    skipped when it comes up, so the length may be too high.
+    """
+
+    __slots__ = ("_ranks", "_tasks", "_worker")
+
+    def __init__(self, tasks: KeyMap[Task], worker: Worker | None) -> None:
+        self._tasks = tasks
+        self._worker = worker
+        self._ranks: list[int] = []  # a heap
+
+    def __len__(self) -> int:
+        return len(self._ranks)
+
+    def push(self, task: Task) -> None:
+        task.worker = self._worker
+        heappush(self._ranks, rank(task))
+
+    def first(self) -> Task | None:
+        ranks = self._ranks
+        while ranks:
+            if (task := self._waiting(ranks[0])) is not None:
+                return task
+            heappop(ranks)
+        return None
+
+    def drop_first(self) -> None:
+        heappop(self._ranks)
+
+    def last(self, count: int) -> list[Task]:
+        """Up to `count` tasks, the last first. Those that are pushed elsewhere have left."""
+        self._ranks.sort()
+        self.trim()
+        latest = dict.fromkeys(self._ranks[: -count - 1 : -1])
+        return [task for task in map(self._waiting, latest) if task is not None]
+
+    def trim(self) -> None:
+        """Forgets entries at the end whose tasks have left."""
+        ranks = self._ranks
+        while ranks and self._waiting(ranks[-1]) is None:
+            ranks.pop()
+
+    def _waiting(self, entry: int) -> Task | None:
+        task, worker = self._tasks.get(entry & KEY_MASK), self._worker
+        if task is None or task.state != QUEUED or task.worker is not worker:
+            return None
+        return None if worker is not None and task.key in worker.assigned else task

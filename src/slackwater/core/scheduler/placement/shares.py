@@ -1,0 +1,100 @@
+"""Divides the slots among users by weight, and each user's part among that user's clients."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+
+from slackwater.core.scheduler.placement.tuning import SMALL_JOB
+from slackwater.core.scheduler.users import User
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Session
+
+
+@dataclass(slots=True, eq=False)
+class UserShare:
+    """One user's use of the slots."""
+
+    weight: float
+    sent: int = 0  # tasks that are out at workers
+    clients: int = 0  # that have any out
+    urgent: set[int] = field(default_factory=set)  # the keys of those that went ahead of others
+
+
+@dataclass(slots=True, eq=False)
+class Share:
+    """One client's use of the slots."""
+
+    user: UserShare
+    sent: int = 0
+    has_priorities: bool = False  # so its keys alone don't give the order of its tasks
+
+    def usage(self) -> tuple[float, int]:
+        """The lowest is served next."""
+        return self.user.sent / self.user.weight, self.sent
+
+
+class Shares:
+    """Counts the tasks that each client and user has out at workers."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._shares: dict[Session, Share] = {}
+        self._users: dict[User, UserShare] = {}
+        self._weight = 0.0  # of the users that have tasks out
+        self.active = 0  # clients that have
+
+    def of(self, session: Session) -> Share:
+        if (share := self._shares.get(session)) is None:
+            user = self._users.setdefault(session.principal, UserShare(session.principal.weight))
+            share = self._shares[session] = Share(user)
+        return share
+
+    def sent(self, share: Share, key: int, urgent: bool) -> None:
+        user = share.user
+        if not share.sent:
+            self.active += 1
+            self._weight += 0.0 if user.clients else user.weight
+            user.clients += 1
+        share.sent += 1
+        user.sent += 1
+        if urgent:
+            user.urgent.add(key)
+
+    def returned(self, session: Session, key: int) -> None:
+        share = self._shares[session]
+        user = share.user
+        share.sent -= 1
+        user.sent -= 1
+        if user.urgent:
+            user.urgent.discard(key)
+        if not share.sent:
+            self.active -= 1
+            user.clients -= 1
+            self._weight -= 0.0 if user.clients else user.weight
+
+    def slots_due(self, user: UserShare) -> float:
+        weight = self._weight if user.clients else self._weight + user.weight
+        return self._cluster.slots * user.weight / max(weight, user.weight)
+
+    def is_owed_a_turn(self, share: Share) -> bool:
+        """Whether a client has less than its share, so that its task should go ahead of others.
+
+        What one user may have out urgently is bounded, however many clients that user opens.
+        """
+        if self.active == bool(share.sent):
+            return False
+        user = share.user
+        slots, clients = max(self.slots_due(user), 1), user.clients + (not share.sent)
+        return (
+            share.sent < (slots + SMALL_JOB) / clients
+            and len(user.urgent) < slots + SMALL_JOB // clients
+        )
+
+    def tick(self) -> None:
+        """Forgets the clients that have no tasks left, and takes up changes of weight."""
+        self._shares = {each: share for each, share in self._shares.items() if each.tasks}
+        present = {share.user for share in self._shares.values()}
+        self._users = {each: user for each, user in self._users.items() if user in present}
+        for each, user in self._users.items():
+            user.weight = each.weight
+        self._weight = sum(user.weight for user in present if user.clients)

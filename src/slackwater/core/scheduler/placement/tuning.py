@@ -1,0 +1,63 @@
+"""Placement's tuned numbers. journal/placement.md has the measurements."""
+
+from slackwater.config.limits import KIB, MIB
+
+# Workers, lanes or users looked at for one choice, so that its cost doesn't grow with the cluster.
+SAMPLE = 16
+
+# --- Hot results
+
+HOT_USES = 48  # above the 32 ways that Dask splits a result, each way taking only a piece
+HOT_USES_A_SIBLING = 16  # with fewer, it is one partition of many, which many rounds read in turn
+HOT_HOLDERS = 8  # also bounds the holders that are compared for each input of a task
+
+# --- Locality
+
+NEGLIGIBLE_INPUT = 16 * KIB  # copied sooner than a particular worker would come free
+FILLING = 0.6  # of a worker's room; a growing chain that moves on here spills nothing
+
+# --- Lanes
+
+LANE_INPUT = 256 * KIB  # a smaller hot input costs any worker about one message to fetch
+CHEAP_TO_JOIN = MIB  # of a lane's inputs; copying less needs no weighing
+LONGEST_RUN = 48  # a graph that pairs neighbours then copies about one part in fifty
+SHORTEST_RUN_SECONDS = 0.001  # of work, to be worth the frame that carries it
+TASKS_A_ROOT = 16  # assumed of the part of a graph that has not arrived yet
+RUN_ROOM = 1 / 4  # of a worker's room, for a run's results that are waiting for their users
+LEAST_WAITING = 3  # results that may always wait there, as when their size is not yet known
+
+# --- Windows, in tasks for each slot
+
+LEAST_DEPTH = 2  # one running, and one whose inputs are being fetched
+WINDOW_SECONDS = 0.06  # of further work, to cover a round trip to a busy scheduler
+MOST_DEPTH = 16
+WINDOW_ROOM = 1 / 6  # of a worker's room, for results of tasks sent ahead: their inputs come early
+
+# --- Pacing, in shares of a worker's room
+
+PACED_SIZE = 1 / 64  # for one result of each slot; smaller ones can't fill a worker in a window
+FULL = 0.7
+WORTH_WAITING = 0.25  # must be about to be freed, or a full worker is better off spilling
+LATEST_RESULTS = 64  # for each slot, that are searched for those
+PATIENCE_SECONDS = 0.3  # after which a straggler is to blame, and spilling is quicker
+SPILL_RATE = 50e6  # results that are made more slowly than this are spilled at no cost in time
+
+# --- Shares
+
+SMALL_JOB = 8  # tasks beyond its share that a client may have out urgently, so that all go at once
+
+# --- Stealing
+
+LEAST_GAIN = 0.002  # seconds; about what the messages of a move cost
+SAME_MACHINE_RATE = 500e6  # bytes a second, at least, between two workers of one machine
+LINK_SHARE = 0.5  # of a machine's link for stolen inputs, which leaves the rest for other copies
+# These bound the scheduler's time in one round, and between rounds.
+THIEVES_AT_ONCE = 256
+STOLEN_AT_ONCE = 512  # by one thief
+VICTIMS_TRIED = 3  # by one thief, on its machine and then anywhere
+ROUND_SECONDS_A_WORKER = 1e-4
+
+# --- Turns
+
+WORKERS_AT_ONCE = 128  # filled in one turn of the scheduler
+WORKERS_WHEN_BEHIND = 8  # whose windows bring fewer reports than were just read
