@@ -5,9 +5,10 @@ costs no memory and can be changed. A ready task waits in the first of these pla
 
 1. If its user named workers: the *backlog* of the one that could start it soonest. While none of
    them is open it is *parked*, unless other workers are allowed.
-2. If it has inputs worth staying with: the backlog of the worker that holds most (`locality`).
+2. If it belongs to a *team*, as in an exchange: the backlog of one of its members (`teams`).
+3. If it has inputs worth staying with: the backlog of the worker that holds most (`locality`).
    Inputs that are *hot* don't count, since they are copied to wherever their users run (`hot`).
-3. Otherwise: a *lane*, from which any worker may take a *run* of neighbouring tasks (`lanes`).
+4. Otherwise: a *lane*, from which any worker may take a *run* of neighbouring tasks (`lanes`).
 
 A worker with room in its window takes from the client that has least of its *share* (`shares`),
 from its backlog before the lanes, and in order of *rank* (`queues`). Four things bend that:

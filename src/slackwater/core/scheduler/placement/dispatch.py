@@ -13,6 +13,7 @@ from slackwater.core.scheduler.placement.pacing import Pacing
 from slackwater.core.scheduler.placement.queues import priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
+from slackwater.core.scheduler.placement.teams import Teams
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_DEPTH,
     MOST_DEPTH,
@@ -45,6 +46,7 @@ class Placement:
         self._lanes = Lanes(cluster, self._shares, self._backlogs)
         self._locality = Locality(cluster, self._backlogs, self._idle, by_memory)
         self._stealing = Stealing(cluster, self._backlogs, self._idle)
+        self._teams = Teams(cluster, self._backlogs)
         self._pacing = Pacing(cluster)
         self._turns = Turns()
 
@@ -92,6 +94,7 @@ class Placement:
     def opened(self, worker: Worker) -> None:
         self._backlogs.touch(worker)
         self._locality.opened(worker)
+        self._teams.reset()
         self._new += dict.fromkeys(self._parked)
         self._parked = []
 
@@ -103,7 +106,10 @@ class Placement:
         """
         self._idle.discard(worker)
         self._pacing.forget(worker)
-        return [] if worker.worth_waiting_for else self._backlogs.empty(worker)
+        if worker.worth_waiting_for:
+            return []
+        self._teams.reset()
+        return self._backlogs.empty(worker)
 
     def assignments(self, behind: bool = False) -> list[Assignment]:
         """The tasks to send now. `behind` means that the scheduler has reports waiting."""
@@ -138,6 +144,7 @@ class Placement:
         """Called once a policy cycle."""
         self._idle.sort()
         self._lanes.tick()
+        self._teams.reset()
         self._backlogs.tick()
         self._shares.tick()
 
@@ -154,6 +161,8 @@ class Placement:
             elif options.workers and not options.allow_other_workers:
                 self._parked.append(task)
                 return
+            elif options.team is not None:
+                worker = self._teams.least_loaded(options.team)
         worker = worker or self._locality.home(task)
         urgent = (options is not None and options.urgent) or self._shares.is_owed_a_turn(share)
         if urgent and worker is None and not self._idle.workers:

@@ -5,9 +5,9 @@ from __future__ import annotations
 from dataclasses import dataclass, field
 
 from slackwater.core.scheduler.placement.tuning import SMALL_JOB
-from slackwater.core.scheduler.users import User
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Session
+from slackwater.core.state.users import User
 
 
 @dataclass(slots=True, eq=False)

@@ -115,6 +115,8 @@ class Stealing:
         if shuffles.must_stay(task, self._backlogs[victim].seconds_to_a_free_slot(cluster.now)):
             return False
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
+        if task.options is not None and task.options.team and victim.host != thief.host:
+            size = sum(dep.size for dep in task.deps)  # its team's machine has, or will want, them
         wait -= stolen * task.group.seconds / thief.slots + LEAST_GAIN + 2 * cluster.lag
         if victim.host == thief.host:
             return wait > (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)

@@ -16,6 +16,11 @@ HOT_HOLDERS = 8  # also bounds the holders that are compared for each input of a
 NEGLIGIBLE_INPUT = 16 * KIB  # copied sooner than a particular worker would come free
 FILLING = 0.6  # of a worker's room; a growing chain that moves on here spills nothing
 
+# --- Teams
+
+ONE_MACHINE = 0.75  # of a team's slots; with that many on one machine, it keeps to that machine
+MEMBERS_COMPARED = 4  # for each task, in rotation, so that the rest are reached in turn
+
 # --- Lanes
 
 LANE_INPUT = 256 * KIB  # a smaller hot input costs any worker about one message to fetch

@@ -1,0 +1,48 @@
+"""Cuts the cluster into teams of equal slots, for tasks that should run near each other."""
+
+from __future__ import annotations
+
+from collections import Counter, deque
+from itertools import islice
+
+from slackwater.core.scheduler.placement.backlogs import Backlogs
+from slackwater.core.scheduler.placement.tuning import MEMBERS_COMPARED, ONE_MACHINE
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Worker
+
+
+class Teams:
+    """Team r of K is the r-th of K equal parts of all slots, laid out by machine and name.
+
+    So a team may be part of one worker or span several, and it changes little when one worker
+    joins or leaves. A paused worker keeps its place.
+    """
+
+    def __init__(self, cluster: Cluster, backlogs: Backlogs) -> None:
+        self._cluster = cluster
+        self._backlogs = backlogs
+        self._slots: list[Worker] = []
+        self._members: dict[tuple[int, int], deque[Worker]] = {}
+
+    def reset(self) -> None:
+        """The workers may have changed."""
+        self._slots, self._members = [], {}
+
+    def least_loaded(self, team: tuple[int, int]) -> Worker | None:
+        """Of the next few members that take work, or None if there are none."""
+        if (members := self._members.get(team)) is None:
+            members = self._members[team] = self._find(*team)
+        members.rotate(-1)
+        sample = islice((each for each in members if each.worth_waiting_for), MEMBERS_COMPARED)
+        return min(sample, key=lambda w: self._backlogs[w].tasks / w.slots, default=None)
+
+    def _find(self, index: int, count: int) -> deque[Worker]:
+        if not self._slots:
+            workers = sorted(self._cluster.workers.values(), key=lambda w: (w.host, w.name))
+            self._slots = [w for w in workers if not w.retiring for _ in range(w.slots)]
+        start, stop = (len(self._slots) * each // count for each in (index, index + 1))
+        slots = self._slots[start : max(stop, start + 1)]
+        for host, share in Counter(each.host for each in slots).most_common(1):
+            if share >= ONE_MACHINE * len(slots):
+                slots = [each for each in slots if each.host == host]
+        return deque(dict.fromkeys(slots))
