@@ -7,6 +7,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Seq
 from concurrent.futures import Future as Reply
 from contextlib import contextmanager
 from copy import copy
+from functools import cache, partial
 from typing import Any, Self
 
 from dask.base import get_annotations
@@ -208,10 +209,19 @@ def _graph_job(
     with session.job() as (number, failed), Job(session, number) as job:
         known = KnownKeys(client, session)
         annotations = get_annotations()
-        compiled = compile_graph(graph, keys, session.reserve, options, annotations, known, gather)
+        survey = cache(partial(_survey, client))
+        compiled = compile_graph(
+            graph, keys, session.reserve, options, annotations, known, gather, survey
+        )
         session.latest_job = number
         job.name, job.steps = compiled.name, compiled.steps
         yield job, compiled, failed
+
+
+def _survey(client: Connection) -> tuple[int, int]:
+    """How many workers and machines there are."""
+    addresses = [worker["address"] for worker in client.ask("workers")]
+    return len(addresses), len({address.rpartition(":")[0] for address in addresses})
 
 
 def _existing(compiled: Compiled, session: Session) -> dict[Hashable, Lease]:

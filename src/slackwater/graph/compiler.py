@@ -12,6 +12,7 @@ from dask._expr import HLGExpr
 from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import DataNode
 from dask.utils import ensure_dict
+from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.graph import hazards
@@ -19,6 +20,7 @@ from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
 from slackwater.graph.encoding import EncodedStep, Encoder, Resolve, Scope, unpicklable
+from slackwater.graph.exchanges import Layout, Meeting, Plan, Survey, of_kind
 from slackwater.graph.expressions import Annotations, first_output, materialise, persisted_handles
 from slackwater.graph.fusion import fuse
 from slackwater.graph.gathering import Gathering
@@ -44,12 +46,14 @@ def compile_graph(
     annotations: Mapping[str, Any] | None = None,
     known: Mapping[Hashable, Handle] | None = None,
     gather: bool = False,
+    survey: Survey = lambda: (1, 1),
 ) -> Compiled:
     """Compiles what `keys` need of a mapping, or of the expression that a collection gives.
 
     `annotations` apply to every task. `known` has the handles for keys that the graph uses but
     lacks, since Dask often replaces a future by its bare key. With `gather`, the outputs may be
-    a collection's parts, whose values `Compiled.gathering` joins. Raises GraphError.
+    a collection's parts, whose values `Compiled.gathering` joins. `survey` is called only if
+    a large exchange must be planned. Raises GraphError.
     """
     with collector_paused():
         if isinstance(graph, HighLevelGraph):
@@ -64,9 +68,14 @@ def compile_graph(
             graph, by_key = materialise(graph, keys)
         gathering = Gathering(graph, keys) if gather and is_collection else None
         keys = keys if gathering is None else gathering.keys
-        topology = Topology(ensure_dict(graph), keys, persisted, {} if known is None else known)
+        known = {} if known is None else known
+        topology, teams = Topology(ensure_dict(graph), keys, persisted, known), {}
+        if of_kind(topology, Meeting):
+            plan = Plan(topology, survey)
+            topology, teams = Topology(plan.graph, keys, persisted, known), plan.teams
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
-        return Compiled(group_of(namesake), topology, keys, choices, kinds, reserve, gathering)
+        name, layout = group_of(namesake), Layout(topology, teams)
+        return Compiled(name, topology, keys, choices, kinds, reserve, gathering, layout)
 
 
 @contextmanager
@@ -93,6 +102,7 @@ class Compiled:
         kinds: Numbers | None,
         reserve: Reserve,
         gathering: Gathering | None,
+        exchanges: Layout,
     ) -> None:
         self.steps = int(topology.live.sum())
         self.name, self.gathering = name, gathering
@@ -105,17 +115,18 @@ class Compiled:
         self._choices, self._kinds = choices, None if kinds is None else compact(kinds)
         claims = hazards.inspect(topology)
 
-        chains = fuse(topology.edges, topology.live, topology.outputs, kinds)
+        chains = fuse(topology.edges, topology.live, topology.outputs, exchanges.apart(kinds))
         self._divided = find_divided(topology, chains.previous)
         computed = topology.outputs[topology.live[topology.outputs]]
         try:
             sequence = np.asarray(order(chains.edges, compact(chains.chain[computed])))
         except Cycle as cycle:
             raise self._cycle_error(chains.last[cycle.members].tolist(), chains.previous) from None
-        self._last_nodes = compact(chains.last[sequence])
+        last_nodes = exchanges.reorder(chains.last[sequence])
+        self._last_nodes = compact(last_nodes)
         self._previous = compact(chains.previous)
         place = np.where(topology.live, _INSIDE_CHAIN, _CONSTANT).astype(np.int32)
-        place[chains.last[sequence]] = np.arange(len(sequence))
+        place[last_nodes] = np.arange(len(sequence))
         self._places = compact(place[topology.target])
 
         self._outputs: dict[int, list[Hashable]] = {}
@@ -138,13 +149,14 @@ class Compiled:
         self._last_user = np.full(edges.size, -1, dtype=np.int32)
         np.maximum.at(self._last_user, edges.needed, edges.owners)
         self._last_user[list(self._outputs)] = -1  # the client holds these itself
-        self._first_key = reserve(len(sequence))
+        self._first_key = first = reserve(len(sequence))
+        self._teams = {first + self._places[each]: team for each, team in exchanges.teams.items()}
 
     def batches(self) -> Iterator[Batch]:
         """If a task can't be pickled, this raises, and the caller must release what it holds."""
         encoder = Encoder(self._reserve, self._topology.reader)
         resolve = self._resolver(encoder)
-        total, first = len(self._last_nodes), self._first_key
+        total, first, nodes = len(self._last_nodes), self._first_key, self._topology.nodes
         by_last_user = np.argsort(self._last_user, kind="stable")
         last_users = self._last_user[by_last_user]
         start = 0
@@ -152,7 +164,10 @@ class Compiled:
             with collector_paused():
                 stop = start
                 while stop < total and not encoder.full:
-                    self._encode(stop, encoder, resolve)
+                    if type(nodes[self._last_nodes[stop]]) is Meeting:
+                        stop += self._encode_exchange(stop, encoder, resolve)
+                    else:
+                        self._encode(stop, encoder, resolve)
                     stop += 1
                 held = np.flatnonzero(self._last_user[start:stop] >= stop)
                 low, high = last_users.searchsorted(np.array([start, stop], dtype=np.int32))
@@ -204,8 +219,24 @@ class Compiled:
         for before in self._after.get(place, ()):
             scope.take(first + before)
         options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
+        if self._teams and (
+            team := next(filter(None, map(self._teams.get, scope.positions)), None)
+        ):
+            options = replace(options or Options(), team=team)
         encoder.add_task(first + place, group, steps, scope, self._uses[place], options)
         encoder.batch.tasks[-1].divided = members[-1] in self._divided
+
+    def _encode_exchange(self, place: int, encoder: Encoder, resolve: Resolve) -> int:
+        """A meeting and the sections that follow it are one task. Returns how many those are."""
+        nodes, scope = self._topology.nodes, Scope(resolve)
+        meeting = nodes[self._last_nodes[place]]
+        for block in meeting.args[1:]:
+            resolve(scope, block.key)
+        following = self._last_nodes[place + 1 : place + 1 + self._uses[place]]
+        sections = [nodes[number].args[1] for number in following]
+        key, name = self._first_key + place + 1, name_of(meeting.key)
+        encoder.add_exchange(key, name, group_of(meeting.key), scope, sections)
+        return len(sections)
 
     @staticmethod
     def _members(number: int, previous: Any) -> list[int]:

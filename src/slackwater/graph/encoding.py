@@ -147,6 +147,15 @@ class Encoder:
         )
         self._bytes += len(payload) + KEY_BYTES * len(deps)
 
+    def add_exchange(
+        self, key: int, name: str, group: str, blocks: Scope, sections: list[int]
+    ) -> None:
+        """Its results have the keys from `key` on, one for each section."""
+        index, deps = self._groups.setdefault(group, len(self._groups)), list(blocks.positions)
+        steps = 1 + len(sections)
+        self.batch.tasks.append(TaskSpec(key, name, index, deps, b"", 1, steps, sections=sections))
+        self._bytes += KEY_BYTES * (len(deps) + len(sections))
+
     def add_literal(
         self, key: int, name: str, group: str, data: Serialized, uses: int, steps: int
     ) -> None:
@@ -338,8 +347,12 @@ def _split(batch: Batch) -> list[Batch]:
             pieces[-1].uploads.append((task.key, uploads[task.key]))
     held, last = set(batch.hold), pieces[-1]
     for piece in pieces[:-1]:
-        piece.hold = [task.key for task in piece.tasks if task.key not in outputs]
+        piece.hold = [key for key in _result_keys(piece) if key not in outputs]
         last.release += [key for key in piece.hold if key not in held]
-    last.hold = [task.key for task in last.tasks if task.key in held]
+    last.hold = [key for key in _result_keys(last) if key in held]
     last.release += batch.release
     return pieces
+
+
+def _result_keys(batch: Batch) -> list[int]:
+    return [task.key + at for task in batch.tasks for at in range(len(task.sections) or 1)]

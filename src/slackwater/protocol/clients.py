@@ -53,6 +53,7 @@ class TaskSpec(Record):
     options: Options | None = None
     literal: Literal | None = None
     divided: bool = False  # each task that takes this result only cuts a piece out of it
+    sections: list[int] = []  # makes it an exchange: result key + i is sections[i] of all its deps
 
 
 class Change(Message):

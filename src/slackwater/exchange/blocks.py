@@ -1,0 +1,104 @@
+"""The format of a block, which workers serve sections of without opening them.
+
+A block is a head (a mark with the format's version, and the number of sections), an index (where
+each section ends, then each one's checksum) and the sections. A section that is not empty starts
+with its own length and checksum, so sections of many blocks can be laid end to end in any order.
+Nothing here imports numpy, because worker processes use it.
+"""
+
+from __future__ import annotations
+
+import struct
+from array import array
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import pairwise
+
+from xxhash import xxh3_64, xxh3_64_intdigest
+
+from slackwater.config.limits import INLINE_BYTES
+
+MARK = b"\xffBLOCK\x00\x01"
+HEAD = struct.Struct("<8sQ")
+FRAME = struct.Struct("<QQ")  # before a section's contents: their length and checksum
+_WORD = 8
+
+Bytes = bytes | bytearray | memoryview
+
+
+def lay_out(sections: Iterable[Sequence[Bytes]]) -> list[memoryview]:
+    """A block's parts, from each section's. The sections' bytes are not copied."""
+    ends, checksums, end = array("Q"), array("Q"), 0
+    body: list[Bytes] = []
+    for parts in sections:
+        checksum = 0
+        if parts:
+            digest, size = xxh3_64(), sum(map(len, parts))
+            for part in parts:
+                digest.update(part)
+            checksum = digest.intdigest()
+            body.append(FRAME.pack(size, checksum))
+            body += parts
+            end += FRAME.size + size
+        ends.append(end)
+        checksums.append(checksum)
+    head = HEAD.pack(MARK, len(ends)) + ends.tobytes() + checksums.tobytes()
+    # A smaller result would travel inside messages, and need no holder to serve it.
+    padding = bytes(max(INLINE_BYTES + 1 - len(head) - end, 0))
+    return [memoryview(part) for part in (head, *body, padding) if len(part)]
+
+
+def index_size(block: Bytes) -> int:
+    """The length of a block's head and index, from its first bytes; 0 if it is no block."""
+    if len(block) < HEAD.size:
+        return 0
+    mark, count = HEAD.unpack_from(block)
+    return HEAD.size + 2 * _WORD * count if mark == MARK else 0
+
+
+def find(index: Bytes, section: int) -> tuple[int, int, int]:
+    """Where a section starts and ends in its block, and the checksum of its contents."""
+    count = HEAD.unpack_from(index)[1]
+    at, body = HEAD.size + _WORD * section, HEAD.size + 2 * _WORD * count
+    start, end = struct.unpack_from("<QQ", index, at - _WORD)
+    (checksum,) = struct.unpack_from("<Q", index, at + _WORD * count)
+    return body + (start if section else 0), body + end, checksum
+
+
+class Sizes:
+    """Adds up the sizes of blocks' sections, section by section.
+
+    A list of ends is read as one long integer, so that a single addition sums them all.
+    """
+
+    def __init__(self) -> None:
+        self._sum = self._count = 0
+
+    def add_block(self, index: Bytes) -> None:
+        self.add(index[HEAD.size : HEAD.size + _WORD * HEAD.unpack_from(index)[1]])
+
+    def add(self, ends: Bytes) -> None:
+        self._sum += int.from_bytes(ends, "little")
+        self._count = len(ends) // _WORD
+
+    def ends(self) -> bytes:
+        return self._sum.to_bytes(_WORD * self._count, "little")
+
+    def by_section(self) -> list[int]:
+        return [end - start for start, end in pairwise([0, *array("Q", self.ends())])]
+
+
+def contents(sections: memoryview) -> Iterator[tuple[memoryview, int]]:
+    """What each of some sections holds, with its checksum."""
+    at = 0
+    while at < len(sections):
+        size, checksum = FRAME.unpack_from(sections, at)
+        if (at := at + FRAME.size + size) > len(sections):
+            raise struct.error("a section is cut short")
+        yield sections[at - size : at], checksum
+
+
+def are_intact(sections: memoryview) -> bool:
+    try:
+        return all(xxh3_64_intdigest(view) == checksum for view, checksum in contents(sections))
+    except struct.error:
+        return False

@@ -1,0 +1,62 @@
+"""The functions that an exchange's tasks call. Stored tasks name them, so they must not move.
+
+With two hops, output j travels first to team j % teams, and is section j // teams there.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from slackwater.exchange import blocks
+from slackwater.exchange.rows import Fixed, Rows, from_pieces, to_pieces
+from slackwater.serialization import Packed
+
+
+def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
+    """Makes one source's block: for `count` outputs, or for the teams that they belong to."""
+    labels, rows.source = rows.labels, source
+    if rows.count and not 0 <= labels.min() <= labels.max() < count:
+        raise ValueError(f"a row is meant for an output that is not one of the {count}")
+    if teams:
+        within, labels = np.divmod(labels.astype(np.uint32), np.uint32(teams))
+        rows.columns.append(Fixed(within.astype(np.min_scalar_type(-(-count // teams)))))
+    return _block([rows], [labels], teams or count)
+
+
+def regroup(sections: Any, count: int) -> Packed:
+    """Makes a block for a team's `count` outputs, from its section of some sources' blocks."""
+    runs = _read(sections)
+    labels = [run.columns.pop() for run in runs]
+    return _block(runs, [each.values for each in labels if isinstance(each, Fixed)], count)
+
+
+def join(function: Callable[..., Any], sections: Any, *arguments: Any) -> Any:
+    return function(_read(sections), *arguments)
+
+
+def meet(count: int, *cut: Rows) -> list[bytes]:
+    """What an exchange task stands for, when one of Dask's own schedulers runs the graph."""
+    return [divide(rows, source, count).tobytes() for source, rows in enumerate(cut)]
+
+
+def section(met: list[bytes], number: int) -> bytes:
+    """What one result of an exchange task stands for, likewise."""
+    return b"".join(block[slice(*blocks.find(block, number)[:2])] for block in met)
+
+
+def _read(sections: Any) -> list[Rows]:
+    return from_pieces(view for view, _ in blocks.contents(memoryview(sections)))
+
+
+def _block(runs: list[Rows], labels: list[Any], count: int) -> Packed:
+    sections: list[list[blocks.Bytes]] = [[] for _ in range(count)]
+    for run, each in zip(runs, labels, strict=True):
+        # The first source's empty pieces are sent, so that an empty output has its dtypes.
+        pieces = to_pieces(run, each, count, empty_too=run.source == 0)
+        for parts, piece in zip(sections, pieces, strict=True):
+            parts += piece
+    laid_out = blocks.lay_out(sections)
+    return Packed(laid_out, sum(map(len, laid_out)))

@@ -1,0 +1,226 @@
+"""Exchanges in a Dask graph: how a collection declares one, and how it is planned for a cluster.
+
+A declared exchange is a `Meeting` of every source's rows, and a `Section` of it for each output.
+Dask's own schedulers can run that as it is. On the cluster a meeting and its sections are one task
+with several results, so the scheduler's records grow with sources plus outputs.
+"""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from math import sqrt
+from typing import Any
+
+import numpy as np
+from dask.task_spec import Alias, GraphNode, Task, TaskRef
+
+from slackwater.exchange import steps
+from slackwater.graph.edges import Numbers
+from slackwater.graph.topology import Topology
+
+Team = tuple[int, int]  # its number, and how many there are
+Survey = Callable[[], tuple[int, int]]  # gives the cluster's workers and machines
+
+# One hop is best while it lasts: see journal/exchange.md.
+MOST_PIECES = 4_500_000  # past which they are too small for disks and links
+MOST_PEERS = 64  # that one output is fetched from, since each needs a link of its own
+FEW = 32  # with no more sources or outputs than this, a second hop can't make fewer pieces
+REGROUPED = 2  # sources' worth of bytes in a block of the second hop
+MOST_STRETCH = 6  # of the best number of teams, to give each machine one
+MOST_INLINED = 4  # tasks between a section and a task that takes two exchanges' outputs
+
+
+class _Unfused(Task):
+    __slots__ = ()
+
+    @property
+    def block_fusion(self) -> bool:
+        return True
+
+
+class Meeting(_Unfused):
+    """Its arguments are the number of sections, and then the sources."""
+
+    __slots__ = ()
+
+
+class Section(_Unfused):
+    """Its arguments are a meeting and a section's number."""
+
+    __slots__ = ()
+
+
+def declare(
+    name: str, cuts: Sequence[Any], joins: Mapping[int, tuple[Any, ...]], count: int
+) -> dict[Hashable, Any]:
+    """The nodes of an exchange with `count` outputs, of which `joins` has those that are wanted.
+
+    Each of `cuts` is a task that gives a source's `Rows`. Each of `joins` is an output's key, a
+    function that makes the output from a list of `Rows`, and that function's further arguments.
+    """
+    keys = [(f"divide-{name}", source) for source in range(len(cuts))]
+    layer: dict[Hashable, Any] = {
+        key: Task(key, cut.func, *cut.args, **cut.kwargs)
+        for key, cut in zip(keys, cuts, strict=True)
+    }
+    meeting = f"exchange-{name}", 0
+    layer[meeting] = Meeting(meeting, steps.meet, count, *map(TaskRef, keys))
+    for output, (key, function, *arguments) in joins.items():
+        section = f"section-{name}", output
+        layer[section] = Section(section, steps.section, TaskRef(meeting), output)
+        layer[key] = Task(key, steps.join, function, TaskRef(section), *arguments)
+    return layer
+
+
+def count_teams(sources: int, outputs: int, survey: Survey) -> int:
+    """How many teams the first of two hops divides among; 0 for a single hop."""
+    small = sources * outputs <= MOST_PIECES
+    if min(sources, outputs) <= FEW or (small and min(sources, outputs) <= MOST_PEERS):
+        return 0
+    workers, machines = survey()
+    if small and workers <= MOST_PEERS:
+        return 0
+    best = sqrt(outputs / REGROUPED)  # for the fewest pieces in both hops together
+    # The second hop stays inside a machine, or a worker, if those hold whole teams.
+    unit = max(workers if workers <= best else machines, 1)
+    return unit * max(round(best / unit), 1) if unit <= MOST_STRETCH * best else round(best)
+
+
+class Plan:
+    """Rewrites a graph's declared exchanges as the cluster runs them. `graph` is the result."""
+
+    def __init__(self, topology: Topology, survey: Survey) -> None:
+        self.graph = {
+            key: node
+            for key, node in zip(topology.keys, topology.nodes, strict=True)
+            if node is not None
+        }
+        self.teams: dict[Hashable, Team] = {}  # by section: where its user should run
+        self._topology = topology
+        self._starts, self._users = topology.edges.reversed().by_owner()
+        self._inputs = topology.edges.reversed().uses()
+        self._is_output = np.isin(np.arange(len(topology.keys)), topology.outputs)
+        meetings = of_kind(topology, Meeting)
+        self._inline_joins(meetings)
+        for meeting in meetings:
+            self._route(meeting, survey)
+
+    def _users_of(self, number: int) -> Sequence[int]:
+        return self._users[self._starts[number] : self._starts[number + 1]]
+
+    def _inline_joins(self, meetings: list[int]) -> None:
+        """Both sides of a merge are then put together where it runs, and are never stored."""
+        keys, graph = self._topology.keys, self.graph
+        paths: defaultdict[int, list[tuple[int, list[int]]]] = defaultdict(list)
+        for meeting in meetings:
+            for number in self._users_of(meeting):
+                path: list[int] = []
+                while len(path) <= MOST_INLINED and not self._is_output[number]:
+                    users = self._users_of(number)
+                    if len(users) != 1 or not _takes_once(graph[keys[users[0]]], keys[number]):
+                        break
+                    if self._inputs[number := users[0]] > 1:
+                        paths[number].append((meeting, path))
+                        break
+                    path.append(number)
+        for user, sides in paths.items():
+            if len(sides) == len({meeting for meeting, _ in sides}) == 2:
+                for _, path in sides:
+                    for inner, outer in zip(path, [*path[1:], user], strict=False):
+                        nested = {keys[inner]: graph.pop(keys[inner])}
+                        graph[keys[outer]] = graph[keys[outer]].substitute(nested)
+
+    def _route(self, number: int, survey: Survey) -> None:
+        topology, graph = self._topology, self.graph
+        meeting = topology.nodes[number]
+        count, *sources = meeting.args
+        teams = count_teams(len(sources), count, survey)
+        for source, reference in enumerate(sources):
+            key = topology.keys[topology.target[topology.index[reference.key]]]
+            graph[key] = Task(key, steps.divide, graph[key], source, count, teams)
+        if not teams:
+            return
+        name, index = meeting.key
+        wanted = [topology.nodes[each] for each in self._users_of(number)]
+        regrouped: dict[int, list[TaskRef]] = {each.args[1] % teams: [] for each in wanted}
+        within = -(-count // teams)
+        for start in range(0, len(sources), REGROUPED * teams):
+            first = name, index, "from", start
+            graph[first] = Meeting(first, steps.meet, teams, *sources[start:][: REGROUPED * teams])
+            for team, blocks in regrouped.items():
+                section = self._section((f"team-{name}", index, start, team), first, team)
+                self.teams[section.key] = team, teams
+                key = f"regroup-{name}", index, start, team
+                graph[key] = Task(key, steps.regroup, section, within)
+                blocks.append(TaskRef(key))
+        for team, blocks in regrouped.items():
+            second = name, index, "for", team
+            graph[second] = Meeting(second, steps.meet, within, *blocks)
+        for each in wanted:
+            place, team = divmod(each.args[1], teams)
+            self._section(each.key, (name, index, "for", team), place)
+            self.teams[each.key] = team, teams
+        del graph[meeting.key]
+
+    def _section(self, key: Any, meeting: Any, number: int) -> TaskRef:
+        self.graph[key] = Section(key, steps.section, TaskRef(meeting), number)
+        return TaskRef(key)
+
+
+def _takes_once(node: Any, key: Hashable) -> bool:
+    """Whether a plain task has this input as one of its arguments, and nowhere else."""
+    if type(node) is not Task:
+        return False
+    takers = [
+        each
+        for each in (*node.args, *node.kwargs.values())
+        if (type(each) is TaskRef and each.key == key)
+        or (isinstance(each, GraphNode) and key in each.dependencies)
+    ]
+    return len(takers) == 1 and type(takers[0]) in (TaskRef, Alias)
+
+
+def of_kind(topology: Topology, kind: type) -> list[int]:
+    nodes = topology.nodes
+    if kind not in set(map(type, nodes)):
+        return []
+    return [each for each in np.flatnonzero(topology.live).tolist() if type(nodes[each]) is kind]
+
+
+class Layout:
+    """Where a planned graph's meetings and sections go among its scheduled tasks."""
+
+    def __init__(self, topology: Topology, teams: Mapping[Hashable, Team]) -> None:
+        self._topology = topology
+        self.meetings = of_kind(topology, Meeting)
+        self.sections = of_kind(topology, Section)
+        self.teams = {topology.index[key]: team for key, team in teams.items()}
+
+    def apart(self, kinds: Numbers | None) -> Numbers | None:
+        """Kinds for fusion, with which meetings and sections join no chain."""
+        if not self.meetings:
+            return kinds
+        kinds = np.zeros(len(self._topology.keys), np.int32) if kinds is None else kinds.copy()
+        kinds[self.meetings], kinds[self.sections] = -1, -2
+        return kinds
+
+    def reorder(self, last_nodes: Numbers) -> Numbers:
+        """Puts each meeting's sections right after it, and then the tasks that regroup them.
+
+        The blocks of one group are then let go before many more are made.
+        """
+        if not self.meetings:
+            return last_nodes
+        topology = self._topology
+        place = np.zeros(len(topology.keys), np.int64)
+        place[last_nodes] = 3 * np.arange(len(last_nodes))
+        regroups = [
+            each
+            for each in last_nodes.tolist()
+            if getattr(topology.nodes[each], "func", None) is steps.regroup
+        ]
+        for followers in (self.sections, regroups):
+            edges = topology.edges.where(np.isin(topology.edges.owners, followers))
+            place[edges.owners] = place[edges.needed] + 1
+        return last_nodes[np.argsort(place[last_nodes], kind="stable")]

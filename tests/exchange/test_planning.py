@@ -1,0 +1,69 @@
+import itertools
+
+import dask
+import numpy as np
+import pytest
+from dask.task_spec import Task, TaskRef
+
+from slackwater.exchange.rows import chunks, chunks_of
+from slackwater.graph import compile_graph, exchanges
+
+
+def cut(source, outputs):
+    return chunks(range(outputs), [np.array([source, output]) for output in range(outputs)])
+
+
+def join(runs):
+    return [np.frombuffer(chunk, int).tolist() for chunk in chunks_of(runs)]
+
+
+def exchange(name, sources, outputs):
+    cuts = [Task(None, cut, source, outputs) for source in range(sources)]
+    joins = {output: ((name, output), join) for output in range(outputs)}
+    return exchanges.declare(name, cuts, joins, outputs), [key for key, _ in joins.values()]
+
+
+def specs(graph, keys, cluster=(1, 1)):
+    counter = itertools.count(1 << 32, 1 << 20)
+    compiled = compile_graph(graph, keys, lambda _: next(counter), survey=lambda: cluster)
+    return [task for batch in compiled.batches() for task in batch.tasks]
+
+
+def test_dask_runs_a_declared_exchange():
+    graph, keys = exchange("x", 3, 2)
+    assert dask.get(graph, keys) == ([[0, 0], [1, 0], [2, 0]], [[0, 1], [1, 1], [2, 1]])
+
+
+def test_one_hop_is_a_task_for_each_source_and_output_and_one_more():
+    tasks = specs(*exchange("x", 50, 40))
+    (meeting,) = [task for task in tasks if task.sections]
+    assert len(tasks) == 50 + 40 + 1
+    assert sorted(meeting.sections) == list(range(40))
+    assert sorted(task.deps[0] for task in tasks[51:]) == [meeting.key + at for at in range(40)]
+
+
+def test_edges_grow_with_sources_plus_outputs():
+    tasks = specs(*exchange("x", 3_000, 3_000), cluster=(1_000, 14))
+    assert sum(len(task.deps) for task in tasks) < 2 * 6_000
+    assert {task.options.team[1] for task in tasks if task.options} == {42}
+
+
+def test_both_sides_of_a_merge_are_joined_where_it_runs():
+    (left, _), (right, _) = exchange("left", 4, 3), exchange("right", 2, 3)
+    keys = [("pair", at) for at in range(3)]
+    pairs = {
+        key: Task(key, max, TaskRef(("left", key[1])), TaskRef(("right", key[1]))) for key in keys
+    }
+    assert len(specs(left | right | pairs, keys)) == 4 + 2 + 2 + 3
+
+
+@pytest.mark.parametrize(
+    ("sources", "outputs", "cluster", "teams"),
+    [
+        (2_000, 2_000, (28, 14), 0),
+        (10, 100_000, (999, 9), 0),
+        (300_000, 300_000, (2000, 2000), 2000),
+    ],
+)
+def test_hops(sources, outputs, cluster, teams):
+    assert exchanges.count_teams(sources, outputs, lambda: cluster) == teams
