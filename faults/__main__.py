@@ -4,21 +4,23 @@ from __future__ import annotations
 
 import argparse
 import contextlib
-import multiprocessing
 import os
 import sys
 import tempfile
 import threading
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor, as_completed
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
+from random import Random
 from statistics import median
 
 from faults.checks import judge
 from faults.cost import measure_cost
-from faults.load import Load, Loader
-from faults.record import Outcome
+from faults.load import Loader
+from faults.mixes import KINDS, MIXES
+from faults.names import check_names
+from faults.record import Load, Outcome
 from faults.run import HANG_SECONDS, run_seed
 from slackwater import Client
 
@@ -34,11 +36,24 @@ def seeds(text: str) -> list[int]:
     return list(dict.fromkeys(found))
 
 
+def share(text: str) -> tuple[int, int]:
+    """Such as "2/8": the third of eight equal shares of the seeds, for one of eight machines."""
+    index, count = map(int, text.split("/"))
+    if not 0 <= index < count:
+        raise ValueError(text)
+    return index, count
+
+
 def run_seeds(options: argparse.Namespace, folder: Path) -> bool:
     verdicts = []
-    with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
+    share, shares = options.share
+    chosen = Random(0).sample(options.seeds, len(options.seeds))  # so that shares are alike
+    chosen = sorted(chosen[share::shares])
+    with ThreadPoolExecutor(options.jobs) as pool:
         try:
-            for run in as_completed([pool.submit(run_seed, s, folder) for s in options.seeds]):
+            for run in as_completed(
+                [pool.submit(run_seed, s, folder, options.skip) for s in chosen]
+            ):
                 verdicts.append(run.result())
                 print(verdicts[-1], flush=True)
         finally:
@@ -68,7 +83,8 @@ def run_load(options: argparse.Namespace) -> bool:
             shown = "ended" if outcome.expected is None else verdict
             print(f"{times} {outcome.job} {outcome.kind} {shown}\n", end="", flush=True)
 
-    loader = Loader(Load([options.address] * options.clients, options.seed, nodes), tell)
+    addresses = [options.address] * options.clients
+    loader = Loader(Load(addresses, options.seed, nodes, options.work, skipped=options.skip), tell)
     thread = threading.Thread(target=loader.run, daemon=True)
     thread.start()
     thread.join(options.seconds)
@@ -79,6 +95,7 @@ def run_load(options: argparse.Namespace) -> bool:
     loader.check_answers()
     outcomes.update(late)  # ending while the others were checked is too late
     violations = [found for each in list(outcomes.values()) if (found := judge(each, allowed))]
+    violations += check_names([call for each in outcomes.values() for call in each.calls], [])
     for check, text in violations:
         print(f"{check}: {text}")
     clean = "kept" in outcomes and not violations and not hung
@@ -94,6 +111,10 @@ def main() -> int:
     parser.add_argument("--seeds", type=seeds, default="0:20", help=seeds.__doc__)
     parser.add_argument("--jobs", type=int, default=1, help="runs at once; each takes 2 or 3 cores")
     parser.add_argument("--folder", help="where to work and keep failed runs; on a real disk")
+    parser.add_argument("--share", type=share, default="0/1", help=share.__doc__)
+    parser.add_argument(
+        "--skip", action="append", default=[], choices=[*KINDS, "original"], help="a kind of job"
+    )
     commands = parser.add_subparsers(dest="command")
     load = commands.add_parser("load", help="only run and check jobs, on a cluster of your own")
     load.add_argument("address")
@@ -101,6 +122,7 @@ def main() -> int:
     load.add_argument("--patience", type=float, default=180, help="seconds more, before a hang")
     load.add_argument("--clients", type=int, default=4)
     load.add_argument("--nodes", type=int, help="to wait and size jobs for; those present if unset")
+    load.add_argument("--work", choices=MIXES, default="graphs", help="tables needs 320 MiB a slot")
     load.add_argument("--seed", type=int, default=0)
     load.add_argument("--state-may-be-lost", action="store_true", help="allow SessionLost")
     cost = commands.add_parser("cost", help="time a paced nightly job with and without faults")

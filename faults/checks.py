@@ -8,20 +8,23 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from faults.copies import check_copies
+from faults.names import check_names
 from faults.observer import DEFAULTS, MARGIN_SECONDS
-from faults.plan import CLIENTS, FORGETTING
-from faults.record import Link, Outcome, Record, Violation
+from faults.plan import CLIENTS, FORGETTING, RESTARTING, Fault, Plan
+from faults.record import Injected, Link, Outcome, Record, Violation
 from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
 from slackwater.protocol.base import session_of
 
-ONCE_ONLY = ("calm", "restart", "drain")  # profiles in which no result is ever lost
+ONCE_ONLY = ("calm", "restart", "drain", "handover")  # profiles in which no result is ever lost
 PROBE_HEARTBEATS = 3  # that a paused worker may send before it has refused an offer
-_ENDING = ("restart", *FORGETTING)
+# Jobs that are handed part of an unseeded result, and may rightly learn that it can't be remade.
+MAY_DIVERGE = ("seen_fit", "written", "use_original", "original")
+_UNREPEATABLE = {"ResultDiverged", "FileNotFoundError"}  # the second from `unseeded_once`
 
 
 def check(record: Record) -> None:
-    for each in (_answers, _memory, _executions, _logs, check_copies):
+    for each in (_answers, _names, _memory, _executions, _logs, check_copies):
         record.violations += each(record)
     for link in record.links:
         if link.peer not in CLIENTS and link.said:
@@ -36,33 +39,67 @@ def judge(outcome: Outcome, allowed: set[str]) -> Violation | None:
         return Violation("unchecked", f"{name} ended, but its answer was never checked")
     if outcome.got != outcome.expected:
         return Violation("wrong-answer", f"{name} gave {outcome.got}, not {outcome.expected}")
-    diverged = outcome.error == "ResultDiverged"
     cause = outcome.text.strip().rpartition("\n")[2]
-    if diverged and not (outcome.kind == "seen_fit" and "unseeded_fit" in cause):
+    named = "unseeded_" in cause or "original-" in cause
+    if outcome.error in _UNREPEATABLE and not (outcome.kind in MAY_DIVERGE and named):
         return Violation("error", f"{name}: {cause}")
     if outcome.error and outcome.error not in allowed:
-        return Violation(
-            "copies" if outcome.error == "TooFewCopies" else "error", f"{name}: {cause}"
-        )
+        check = "copies" if outcome.error == "TooFewCopies" else "error"
+        return Violation("lost-original" if outcome.copies else check, f"{name}: {cause}")
     return None
 
 
 def _answers(record: Record) -> Iterator[Violation]:
     lost: Counter[str] = Counter()  # sessions, by client
     for outcome in record.outcomes:
-        before = [i.fault.kind for i in record.injected if i.began < (outcome.ended or math.inf)]
-        allowed = set()
-        if before and record.plan.profile not in ONCE_ONLY:
-            allowed.add("ResultDiverged")
+        before = [each for each in record.injected if each.began < (outcome.ended or math.inf)]
+        allowed = _excuses(record, outcome, before)
         client = outcome.job.partition("j")[0]
-        if lost[client] < sum(kind in FORGETTING for kind in before):
+        kinds = [each.fault.kind for each in before]
+        starts = sum(kind in FORGETTING for kind in kinds) + kinds.count("mistake-state")
+        if lost[client] < starts and not outcome.copies:
             allowed.add("SessionLost")
         lost[client] += outcome.error == "SessionLost"
-        if outcome.kind == "oversized":
-            allowed.add("ClusterFull")
         record.exercised[outcome.error or "right answers"] += 1
+        record.exercised[f"jobs: {outcome.kind}"] += 1
         if violation := judge(outcome, allowed):
             yield violation
+
+
+def _excuses(record: Record, outcome: Outcome, before: list[Injected]) -> set[str]:
+    """The errors that these faults may cause in this job, other than a lost session."""
+    allowed = {"ClusterFull"} if outcome.kind == "oversized" else set()
+    faults = [each.fault for each in before]
+    if outcome.copies:
+        if outcome.copies <= _copies_destroyed(record.plan, faults):
+            allowed |= _UNREPEATABLE
+    elif faults and record.plan.profile not in ONCE_ONLY:
+        allowed |= _UNREPEATABLE
+    emptying = ("restart-stale",) if outcome.copies else FORGETTING
+    emptied = any(fault.kind in emptying and fault.manner == "empty" for fault in faults)
+    forgot = any(fault.kind in FORGETTING for fault in faults)
+    if (emptied and "original" in outcome.kind) or (forgot and outcome.kind == "persisted"):
+        allowed.add("KeyError")  # its name is not in this state folder
+    if forgot and "older" in outcome.text and outcome.kind in ("read_published", "persisted"):
+        allowed.add("ClusterError")  # the name has changed since this state folder was written
+    if any(each.detail.startswith("blobs/") for each in before) and not outcome.copies:
+        allowed.add("DataLost")  # a value that no worker had fetched yet
+    return allowed
+
+
+def _copies_destroyed(plan: Plan, faults: list[Fault]) -> int:
+    """The most copies of one result that these faults can have taken."""
+    kinds = [fault.kind for fault in faults]
+    damaged = {fault.victim for fault in faults if fault.kind == "damage-spill"}
+    # A worker that drains while the others are away may have nobody to hand over to.
+    stranded = kinds.count("terminate") if plan.profile == "mixed" else 0
+    return kinds.count("kill") + kinds.count("abandon") + len(damaged) + stranded
+
+
+def _names(record: Record) -> Iterator[Violation]:
+    calls = [call for outcome in record.outcomes for call in outcome.calls]
+    record.exercised["reads of names"] += sum(call.verb == "read" for call in calls)
+    return check_names(calls, record.injected)
 
 
 def _memory(record: Record) -> Iterator[Violation]:
@@ -73,10 +110,20 @@ def _memory(record: Record) -> Iterator[Violation]:
 
 def _executions(record: Record) -> Iterator[Violation]:
     record.exercised["tasks"] += len(record.executions)
-    for task, runs in record.executions.items():
-        record.exercised["tasks redone"] += len(runs) > 1
-        if len(runs) > 1 and record.plan.profile in ONCE_ONLY:
-            yield Violation("redone", f"{task} ran on {' and '.join(runs)}")
+    profile = record.plan.profile
+    for task, events in record.executions.items():
+        started = [place for event, place in events if event == "started"]
+        finished = [place for event, place in events if event == "finished"]
+        record.exercised["tasks redone"] += len(finished) > 1
+        if len(finished) > 1 and profile in ONCE_ONLY:
+            yield Violation("redone", f"{task} ran on {' and '.join(finished)}")
+        elif len(started) > 1 and profile == "calm":
+            yield Violation("restarted", f"{task} started on {' and '.join(started)}")
+        elif not finished and profile == "calm":
+            # Only the harness's own sleepers are cancelled, and only `_fail` raises.
+            stoppable = "/sleep-" in task or "/_fail-" in task
+            if not stoppable or len(events) < 2:
+                yield Violation("cut-short", f"{task}: {events}")
 
 
 def _logs(record: Record) -> Iterator[Violation]:
@@ -115,7 +162,7 @@ def _pauses(record: Record, link: Link) -> Iterator[Violation]:
 
 
 def _eviction(record: Record, link: Link) -> Iterator[Violation]:
-    restarts = [i for i in record.injected if i.fault.kind in _ENDING]
+    restarts = [i for i in record.injected if i.fault.kind in RESTARTING]
     heard = [said.passed for said in link.said if said.up and said.passed < link.ended]
     for start, end in pairwise([*heard, link.ended]):
         if end - start > DEFAULTS.worker_timeout + MARGIN_SECONDS:

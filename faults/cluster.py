@@ -1,4 +1,4 @@
-"""A real cluster behind the proxies, with its observer and memory audit."""
+"""A real cluster behind the proxies or the router, with its observer and memory audit."""
 
 from __future__ import annotations
 
@@ -15,6 +15,7 @@ from faults.observer import Observer
 from faults.plan import SCHEDULER
 from faults.processes import Launcher, Process
 from faults.record import Record, Said
+from faults.router import Router
 from slackwater.bench.audit import Audit
 from slackwater.protocol.workers import Register
 
@@ -26,7 +27,8 @@ class Cluster:
 
     def __init__(self, record: Record, folder: Path) -> None:
         self.record = record
-        self.launcher = Launcher(folder)
+        self.router = Router(record.plan) if record.plan.routed else None
+        self.launcher = Launcher(folder, self.router)
         self.network = Network(record, self.launcher.token)
         self.network.on_passed = self._notice
         self.state = folder / "state"
@@ -41,18 +43,28 @@ class Cluster:
     async def start(self) -> None:
         await asyncio.gather(self.start_scheduler(), *map(self.start_worker, self.nodes))
 
+    async def gate(self, name: str) -> str:
+        """The address at which this worker or client reaches the scheduler."""
+        return self.router.address(SCHEDULER) if self.router else await self.network.gate(name)
+
     async def start_scheduler(self) -> None:
+        if not await self.try_scheduler():
+            raise RuntimeError("the scheduler did not start")
+
+    async def try_scheduler(self) -> bool:
+        """False if it exited instead of listening."""
         flags = [SHORT_GRACE] if self.record.plan.profile == "dead-client" else []
         process = self.processes[SCHEDULER] = await self.launcher.scheduler(self.state, *flags)
-        self.spawn(self._await_exit(process))
         if not process.address:
-            raise RuntimeError("the scheduler did not start")
+            return False
+        self.spawn(self._await_exit(process))
         self.observer = await Observer.of(self.record, process, self.launcher.token)
         self.spawn(self.observer.keep_alive())
         self.network.addresses[SCHEDULER] = process.address
+        return True
 
     async def start_worker(self, name: str) -> None:
-        process = await self.launcher.worker(self.nodes[name], await self.network.gate(name))
+        process = await self.launcher.worker(self.nodes[name], await self.gate(name))
         self.processes[name] = process
         self.spawn(self._await_exit(process))
         self._audited[process.child.pid] = name
@@ -83,6 +95,8 @@ class Cluster:
         ends = await asyncio.gather(*self._duties, return_exceptions=True)
         self.network.close()
         await self.launcher.close()
+        if self.router:
+            self.router.close()
         with self._audit:
             for pid, peak in self._audit.usage().peaks.items():
                 node = self.nodes[self._audited[pid]]

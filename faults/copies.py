@@ -73,23 +73,8 @@ def _reported(message: object) -> list[workers.Held] | list[workers.Done | worke
     return [message] if isinstance(message, workers.Done | workers.Fetched) else []
 
 
-def _unrecorded(record: Record) -> dict[int, str]:
-    """Results that an old state folder knows nothing of, with the scheduler that ordered them."""
-    gaps = [
-        (each.began - CROSSING_SECONDS, each.ended)
-        for each in record.injected
-        if (each.fault.kind, each.fault.manner) == ("restart-stale", "old")
-    ]
-    return {
-        said.message.key: said.link.scheduler
-        for said in record.said
-        if isinstance(said.message, workers.Run | workers.Done)
-        and any(start < said.at < end for start, end in gaps)
-    }
-
-
 def check_copies(record: Record) -> Iterator[Violation]:
-    needs, unrecorded = Needs(record), _unrecorded(record)
+    needs = Needs(record)
     copies: defaultdict[int, dict[Link, tuple[int, Said]]] = defaultdict(dict)
     asked: dict[tuple[Link, int], float] = {}
     vouchers: defaultdict[int, list[tuple[Said, float]]] = defaultdict(list)
@@ -105,9 +90,7 @@ def check_copies(record: Record) -> Iterator[Violation]:
             if answer.link is not order.link and answer.passed <= order.at and when >= born
         ]
         vouching = {answer.link for answer, _ in answers}
-        if not answers and unrecorded.get(key, order.link.scheduler) != order.link.scheduler:
-            record.exercised["copies discarded by an old state folder"] += 1
-        elif not any(link.ended > order.at or link in vouching for link in copies[key]):
+        if not any(link.ended > order.at or link in vouching for link in copies[key]):
             yield Violation("last-copy", describe(key, order))
         elif not answers:
             yield Violation("unvouched-drop", describe(key, order))

@@ -10,16 +10,16 @@ import shutil
 import signal
 import time
 from collections import defaultdict
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 
 import msgspec
 
 from faults.cluster import Cluster
-from faults.load import Load
 from faults.network import Way
-from faults.plan import CLIENTS, SCHEDULER, Fault
-from faults.record import Injected, Link
+from faults.plan import CLIENTS, RESTARTING, SCHEDULER, Fault
+from faults.record import Injected, Link, Load
 from slackwater.config.limits import KIB, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.net.links import parse_address
@@ -27,18 +27,10 @@ from slackwater.protocol import workers
 from slackwater.protocol.base import Ping, Rejected
 
 EXIT_SECONDS = 30.0
+RETIRE_SECONDS = 120.0  # which outlasts dropped packets
 IDLE_CONNECTIONS = 150
 # These take turns on one victim. All others overlap freely.
-_EXCLUSIVE = (
-    "kill",
-    "freeze",
-    "terminate",
-    "restart",
-    "restart-stale",
-    "stall",
-    "supersede",
-    "twin",
-)
+_EXCLUSIVE = ("kill", "freeze", "terminate", "retire", "stall", "twin", *RESTARTING)
 
 
 class Injector:
@@ -91,6 +83,22 @@ class Injector:
             self._record.violate("drain", f"{fault.victim}'s exit status is {status}")
         await self.kill(fault)
 
+    async def retire(self, fault: Fault) -> None:
+        """Other faults can make it fail. The worker must then carry on, with nothing lost."""
+        cluster, process = self._cluster, self._cluster.processes[fault.victim]
+        process.may_exit = True
+        words = "retire", fault.victim, f"--address=tcp://{await cluster.gate(CLIENTS[0])}"
+        command = await cluster.launcher.start("operator", "slackwater", *words)
+        status = await command.exit_status(RETIRE_SECONDS)
+        if status is None or (status and len(self._record.plan.faults) == 1):
+            self._record.violate("drain", f"retiring {fault.victim} ended with status {status}")
+        left = await process.exit_status(3 if status else EXIT_SECONDS)
+        if left or (left is None and status == 0):
+            self._record.violate("drain", f"{fault.victim}'s exit status is {left}")
+        if left is not None:
+            self._record.exercised["retirements"] += 1
+            await self.kill(fault)
+
     async def kill_task(self, fault: Fault) -> None:
         if children := self._cluster.processes[fault.victim].tree()[1:]:
             with contextlib.suppress(ProcessLookupError):
@@ -131,6 +139,11 @@ class Injector:
         ways = [(fault.victim, other) for other in self._cluster.nodes]
         self.lasting.enter_context(self._network.cut(ways))
 
+    async def drop_packets(self, fault: Fault) -> None:
+        assert self._cluster.router
+        with self._cluster.router.dropping(fault):
+            await asyncio.sleep(fault.seconds)
+
     async def corrupt_wire(self, fault: Fault) -> None:
         self._network.corrupting[fault.victim] += 1
         await asyncio.sleep(fault.seconds)
@@ -153,6 +166,29 @@ class Injector:
             await asyncio.sleep(fault.seconds)
         self._cluster.state = state
         await self.restart(fault)
+
+    async def mistake_state(self, fault: Fault) -> None:
+        """Starts with the wrong state folder, and some seconds later with the right one again."""
+        right = self._cluster.state
+        await self.restart_stale(replace(fault, seconds=0.5))
+        await asyncio.sleep(fault.seconds)
+        self._cluster.state = right
+        await self.restart(replace(fault, seconds=0))
+
+    async def damage_state(self, fault: Fault) -> None:
+        """The scheduler must lose nothing by it, or refuse, and then the folder is restored."""
+        cluster, backup = self._cluster, self._new_state()
+        await cluster.kill(SCHEDULER)
+        await self._copy_state(backup)
+        injected = next(each for each in self._record.injected if each.fault is fault)
+        injected.detail = _damage_one_file(cluster.state, fault.manner, self._random)
+        if await cluster.try_scheduler():
+            return
+        self._record.exercised["damaged state folders refused"] += 1
+        if (status := await cluster.processes[SCHEDULER].exit_status(EXIT_SECONDS)) != 2:
+            self._record.violate("crash", f"a damaged {injected.detail} gave status {status}")
+        cluster.state, injected.detail = backup, f"(restored) {injected.detail}"
+        await cluster.start_scheduler()
 
     async def twin(self, fault: Fault) -> None:
         twin = await self._cluster.launcher.scheduler(self._cluster.state)
@@ -187,7 +223,7 @@ class Injector:
 
     async def kill_client(self, fault: Fault) -> None:
         plan, launcher = self._record.plan, self._cluster.launcher
-        load = Load([await self._network.gate(CLIENTS[0])], plan.seed + 1, 1)
+        load = Load([await self._network.gate(CLIENTS[0])], plan.seed + 1, 1, doomed=True)
         client = await launcher.start("doomed", "faults.load", msgspec.json.encode(load).decode())
         assert client.child.stdout
         await client.child.stdout.readline()
@@ -247,6 +283,21 @@ def _limit_files(pids: list[int], size: int) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+
+def _damage_one_file(folder: Path, manner: str, random: Random) -> str:
+    files = [path for path in sorted(folder.rglob("*")) if path.is_file() and path.stat().st_size]
+    path = random.choice([each for each in files if each.parent == folder] * 8 + files)
+    data = bytearray(path.read_bytes())
+    if manner == "flip":
+        data[random.randrange(len(data))] ^= 1 << random.randrange(8)
+    elif manner == "overwrite":
+        start = random.randrange(0, len(data), 512)
+        data[start : start + 512] = random.randbytes(len(data[start : start + 512]))
+    elif manner == "truncate":
+        del data[random.randrange(len(data)) :]
+    path.unlink() if manner == "remove" else path.write_bytes(data)
+    return str(path.relative_to(folder))
 
 
 def _damage(folder: Path, manner: str, random: Random) -> None:

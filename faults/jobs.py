@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from random import Random
 from typing import Any
@@ -14,17 +15,18 @@ from dask.local import get_sync
 from dask.task_spec import Task, TaskRef
 
 from faults import kernels
+from faults.record import Call, Original
 from slackwater import Client, Future, as_completed, wait
 from slackwater.bench.kernels import Words, join, noise, scramble, summary, total
 from slackwater.bench.workload import Size, digest
 from slackwater.bench.workloads.graphs import GraphBuilder, GraphWorkload, Nightly, Storm
 from slackwater.config.limits import KIB, MIB
-from slackwater.core.scheduler.chores import TASKS_AT_ONCE
 
 cloudpickle.register_pickle_by_value(kernels)
 
 Answer = tuple[str, Callable[[], str]]
 SIZES = (512, 8 * KIB, 300 * KIB, 2 * MIB)  # inline, small, offered before spilling, and large
+SLICE_TASKS = 2000  # that the scheduler handles in one turn
 
 
 class TracedGraph(GraphBuilder):
@@ -44,15 +46,27 @@ class Job:
     name: str
     seed: int
     nodes: int
+    clients: int = 1
+    folder: str = ""  # one that clients and workers share, if there is any
+    originals: Sequence[Original] = ()
 
     def __post_init__(self) -> None:
         self.random = Random(self.seed)
-        self._calls = 0
+        self.user = self.name.partition("j")[0]
+        self.calls: list[Call] = []
+        self._submitted = 0
+
+    @contextlib.contextmanager
+    def call(self, verb: str, name: str, version: int = 0) -> Iterator[Call]:
+        """Records an operation on a published name. One that raises never ends."""
+        self.calls.append(call := Call(verb, name, version, time.monotonic()))
+        yield call
+        call.ended = time.monotonic()
 
     def submit(self, function: Callable[..., Any], *args: Any, pace: float = 0.01) -> Future[Any]:
-        self._calls += 1
-        key = f"{function.__name__}-{self.name}-{self._calls}"
-        name = f"{self.name}/{function.__name__}-{self._calls}"
+        self._submitted += 1
+        key = f"{function.__name__}-{self.name}-{self._submitted}"
+        name = f"{self.name}/{function.__name__}-{self._submitted}"
         return self.client.submit(kernels.traced, name, pace, function, *args, key=key)
 
     def run(self, build: Callable[[TracedGraph], TaskRef], pace: float) -> Any:
@@ -66,17 +80,27 @@ class Job:
         return get_sync(graph.tasks, answer.key)
 
     def run_workload(self, workload: GraphWorkload) -> Answer:
-        return _digest(self.run(workload.build, 0.002)), workload.reference
+        return digest_of_words(self.run(workload.build, 0.002)), workload.reference
 
 
-def _digest(*arrays: Words) -> str:
+def digest_of_words(*arrays: Words) -> str:
     return digest(*(array.tobytes() for array in arrays))
+
+
+def digest_of(value: object) -> str:
+    return digest(repr(value).encode())
 
 
 def nightly(job: Job) -> Answer:
     """Spills, and spreads a hot table."""
     size = Size(job.nodes, job.seed, part_mib=job.random.choice((2, 4)))
     return job.run_workload(Nightly(replace(size, keep_mib=job.random.choice((60, 120, 160)))))
+
+
+def wide_nightly(job: Job) -> Answer:
+    """The same in parts of Dask's default size, for workers of a few GiB and many slots."""
+    keep_mib = job.random.choice((1024, 3072))
+    return job.run_workload(Nightly(Size(job.nodes, job.seed, part_mib=128, keep_mib=keep_mib)))
 
 
 def storm(job: Job) -> Answer:
@@ -98,7 +122,7 @@ def chain(job: Job) -> Answer:
             links.append(graph.add("link", index, kernels.mix, *links[-2:]))
         return links[-1]
 
-    return _digest(job.run(build, 0.002)), lambda: _digest(job.run_alone(build))
+    return digest_of_words(job.run(build, 0.002)), lambda: digest_of_words(job.run_alone(build))
 
 
 def objects(job: Job) -> Answer:
@@ -114,10 +138,7 @@ def objects(job: Job) -> Answer:
             tallies = [*tallies[4:], merged]
         return tallies[0]
 
-    def describe(tally: dict[str, int]) -> str:
-        return digest(repr(tally).encode())
-
-    return describe(job.run(build, 0.02)), lambda: describe(job.run_alone(build))
+    return digest_of(job.run(build, 0.02)), lambda: digest_of(job.run_alone(build))
 
 
 def held_objects(job: Job) -> Answer:
@@ -132,9 +153,9 @@ def held_objects(job: Job) -> Answer:
     def reference() -> str:
         texts = [kernels.text(job.seed, i) for i in indices]
         ignored = kernels.common(*map(kernels.vocabulary, texts[:4]))
-        return digest(repr((sorted(ignored), [kernels.counts(t, ignored) for t in texts])).encode())
+        return digest_of((sorted(ignored), [kernels.counts(t, ignored) for t in texts]))
 
-    return digest(repr((seen, tallies)).encode()), reference
+    return digest_of((seen, tallies)), reference
 
 
 def futures(job: Job) -> Answer:
@@ -152,9 +173,9 @@ def futures(job: Job) -> Answer:
         parts = [noise(size, job.seed, i) for i in range(count)]
         for _ in range(rounds):
             parts = [kernels.mix(parts[i - 1], parts[i]) for i in range(count)]
-        return _digest(*parts)
+        return digest_of_words(*parts)
 
-    return _digest(*(found[part.key] for part in parts)), reference
+    return digest_of_words(*(found[part.key] for part in parts)), reference
 
 
 def scattered(job: Job) -> Answer:
@@ -168,9 +189,11 @@ def scattered(job: Job) -> Answer:
 
     def reference() -> str:
         table = scramble(values[-1])
-        return _digest(total(*(summary(join(v, table)) for v in values * job.nodes)), *values)
+        return digest_of_words(
+            total(*(summary(join(v, table)) for v in values * job.nodes)), *values
+        )
 
-    return _digest(*job.client.gather([answer, *sent])), reference
+    return digest_of_words(*job.client.gather([answer, *sent])), reference
 
 
 def _fit(job: Job, look_early: bool) -> Answer:
@@ -186,9 +209,11 @@ def _fit(job: Job, look_early: bool) -> Answer:
 
     def reference() -> str:
         order = [0] * look_early + [*indices[::2], *indices[1::2]]
-        return _digest(*(kernels.predict(noise(64 * KIB, job.seed, i), fitted) for i in order))
+        return digest_of_words(
+            *(kernels.predict(noise(64 * KIB, job.seed, i), fitted) for i in order)
+        )
 
-    return _digest(*early, *predictions), reference
+    return digest_of_words(*early, *predictions), reference
 
 
 def fit(job: Job) -> Answer:
@@ -217,7 +242,7 @@ def large_results(job: Job) -> Answer:
                 sums.append(graph.add(name, index, kernels.checksum, each))
         return graph.add("answer", 0, total, *sums)
 
-    return _digest(job.run(build, 0.002)), lambda: _digest(job.run_alone(build))
+    return digest_of_words(job.run(build, 0.002)), lambda: digest_of_words(job.run_alone(build))
 
 
 def large_copies(job: Job) -> Answer:
@@ -226,37 +251,34 @@ def large_copies(job: Job) -> Answer:
     parts = [job.submit(noise, size, job.seed) for size in sizes]
     job.client.replicate(parts[:1], n=job.nodes)
     pairs = [job.submit(kernels.checksum, parts[i - 1], parts[i]) for i in range(len(parts))]
-    found = _digest(kernels.checksum(parts[-1].result()), *job.client.gather(pairs))
+    found = digest_of_words(kernels.checksum(parts[-1].result()), *job.client.gather(pairs))
 
     def reference() -> str:
         parts = [noise(size, job.seed) for size in sizes]
         pairs = [kernels.checksum(parts[i - 1], parts[i]) for i in range(len(parts))]
-        return _digest(kernels.checksum(parts[-1]), *pairs)
+        return digest_of_words(kernels.checksum(parts[-1]), *pairs)
 
     return found, reference
 
 
 def crowd(job: Job) -> Answer:
     """One result wakes several slices of tasks, whose results are then all let go at once."""
-    count = job.random.randint(2 * TASKS_AT_ONCE, 3 * TASKS_AT_ONCE)
+    count = job.random.randint(2 * SLICE_TASKS, 3 * SLICE_TASKS)
 
     def build(graph: TracedGraph) -> TaskRef:
         hub = graph.add("hub", 0, noise, 8 * KIB, job.seed)
         spokes = [graph.add("spoke", i, kernels.spoke, hub, i) for i in range(count)]
         return graph.add("rim", 0, total, *spokes)
 
-    return _digest(job.run(build, 0)), lambda: _digest(job.run_alone(build))
+    return digest_of_words(job.run(build, 0)), lambda: digest_of_words(job.run_alone(build))
 
 
 def collection(job: Job) -> Answer:
     """An array whose parts the client joins."""
     words = dask.array.arange(job.random.randint(1, 4) * MIB, chunks=96 * KIB, dtype="uint64")
     array = (words + job.seed).map_blocks(scramble).cumsum(0)
-    found = _digest(array.compute(scheduler=job.client.get))
-    return found, lambda: _digest(array.compute(scheduler="sync"))
+    found = digest_of_words(array.compute(scheduler=job.client.get))
+    return found, lambda: digest_of_words(array.compute(scheduler="sync"))
 
 
 Kind = Callable[[Job], Answer]
-HEAVY: list[Kind] = [nightly, nightly, nightly, storm]
-LIGHT: list[Kind] = [chain, objects, held_objects, futures, scattered, fit, fit, seen_fit]
-LARGE: list[list[Kind]] = [[large_results], [large_copies], [crowd, crowd, collection, fit]]

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, TypeVar
 
 from xxhash import xxh3_64_intdigest
@@ -18,11 +19,20 @@ TRACE_VARIABLE = "FAULTS_TRACE"  # a file, in which a node's tasks note that the
 
 
 def traced(name: str, pace: float, function: Callable[..., T], *arguments: Any) -> T:
-    result = kernels.at_pace(pace, function, *arguments)
+    _note(name, "started")
+    try:
+        result = kernels.at_pace(pace, function, *arguments)
+    except BaseException:
+        _note(name, "unwound")
+        raise
+    _note(name, "finished")
+    return result
+
+
+def _note(name: str, event: str) -> None:
     if path := os.environ.get(TRACE_VARIABLE):
         with open(path, "ab", buffering=0) as trace:
-            trace.write(f"{name} {time.monotonic():.3f}\n".encode())
-    return result
+            trace.write(f"{name} {event} {time.monotonic():.3f}\n".encode())
 
 
 def mix(part: Words, other: Words) -> Words:
@@ -81,6 +91,18 @@ def merge(*tallies: dict[str, int]) -> dict[str, int]:
 
 def unseeded_fit(size: int, *_: Words) -> Words:
     return kernels.noise(size, int.from_bytes(os.urandom(8)))
+
+
+def unseeded_once(size: int, ticket: Path) -> Words:
+    """Stands for taking a message off a queue: a second try raises."""
+    ticket.unlink()
+    return unseeded_fit(size)
+
+
+def versioned(version: int, size: int) -> Words:
+    words = kernels.noise(size, version)
+    words[0] = version
+    return words
 
 
 def predict(part: Words, model: Words) -> Words:

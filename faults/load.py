@@ -13,16 +13,16 @@ import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import count
+from itertools import count, cycle
 from random import Random
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
-from faults import jobs
+from faults import jobs, mixes, saved
 from faults.jobs import Answer, Job, Kind
-from faults.record import Outcome
+from faults.record import Load, Original, Outcome
 from slackwater import Client, Future
 from slackwater.bench.kernels import noise, scramble
 from slackwater.bench.workload import digest
@@ -30,14 +30,6 @@ from slackwater.config.limits import MIB
 from slackwater.net.links import parse_address
 
 RESTORE_SECONDS = 30.0
-
-
-class Load(msgspec.Struct):
-    addresses: list[str]  # one for each client
-    seed: int
-    nodes: int
-    oversized: bool = False  # start with a job that can't fit, then run only light ones
-    large: bool = False
 
 
 class TooFewCopies(Exception):
@@ -51,22 +43,22 @@ class Loader:
         self._tell = tell
         self._unchecked: list[tuple[Outcome, Callable[[], str]]] = []
         self._kept: list[Future[Any]] = []
+        self._originals: list[Original] = []
 
     def run(self) -> None:
         load = self._load
-        clients = [
-            Client(address, set_as_default=False, name=f"user{index}", timeout=120)
-            for index, address in enumerate(load.addresses)
-        ]
+        clients = [self._connect(index) for index in range(len(load.addresses))]
         clients[0].wait_for_workers(load.nodes, 120)
-        self._attempt(self.keep, Job(clients[-1], "keep", load.seed, load.nodes))
-        if load.oversized:
-            self._attempt(jobs.oversized, Job(clients[0], "oversized", load.seed, load.nodes))
+        self._attempt(self.keep, self._job(clients[-1], "keep", load.seed))
+        if load.work == "oversized":
+            self._attempt(jobs.oversized, self._job(clients[0], "oversized", load.seed))
         with ThreadPoolExecutor(len(clients)) as pool:
             list(pool.map(self._work, count(), clients))
-        self._attempt(self.kept, Job(clients[-1], "kept", load.seed, load.nodes))
+        self._attempt(self.kept, self._job(clients[-1], "kept", load.seed))
         for client in clients:
             client.close()
+        with self._connect(0) as client:
+            self._read_what_was_left(client)
 
     def check_answers(self) -> None:
         """Call it after the load, since the references would compete with clients for the GIL."""
@@ -75,7 +67,9 @@ class Loader:
                 check.result()
 
     def keep(self, job: Job) -> Answer:
-        """Leaves a scattered value and a replicated result on the cluster for the whole run."""
+        """Leaves originals, a scattered value and a replicated result there for the whole run."""
+        if not self._load.doomed:
+            self._originals = saved.save(job, self._load.spilling)
         sent = job.client.scatter(noise(MIB, job.seed))
         _require_two_machines(job.client, sent, 0)
         self._kept = [sent, job.submit(scramble, sent)]
@@ -92,20 +86,44 @@ class Loader:
         found = digest(*(future.result().tobytes() for future in self._kept))
         return found, lambda: digest(value.tobytes(), scramble(value).tobytes())
 
+    def _connect(self, index: int) -> Client:
+        address = self._load.addresses[index]
+        return Client(address, set_as_default=index == 0, name=f"user{index}", timeout=120)
+
+    def _job(self, client: Client, name: str, seed: int) -> Job:
+        load = self._load
+        sizes = load.nodes, len(load.addresses)
+        return Job(client, name, seed, *sizes, load.folder, self._originals)
+
     def _work(self, index: int, client: Client) -> None:
         load = self._load
-        random = Random(f"{load.seed}-{index}")
-        kinds = jobs.HEAVY if index == 0 and not load.oversized else jobs.LIGHT
-        if load.large and not load.oversized:
-            kinds = jobs.LARGE[index]
-        for number in count():
-            job = Job(client, f"c{index}j{number}", random.getrandbits(31), load.nodes)
-            self._attempt(random.choice(kinds), job)
+        random, mix = Random(f"{load.seed}-{index}"), mixes.MIXES[load.work]
+        kinds = [
+            kind
+            for kind in mix[min(index, len(mix) - 1)]
+            if kind.__name__ not in load.skipped and (load.folder or kind not in mixes.NEED_FOLDER)
+        ]
+        random.shuffle(kinds)
+        for number, kind in enumerate(cycle(kinds)):
+            job = self._job(client, f"c{index}j{number}", random.getrandbits(31))
+            self._attempt(kind, job)
             if self.stopping.is_set():
                 return
 
-    def _attempt(self, kind: Kind, job: Job) -> None:
-        outcome = Outcome(job.name, kind.__name__, job.seed, time.monotonic())
+    def _read_what_was_left(self, client: Client) -> None:
+        """With every fault over, a new client reads each name and each copy of each original."""
+        self._attempt(saved.read_published, self._job(client, "names", 0))
+        for original in self._originals if "original" not in self._load.skipped else ():
+            job = self._job(client, original.name, 0)
+            self._attempt(partial(saved.read_every_copy, original=original), job, original.copies)
+        mine = (saved.NAMES, "original-", "parts-")
+        client.unpublish_dataset([name for name in client.list_datasets() if name.startswith(mine)])
+
+    def _attempt(self, kind: Kind, job: Job, copies: int = 0) -> None:
+        name = "original" if copies else kind.__name__
+        outcome = Outcome(
+            job.name, name, job.seed, time.monotonic(), calls=job.calls, copies=copies
+        )
         self._tell(outcome)
         try:
             got, reference = kind(job)

@@ -1,17 +1,18 @@
-"""What a seed stands for: a cluster, and the faults that it meets."""
+"""What a seed stands for: a cluster, the work that it is given, and the faults that it meets."""
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import GIB, MIB
 
 SCHEDULER = "scheduler"
 CLIENTS = ("c0", "c1", "c2")
 FAULT_SECONDS = 6.0  # in which faults begin
 MOST_TASK_KILLS = 2  # a third crash of one task may be blamed on it
 FIRST_LARGE_SEED = 1_000_000  # from here on, nodes, results and graphs are large
+FIRST_WIDE_SEED = 2_000_000  # from here on, workers have 8 to 32 slots, and parts are 128 MiB
 LARGE_CAPS = (1024, 1280, 1536)
 
 # Some promises show only when their fault comes alone. Other seeds are "mixed".
@@ -23,12 +24,20 @@ PROFILES = {
     6: "full",
     8: "dead-client",
     10: "lasting-cut",
+    11: "state",
     12: "restart",
+    14: "outage",
+    15: "handover",
+    16: "harmless",
+    18: "damaged-copy",
+    19: "routed",
 }
+ROUTED = ("outage", "routed")  # profiles with a network namespace a machine, and no proxies
 MIXED = {
     "kill": 6,
     "freeze": 4,
     "terminate": 2,
+    "retire": 2,
     "kill-task": 2,
     "damage-spill": 4,
     "fail-disk": 2,
@@ -39,21 +48,29 @@ MIXED = {
     "corrupt-wire": 2,
     "restart": 3,
     "restart-stale": 1,
+    "damage-state": 1,
     "stall": 2,
     "supersede": 1,
     "twin": 1,
     "garbage": 1,
 }
-FORGETTING = ("restart-stale", "supersede")  # may lose acknowledged work
+# These destroy no copy, so even a result that has only one and can't be made again must survive.
+_HARMLESS = ("freeze", "cut-worker", "isolate", "cut-peers", "cut-client", "restart", "stall")
+_WITHOUT_PROXIES = ("kill", "kill", "freeze", "retire", "kill-task", "damage-spill", "restart")
+FORGETTING = ("restart-stale", "mistake-state", "supersede")  # may lose acknowledged work
+RESTARTING = ("restart", "damage-state", *FORGETTING)
 _CUTS = ("both", "out", "in", "reset")
 _MANNERS = {
     "kill": ("old", "empty", "damaged"),
     "damage-spill": ("overwrite", "truncate"),
+    "damage-state": ("flip", "flip", "overwrite", "truncate", "remove"),
     "restart-stale": ("old", "empty"),
+    "mistake-state": ("old", "empty"),
+    "drop-packets": ("both", "out", "in", "peers", "port", "port"),
     **dict.fromkeys(("cut-worker", "isolate", "cut-peers", "cut-client"), _CUTS),
 }
 _SILENCES = ("freeze", "stall", "cut-worker", "isolate", "cut-peers", "cut-client", "fail-disk")
-_OF_SCHEDULER = ("restart", "restart-stale", "stall", "supersede", "twin")
+_OF_SCHEDULER = (*RESTARTING, "stall", "twin")
 
 
 @dataclass(frozen=True)
@@ -83,61 +100,91 @@ class Plan:
     profile: str
     nodes: list[NodePlan]
     faults: list[Fault]
+    work: str = "graphs"  # a key of `faults.mixes.MIXES`
 
     @property
-    def large(self) -> bool:
-        return self.seed >= FIRST_LARGE_SEED
+    def routed(self) -> bool:
+        return self.profile in ROUTED
 
 
 def make_plan(seed: int) -> Plan:
     random = Random(seed)
     profile = PROFILES.get(seed % PROFILE_PERIOD, "mixed")
-    large = seed >= FIRST_LARGE_SEED and profile != "full"
-    nodes = _large_nodes(random) if large else _nodes(random, profile)
+    work = _work(seed, profile)
+    nodes = _nodes(random, profile, work)
+    faults = [_fault(random, kind, nodes) for kind in _kinds(random, profile)]
+    if profile == "handover":  # the worker is told to stop while there is no scheduler
+        faults[1] = replace(faults[1], at=faults[0].at + faults[0].seconds / 2)
+    if profile == "damaged-copy":  # then the holder of the good copies leaves
+        first, second = random.sample(nodes, 2)
+        faults[0] = replace(faults[0], victim=first.name)
+        faults[1] = replace(faults[1], victim=second.name, at=faults[0].at + 0.5)
+    return Plan(seed, profile, nodes, sorted(faults, key=lambda fault: fault.at), work)
+
+
+def _work(seed: int, profile: str) -> str:
+    if profile == "full":
+        return "oversized"
+    if seed >= FIRST_LARGE_SEED:
+        return "wide" if seed >= FIRST_WIDE_SEED else "large"
+    return "tables" if seed // PROFILE_PERIOD % 2 else "graphs"
+
+
+def _kinds(random: Random, profile: str) -> list[str]:
     kinds = {
         "mixed": random.choices(list(MIXED), list(MIXED.values()), k=random.randint(4, 8)),
         "restart": ["restart", "restart", "stall"],
-        "drain": ["terminate"],
+        "drain": [random.choice(("terminate", "retire"))],
         "dead-client": ["kill-client", "kill", "abandon"],
         "lasting-cut": ["part-peers"],
+        "state": ["damage-state", random.choice(("mistake-state", "mistake-state", "kill"))],
+        "outage": ["drop-packets"] * random.randint(1, 2),
+        "handover": ["restart", "terminate"],
+        "harmless": [*random.choices(_HARMLESS, k=random.randint(4, 7)), "retire"],
+        "damaged-copy": ["damage-spill", random.choice(("terminate", "retire"))],
+        "routed": [*random.choices(_WITHOUT_PROXIES, k=3), "drop-packets"],
     }.get(profile, [])
     while kinds.count("kill-task") > MOST_TASK_KILLS:
         kinds.remove("kill-task")
-    faults = sorted((_fault(random, kind, nodes) for kind in kinds), key=lambda fault: fault.at)
-    return Plan(seed, profile, nodes, faults)
+    return kinds
 
 
-def _nodes(random: Random, profile: str) -> list[NodePlan]:
+def _nodes(random: Random, profile: str, work: str) -> list[NodePlan]:
+    if work in ("large", "wide"):
+        return [_large_node(random, index, work) for index in range(3)]
     count, machines = random.randint(3, 5), random.randint(2, 3)
     nodes = []
     for index in range(count):
         cap = random.choice((128, 160, 192, 256))
         slots = random.randint(1, 2) if cap == 256 else 1
+        if work == "tables":  # pandas and Arrow take over 100 MiB of each task process
+            cap += 160 * slots
         cramped = profile == "full" or (profile == "mixed" and index == 0 and random.random() < 0.5)
         host = f"127.0.0.{2 + index % machines}"
         nodes.append(NodePlan(f"w{index}", host, cap * MIB, slots, 8 * MIB if cramped else 0))
     return nodes
 
 
-def _large_nodes(random: Random) -> list[NodePlan]:
-    return [
-        NodePlan(f"w{index}", f"127.0.0.{2 + index % 2}", cap * MIB, random.randint(1, 2))
-        for index, cap in enumerate(random.choices(LARGE_CAPS, k=3))
-    ]
+def _large_node(random: Random, index: int, work: str) -> NodePlan:
+    name, host = f"w{index}", f"127.0.0.{2 + index % 2}"
+    if work == "large":
+        return NodePlan(name, host, random.choice(LARGE_CAPS) * MIB, random.randint(1, 2))
+    slots = random.choice((8, 16, 32))
+    return NodePlan(name, host, 2 * GIB + slots * 64 * MIB, slots)
 
 
 def _fault(random: Random, kind: str, nodes: list[NodePlan]) -> Fault:
-    victim = random.choice(nodes).name
+    victim, manner = random.choice(nodes).name, random.choice(_MANNERS.get(kind, ("",)))
+    seconds = random.uniform(0.05, 1.5)
     if kind in _OF_SCHEDULER:
         victim = SCHEDULER
     elif kind == "cut-client":
         victim = random.choice(CLIENTS)
     # Silences fall on both sides of the 4 s after which a worker or a transfer is given up.
-    seconds = random.uniform(4, 10) if kind in _SILENCES and random.random() < 0.5 else 0
-    return Fault(
-        random.uniform(0.3, FAULT_SECONDS),
-        kind,
-        victim,
-        random.choice(_MANNERS.get(kind, ("",))),
-        seconds or random.uniform(0.05, 1.5),
-    )
+    if kind == "mistake-state" or (kind in _SILENCES and random.random() < 0.5):
+        seconds = random.uniform(4, 10)
+    if kind == "drop-packets":
+        seconds = random.uniform(30, 40)
+        if manner != "port":
+            victim = random.choice((victim, victim, SCHEDULER, CLIENTS[0]))
+    return Fault(random.uniform(0.3, FAULT_SECONDS), kind, victim, manner, seconds)

@@ -12,7 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from faults.kernels import TRACE_VARIABLE
-from faults.plan import SCHEDULER, NodePlan
+from faults.plan import CLIENTS, SCHEDULER, NodePlan
+from faults.router import Router
 from slackwater.bench.audit import process_tree
 
 ROOT = Path(__file__).parent.parent
@@ -58,11 +59,12 @@ class Process:
 
 
 class Launcher:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, router: Router | None = None) -> None:
         self.folder = folder
+        self.router = router
         self.token = secrets.token_hex(16)
         self.started: list[Process] = []
-        for name in ("logs", "trace"):
+        for name in ("logs", "trace", "effects"):
             (folder / name).mkdir(parents=True)
 
     def spill_dir(self, name: str) -> Path:
@@ -70,8 +72,8 @@ class Launcher:
 
     async def scheduler(self, state: Path, *flags: str) -> Process:
         """Returns once it listens, or has exited."""
-        arguments = ["scheduler", "--host=127.0.0.1", "--port=0", f"--state-dir={state}", *flags]
-        process = await self.start(SCHEDULER, "slackwater", *arguments)
+        arguments = ["scheduler", *self._place(SCHEDULER, "127.0.0.1"), f"--state-dir={state}"]
+        process = await self.start(SCHEDULER, "slackwater", *arguments, *flags)
         assert process.child.stdout
         line = await process.child.stdout.readline()
         process.address = line.decode().partition("tcp://")[2].strip()
@@ -80,11 +82,16 @@ class Launcher:
     async def worker(self, node: NodePlan, scheduler: str) -> Process:
         return await self.start(
             node.name,
-            *("slackwater", "worker", f"tcp://{scheduler}", f"--host={node.host}"),
+            *("slackwater", "worker", f"tcp://{scheduler}", *self._place(node.name, node.host)),
             *(f"--name={node.name}", f"--slots={node.slots}"),
             *(f"--memory-limit={node.memory_limit}", f"--spill-limit={node.spill_limit}"),
             f"--spill-dir={self.spill_dir(node.name)}",
         )
+
+    def _place(self, name: str, host: str) -> tuple[str, str]:
+        if self.router is None:
+            return f"--host={host}", "--port=0"
+        return f"--host={self.router.hosts[name]}", f"--port={self.router.ports[name]}"
 
     async def start(self, name: str, module: str, *arguments: str) -> Process:
         environment = {k: v for k, v in os.environ.items() if not k.startswith("SLACKWATER_")} | {
@@ -94,8 +101,10 @@ class Launcher:
         }
         if module == "slackwater":
             environment[TRACE_VARIABLE] = str(self.folder / "trace" / name)
+        machine = name if self.router and name in self.router.hosts else CLIENTS[0]
         with open(self.folder / "logs" / name, "ab") as log:
             child = await asyncio.create_subprocess_exec(
+                *(self.router.entry(machine) if self.router else ()),
                 *(sys.executable, "-m", module, *arguments),
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE,

@@ -48,6 +48,39 @@ class Injected:
     fault: Fault
     began: float
     ended: float = math.inf
+    detail: str = ""  # what chance chose, such as the damaged file
+
+
+class Load(msgspec.Struct):
+    """What the clients are to do."""
+
+    addresses: list[str]  # one for each client
+    seed: int
+    nodes: int
+    work: str = "graphs"  # a key of `faults.mixes.MIXES`
+    folder: str = ""  # one that clients and workers share, if there is any
+    spilling: bool = False  # the originals don't fit in memory
+    doomed: bool = False  # it will be killed, so it publishes nothing
+    skipped: list[str] = []  # kinds of job
+
+
+class Original(NamedTuple):
+    """A published result whose task can't give the same bytes twice."""
+
+    name: str
+    copies: int
+    digest: str
+    checksum: str  # the digest of its `kernels.checksum`
+
+
+class Call(msgspec.Struct):
+    """An operation on a published name."""
+
+    verb: str  # "publish", "unpublish" or "read"
+    name: str
+    version: int  # 0: the read found nothing
+    began: float
+    ended: float | None = None  # None: it raised, and may or may not have taken effect
 
 
 class Outcome(msgspec.Struct):
@@ -62,6 +95,8 @@ class Outcome(msgspec.Struct):
     expected: str | None = ""  # None: not computed yet
     error: str = ""  # the exception's class
     text: str = ""
+    calls: list[Call] = []
+    copies: int = 0  # that were asked for, of the original that it reads
 
 
 @dataclass
@@ -73,7 +108,7 @@ class Record:
     injected: list[Injected] = field(default_factory=list)
     stalls: list[tuple[float, float]] = field(default_factory=list)  # of the scheduler
     outcomes: list[Outcome] = field(default_factory=list)
-    executions: dict[str, list[str]] = field(default_factory=dict)  # "node time", by task
+    executions: dict[str, list[tuple[str, str]]] = field(default_factory=dict)  # event and place
     peaks: list[tuple[str, int, int]] = field(default_factory=list)  # node, peak and cap
     logs: dict[str, str] = field(default_factory=dict)
     view_seconds: list[float] = field(default_factory=list)
@@ -94,7 +129,7 @@ class Record:
         summary = [
             *(f"{check}: {text}" for check, text in self.violations),
             *map(str, self.plan.nodes),
-            *(f"{when(i.began)} to {when(i.ended)}: {i.fault}" for i in self.injected),
+            *(f"{when(i.began)} to {when(i.ended)}: {i.fault} {i.detail}" for i in self.injected),
             *(f"{when(o.began)} to {when(o.ended or math.inf)}: {o}" for o in self.outcomes),
             *(f"{link} to {link.scheduler}: {link.ended_by} ended it at {when(link.ended)}"
               for link in self.links),

@@ -5,11 +5,15 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import json
+import pickle
 import shutil
 import signal
+import subprocess
+import sys
 import time
 import traceback
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -19,11 +23,11 @@ import uvloop
 from faults.checks import check
 from faults.cluster import Cluster
 from faults.inject import Injector
-from faults.load import Load
 from faults.observer import DEFAULTS
-from faults.plan import CLIENTS, FAULT_SECONDS, FORGETTING, Plan, make_plan
-from faults.processes import Process
-from faults.record import Outcome, Record, Violation
+from faults.plan import CLIENTS, FAULT_SECONDS, FORGETTING, RESTARTING, Plan, make_plan
+from faults.processes import ROOT, Process
+from faults.record import Load, Outcome, Record, Violation
+from faults.router import ISOLATED
 from slackwater.deploy.machine import raise_file_limit
 
 HANG_SECONDS = 60.0
@@ -35,6 +39,7 @@ SWEEP_SECONDS = 60.0  # between the scheduler's searches for uploads that a cras
 class Verdict:
     seed: int
     profile: str
+    work: str
     seconds: float
     violations: list[Violation]
     exercised: Counter[str]
@@ -45,8 +50,9 @@ class Verdict:
     def __str__(self) -> str:
         counts = self.exercised
         line = (
-            f"seed {self.seed:>3} {'FAIL' if self.violations else 'ok  '} {self.profile:<11} "
-            f"{self.seconds:4.0f} s, {counts['faults']} faults, {counts['right answers']} answers, "
+            f"seed {self.seed:>3} {'FAIL' if self.violations else 'ok  '} {self.profile:<12} "
+            f"{self.work:<9} {self.seconds:4.0f} s, "
+            f"{counts['faults']} faults, {counts['right answers']} answers, "
             f"{counts['tasks redone']} of {counts['tasks']} tasks redone, {counts['drops']} drops, "
             f"view {max(self.view_seconds, default=0) * 1000:.0f} ms, memory {self.fullest:.0%}"
         )
@@ -56,16 +62,31 @@ class Verdict:
         return f"{line}; {tally}: {self.violations[0].text[:200]} ({self.folder})"
 
 
-def run_seed(seed: int, parent: Path) -> Verdict:
-    """Keeps the run's folder only if it fails."""
+def run_seed(seed: int, parent: Path, skipped: Sequence[str] = ()) -> Verdict:
+    """Runs it in a process of its own, and keeps its folder only if it fails."""
+    command = [sys.executable, "-c", f"import {__name__} as run; run.serve()"]
+    entry = ISOLATED if make_plan(seed).routed else ()
+    order = pickle.dumps((seed, parent.absolute(), list(skipped)))
+    verdict: Verdict = pickle.loads(
+        subprocess.check_output([*entry, *command], input=order, cwd=ROOT)
+    )
+    return verdict
+
+
+def serve() -> None:
+    pickle.dump(_judge_seed(*pickle.load(sys.stdin.buffer)), sys.stdout.buffer)
+
+
+def _judge_seed(seed: int, parent: Path, skipped: list[str]) -> Verdict:
     began, folder = time.monotonic(), parent / f"seed-{seed}"
-    record = record_run(make_plan(seed), folder)
+    record = record_run(make_plan(seed), folder, skipped)
     check(record)
     shutil.rmtree(folder / "spill", ignore_errors=True)
     record.write(folder) if record.violations else shutil.rmtree(folder)
     return Verdict(
         seed,
         record.plan.profile,
+        record.plan.work,
         time.monotonic() - began,
         record.violations,
         record.exercised,
@@ -75,29 +96,29 @@ def run_seed(seed: int, parent: Path) -> Verdict:
     )
 
 
-def record_run(plan: Plan, folder: Path) -> Record:
+def record_run(plan: Plan, folder: Path, skipped: list[str]) -> Record:
     raise_file_limit()
     record = Record(plan)
     try:
-        uvloop.run(_run(record, folder))
+        uvloop.run(_run(record, folder, skipped))
     except Exception:
         record.violate("harness", traceback.format_exc())
     record.exercised["faults"] = len(record.injected)
     for trace in (folder / "trace").iterdir():
         for line in trace.read_text().splitlines():
-            task, _, when = line.partition(" ")
-            run = f"{trace.name} at {record.when(float(when))}"
-            record.executions.setdefault(task, []).append(run)
+            task, event, when = line.split()
+            place = f"{trace.name} at {record.when(float(when))}"
+            record.executions.setdefault(task, []).append((event, place))
     return record
 
 
-async def _run(record: Record, folder: Path) -> None:
+async def _run(record: Record, folder: Path, skipped: list[str]) -> None:
     if task := asyncio.current_task():
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     cluster = Cluster(record, folder)
     try:
         await cluster.start()
-        if await _load_and_inject(cluster):
+        if await _load_and_inject(cluster, skipped):
             await _await_tidy(cluster)
         else:
             await _describe_hang(cluster)
@@ -110,11 +131,18 @@ async def _run(record: Record, folder: Path) -> None:
                 record.violate("token", f"it is in {log.name}'s log")
 
 
-async def _load_and_inject(cluster: Cluster) -> bool:
+async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
     """False if the clients did not finish."""
     record, plan = cluster.record, cluster.record.plan
-    addresses = [await cluster.network.gate(name) for name in CLIENTS]
-    load = Load(addresses, plan.seed, len(plan.nodes), plan.profile == "full", plan.large)
+    load = Load(
+        [await cluster.gate(name) for name in CLIENTS],
+        plan.seed,
+        len(plan.nodes),
+        plan.work,
+        str(cluster.launcher.folder / "effects"),
+        spilling=plan.profile == "damaged-copy",
+        skipped=skipped,
+    )
     clients = await cluster.launcher.start(
         "clients", "faults.load", msgspec.json.encode(load).decode()
     )
@@ -126,7 +154,10 @@ async def _load_and_inject(cluster: Cluster) -> bool:
         await asyncio.gather(asyncio.sleep(FAULT_SECONDS), *map(injector.inject, plan.faults))
         assert clients.child.stdin
         clients.child.stdin.close()
-        status = await clients.exit_status(HANG_SECONDS)
+        # A run that is merely slow has not hung, and computing the references takes a while too.
+        seen, status = None, None
+        while status is None and seen != (seen := record.outcomes):
+            status = await clients.exit_status(HANG_SECONDS)
     if status != 0:
         record.violate("crash" if status else "hang", f"the clients' exit status is {status}")
     return status == 0
@@ -149,7 +180,7 @@ async def _await_tidy(cluster: Cluster) -> None:
     kinds = {injected.fault.kind for injected in record.injected}
     if kinds.intersection(FORGETTING):  # an old state folder brings back sessions that had ended
         deadline += DEFAULTS.client_grace
-    if kinds.intersection((*FORGETTING, "restart", "kill-client")):
+    if kinds.intersection((*RESTARTING, "kill-client")):
         deadline += SWEEP_SECONDS
     while True:
         status = await cluster.observer.ask("status")

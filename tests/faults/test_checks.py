@@ -5,7 +5,7 @@ import pytest
 from faults.checks import check
 from faults.copies import check_copies
 from faults.plan import Fault, Plan
-from faults.record import Injected, Link, Outcome, Record, Said
+from faults.record import Call, Injected, Link, Outcome, Record, Said
 from slackwater.protocol import clients, workers
 
 SOURCE, ANSWER = (1 << 32) + 1, (1 << 32) + 2
@@ -88,8 +88,8 @@ def test_two_holders_that_vouch_for_each_other():
     assert story.broken() == ["last-copy"]
 
 
-@pytest.mark.parametrize(("state", "expected"), [("old", []), ("empty", ["last-copy"])])
-def test_only_an_old_state_folder_may_discard_what_came_after_it(state, expected):
+@pytest.mark.parametrize("state", ["old", "empty"])
+def test_a_wrong_state_folder_is_no_excuse_for_a_drop(state):
     story, successor = Story(), Link(3, "a", "t")
     story.record.injected.append(
         Injected(Fault(0, "restart-stale", "s", state, 1), 0, story.now + 0.1)
@@ -100,7 +100,7 @@ def test_only_an_old_state_folder_may_discard_what_came_after_it(state, expected
     story.tell(client, clients.ClientWelcome(2, 1, []))
     story.say(successor, workers.Fetched(SOURCE, 2, 77))
     story.tell(successor, workers.Free([(SOURCE, 2)]))
-    assert story.broken() == expected
+    assert story.broken() == ["last-copy"]
 
 
 def test_running_what_a_worker_holds():
@@ -161,6 +161,60 @@ def test_answers_after_a_kill(outcome, expected):
 def test_memory_repeats_and_logs_in_a_calm_run():
     story = Story("calm")
     story.record.peaks.append(("a", 101, 100))
-    story.record.executions["source"] = ["a at 1", "b at 2"]
+    story.record.executions["source"] = [("finished", "a at 1"), ("finished", "b at 2")]
     story.record.logs["a"] = "something happened"
     assert story.broken() == ["over-cap", "redone", "noisy"]
+
+
+@pytest.mark.parametrize(
+    ("task", "events", "expected"),
+    [
+        ("j/mix-1", "started finished", []),
+        ("j/mix-1", "started unwound started finished", ["restarted"]),
+        ("j/mix-1", "started unwound", ["cut-short"]),
+        ("j/sleep-1", "started unwound", []),
+        ("j/sleep-1", "started", ["cut-short"]),
+    ],
+)
+def test_with_no_fault_a_task_starts_once_and_ends(task, events, expected):
+    story = Story("calm")
+    story.record.executions[task] = [(event, "a") for event in events.split()]
+    assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("faults", "copies", "expected"),
+    [
+        ("freeze drop-packets retire mistake-state damage-state", 1, ["lost-original"]),
+        ("kill", 1, []),
+        ("kill", 2, ["lost-original"]),
+        ("damage-spill damage-spill retire", 2, ["lost-original"]),
+        ("kill damage-spill", 2, []),
+    ],
+)
+def test_an_original_may_be_lost_only_with_all_its_copies(faults, copies, expected):
+    story = Story()
+    story.record.injected += [Injected(Fault(0, kind, "a", "", 1), 0) for kind in faults.split()]
+    lost = {"error": "ResultDiverged", "text": "unseeded_fit", "copies": copies}
+    story.record.outcomes.append(Outcome("original-1", "original", 0, 0, 1, **lost))
+    assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("second", "read", "expected"),
+    [
+        (Call("publish", "n", 2, 3, 4), 2, []),
+        (Call("publish", "n", 2, 3, 4), 1, ["stale-name"]),
+        (Call("publish", "n", 2, 3, 4), 0, ["stale-name"]),
+        (Call("publish", "n", 2, 3, None), 1, []),
+        (Call("publish", "n", 2, 3, None), 2, []),
+        (Call("publish", "n", 2, 7, 8), 2, ["stale-name"]),
+        (Call("unpublish", "n", 2, 3, 4), 0, []),
+        (Call("unpublish", "n", 2, 3, 4), 1, ["stale-name"]),
+    ],
+)
+def test_a_name_gives_its_latest_version(second, read, expected):
+    story = Story()
+    calls = [Call("publish", "n", 1, 1, 2), second, Call("read", "n", read, 5, 6)]
+    story.record.outcomes.append(Outcome("j", "publish", 0, 0, 9, calls=calls))
+    assert story.broken() == expected

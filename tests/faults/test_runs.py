@@ -5,9 +5,11 @@ import pytest
 
 from faults import jobs
 from faults.checks import judge
-from faults.load import Load, Loader
+from faults.load import Loader
+from faults.mixes import MIXES
 from faults.plan import MIXED, make_plan
 from faults.processes import ROOT
+from faults.record import Load
 from faults.run import run_seed
 
 
@@ -30,12 +32,12 @@ def test_the_load_alone_runs_on_any_cluster(cluster, monkeypatch):
 
 def test_a_job_ends_at_once_but_passes_only_when_it_is_checked(cluster, monkeypatch):
     monkeypatch.setenv("SLACKWATER_TOKEN", cluster.token)
-    monkeypatch.setattr("faults.jobs.HEAVY", [lambda job: ("wrong", lambda: "right")])
+    monkeypatch.setitem(MIXES, "graphs", [[lambda job: ("wrong", lambda: "right")]])
     outcomes = {}
     loader = Loader(Load([cluster.scheduler_address], 0, 2), lambda o: outcomes.update({o.job: o}))
     loader.stopping.set()
     loader.run()
-    assert [judge(each, set()).check for each in outcomes.values()] == ["unchecked"] * 3
+    assert {judge(each, set()).check for each in outcomes.values()} == {"unchecked"}
     loader.check_answers()
     found = {job: broken.check for job, each in outcomes.items() if (broken := judge(each, set()))}
     assert found == {"c0j0": "wrong-answer"}

@@ -1,0 +1,41 @@
+"""Which kinds of job each of the three clients draws from, for each kind of work."""
+
+from __future__ import annotations
+
+from faults import behaviour, jobs, saved, tables
+from faults.jobs import Kind
+
+HEAVY: list[Kind] = [jobs.nightly, jobs.nightly, jobs.nightly, jobs.storm]
+LIGHT: list[Kind] = [
+    *(jobs.chain, jobs.objects, jobs.held_objects, jobs.futures, jobs.scattered),
+    *(jobs.fit, jobs.fit, jobs.seen_fit),
+]
+HABITS: list[Kind] = [
+    *(saved.publish, saved.read_published) * 3,
+    *(saved.persisted, saved.use_original, saved.use_original),
+    *(behaviour.stateful, behaviour.hot_object, behaviour.growing, behaviour.uploaded),
+    *(behaviour.written, behaviour.abandoned, behaviour.fired, behaviour.cancelled),
+]
+_MOVES: list[Kind] = [tables.join, tables.shuffle, tables.group_by, tables.rechunk]
+NEED_FOLDER = (behaviour.written, behaviour.fired)  # one that clients and workers share
+
+MIXES: dict[str, list[list[Kind]]] = {
+    "graphs": [HEAVY, LIGHT * 3 + HABITS, HABITS],
+    "oversized": [LIGHT, LIGHT, HABITS],
+    "tables": [
+        [*_MOVES, tables.join, tables.sort, tables.sort, jobs.nightly],
+        [*_MOVES, tables.bag_groups, tables.bag_groups, jobs.storm],
+        LIGHT + HABITS,
+    ],
+    "large": [
+        [jobs.large_results],
+        [jobs.large_copies],
+        [jobs.crowd, jobs.crowd, jobs.collection, jobs.fit],
+    ],
+    "wide": [
+        [jobs.wide_nightly],
+        [behaviour.large_hot_object, tables.join, tables.rechunk],
+        LIGHT + HABITS,
+    ],
+}
+KINDS = {kind.__name__: kind for mix in MIXES.values() for kinds in mix for kind in kinds}
