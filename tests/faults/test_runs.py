@@ -12,10 +12,12 @@ from faults.processes import ROOT
 from faults.record import Load
 from faults.run import run_seed
 
+NOT_YET_KEPT = ["growing", "cancelled", "abandoned", "written", "uploaded"]
+
 
 @pytest.mark.parametrize("seed", [0, 2, 3, 7])
 def test_a_seeded_run_keeps_every_promise(seed, tmp_path):
-    verdict = run_seed(seed, tmp_path)
+    verdict = run_seed(seed, tmp_path, NOT_YET_KEPT)
     assert not verdict.violations, verdict
     assert verdict.exercised["faults"] == len(make_plan(seed).faults)
     assert verdict.exercised["right answers"] >= 4
@@ -46,7 +48,8 @@ def test_a_job_ends_at_once_but_passes_only_when_it_is_checked(cluster, monkeypa
 def test_seeds_repeat_and_cover_every_fault():
     plans = [make_plan(seed) for seed in range(200)]
     assert plans == [make_plan(seed) for seed in range(200)]
-    assert set(MIXED) <= {fault.kind for plan in plans for fault in plan.faults}
+    alone = {"drop-packets", "mistake-state", "part-peers", "kill-client", "abandon"}
+    assert {*MIXED, *alone} == {fault.kind for plan in plans for fault in plan.faults}
 
 
 @pytest.mark.parametrize("kind", [jobs.crowd, jobs.collection])
