@@ -9,7 +9,8 @@ from slackwater.config.limits import GIB, MIB
 
 SCHEDULER = "scheduler"
 CLIENTS = ("c0", "c1", "c2")
-FAULT_SECONDS = 6.0  # in which faults begin
+# The seconds in which faults begin, for each kind of work: enough for several of its jobs.
+FAULT_SECONDS = {"graphs": 6, "oversized": 6, "large": 6, "tables": 15, "wide": 30}
 MOST_TASK_KILLS = 2  # a third crash of one task may be blamed on it
 FIRST_LARGE_SEED = 1_000_000  # from here on, nodes, results and graphs are large
 FIRST_WIDE_SEED = 2_000_000  # from here on, workers have 8 to 32 slots, and parts are 128 MiB
@@ -112,7 +113,7 @@ def make_plan(seed: int) -> Plan:
     profile = PROFILES.get(seed % PROFILE_PERIOD, "mixed")
     work = _work(seed, profile)
     nodes = _nodes(random, profile, work)
-    faults = [_fault(random, kind, nodes) for kind in _kinds(random, profile)]
+    faults = [_fault(random, kind, nodes, work) for kind in _kinds(random, profile)]
     if profile == "handover":  # the worker is told to stop while there is no scheduler
         faults[1] = replace(faults[1], at=faults[0].at + faults[0].seconds / 2)
     if profile == "damaged-copy":  # then the holder of the good copies leaves
@@ -173,7 +174,7 @@ def _large_node(random: Random, index: int, work: str) -> NodePlan:
     return NodePlan(name, host, 2 * GIB + slots * 64 * MIB, slots)
 
 
-def _fault(random: Random, kind: str, nodes: list[NodePlan]) -> Fault:
+def _fault(random: Random, kind: str, nodes: list[NodePlan], work: str) -> Fault:
     victim, manner = random.choice(nodes).name, random.choice(_MANNERS.get(kind, ("",)))
     seconds = random.uniform(0.05, 1.5)
     if kind in _OF_SCHEDULER:
@@ -187,4 +188,4 @@ def _fault(random: Random, kind: str, nodes: list[NodePlan]) -> Fault:
         seconds = random.uniform(30, 40)
         if manner != "port":
             victim = random.choice((victim, victim, SCHEDULER, CLIENTS[0]))
-    return Fault(random.uniform(0.3, FAULT_SECONDS), kind, victim, manner, seconds)
+    return Fault(random.uniform(0.3, FAULT_SECONDS[work]), kind, victim, manner, seconds)

@@ -151,7 +151,8 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
     await asyncio.wait_for(working.wait(), HANG_SECONDS)
     record.began, injector = time.monotonic(), Injector(cluster)
     with injector.lasting:
-        await asyncio.gather(asyncio.sleep(FAULT_SECONDS), *map(injector.inject, plan.faults))
+        window = asyncio.sleep(FAULT_SECONDS[plan.work])
+        await asyncio.gather(window, *map(injector.inject, plan.faults))
         assert clients.child.stdin
         clients.child.stdin.close()
         # A run that is merely slow has not hung, and computing the references takes a while too.
