@@ -13,6 +13,7 @@ class Input(Record):
     checksum: int
     hot: bool = False
     data: bytes | None = None
+    single: bool = False  # one of a kind, and held by a client: likely to be used again
 
 
 class Run(Message):
@@ -30,6 +31,7 @@ class Run(Message):
     bulk: int = 0  # the memory that this message takes to handle, if that must be reserved
     outline: bool = False  # payload and inputs are left out, until the worker sends Describe
     files: int = 0  # the newest uploaded file's version when it was submitted
+    sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
 
 
 class Recall(Message):

@@ -114,6 +114,9 @@ class Slots:
     def everyone(self) -> list[Slot]:
         return self.all + self.parents if self.parents else self.all
 
+    def at(self, index: int) -> Slot:
+        return self.all[index]
+
     def idle_for(self, job: Job) -> Slot | None:
         """A process that can start this task now. Without one, later tasks may still go."""
         return self.idle()
