@@ -18,6 +18,7 @@ from simulator.world import Host, Pace, World
 from slackwater.config.settings import SchedulerSettings, WorkerSettings
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler import records
+from slackwater.core.worker import events
 from slackwater.core.worker.effects import Copy
 from slackwater.policy import Drop, Policy, Suggestion, View
 from slackwater.protocol import workers as link
@@ -68,7 +69,8 @@ class MeasuredWorker(Worker):
             costs.waiting_for_input += for_input * elapsed
         if now - self._ticked > CALM_TICK_SECONDS and not machine.health.paused:
             self._ticked = now
-            super().perform(machine.tick, ())  # whole, as it may end the process that now speaks
+            # A whole step of its own, as it may end the process that now speaks.
+            super().perform(self.report, (events.Tick(),))
         super().perform(action, arguments)
         self._slots_by_state = self._classify_slots()
         if not self._timed and (machine.admission.blocked or machine.health.paused):
@@ -98,7 +100,7 @@ class MeasuredWorker(Worker):
 
     def _tick(self) -> None:
         self._timed, self._ticked = False, self.clock.now
-        self.machine.tick()
+        self.report(events.Tick())
 
     def _written(self, copy: Copy, offset: int, disk: int, content: Content) -> None:
         self._costs.spilled += copy.size

@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from simulator.world import Host, World
 
 
-@dataclass(slots=True, eq=False)
+@dataclass(slots=True, eq=False, repr=False)
 class Transfer:
     """`done` is called once, in the receiver, with whether the right bytes arrived."""
 
@@ -24,6 +24,9 @@ class Transfer:
     checksum: int
     done: Callable[[bool], None]
     over: bool = False
+
+    def __repr__(self) -> str:
+        return f"<transfer of key {self.key} to {self.receiver.name}>"
 
     def start(self, address: str) -> None:
         world = self.world

@@ -6,6 +6,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import msgspec
+from msgspec.structs import replace
 
 from simulator.clock import Action, Violation
 from simulator.peer import Peer
@@ -16,7 +17,7 @@ from simulator.transfers import Transfer
 from simulator.work import checksum_of, key_of
 from slackwater.config.limits import MIB, STALL_SECONDS
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker import effects
+from slackwater.core.worker import effects, events, slot_effects
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.protocol import workers as link
@@ -27,6 +28,7 @@ if TYPE_CHECKING:
 
 PROCESS_BYTES = 15 * MIB
 OVERHEAD = PROCESS_BYTES + MIB  # far less slack than a real worker has, so that errors show
+HASH_RATE = 10e9
 WOBBLE = 2 * MIB  # by which its measure of that varies
 
 
@@ -37,7 +39,7 @@ class Worker(Peer):
         super().__init__(world, settings.name, host)
         self.settings = settings
         self.address = f"{settings.host}:{settings.port}"
-        self.machine = WorkerMachine(settings, OVERHEAD)
+        self.machine = WorkerMachine(settings, OVERHEAD, 2 * world.pace.heartbeat)
         self.watch = WorkerWatch(self, PROCESS_BYTES)
         self.arena = Space(self.watch.disturbed)
         self.spill_file = Space(self.watch.disturbed)
@@ -48,55 +50,71 @@ class Worker(Peer):
         self._process = world.random.getrandbits(62)
         self.after(0.0, self._tick)
 
+    def report(self, event: events.Event) -> None:
+        self.machine.handle(event, self.clock.now)
+
     def perform(self, action: Action, arguments: tuple[Any, ...]) -> None:
-        machine = self.machine
-        machine.store.now = self.clock.now
         action(*arguments)
-        machine.advance()
-        for effect in machine.effects:
+        ready = self.machine.ready(self.clock.now)
+        if ready.greeting is not None:
+            self._send_greeting(list(ready.greeting))
+        for effect in ready.effects:
             self._carry_out(effect)
-        machine.effects.clear()
-        if machine.outbox:
-            self.watch.said(machine.outbox)
+        if ready.messages:
+            self.watch.said(ready.messages)
             if self.socket is not None:
-                self.socket.send(machine.outbox)
-            machine.outbox.clear()
+                self.socket.send(ready.messages)
         self.watch.check()
         if self.retired:
             self.world.retired(self)
 
     def greet(self) -> None:
-        hello = self.machine.register(self.address, self._process, {}, [])
-        self.machine.outbox.append(hello)
+        self.report(events.Connected(self.address, self._process, {}))
 
     def heartbeat(self) -> None:
-        self.machine.measured(OVERHEAD + self.world.random.randrange(WOBBLE))
-        self.machine.outbox.append(self.machine.measure())
+        self.report(events.Measured(OVERHEAD + self.world.random.randrange(WOBBLE)))
+        self.report(events.Heartbeat())
 
     def disconnected(self) -> None:
-        self.machine.disconnected()
-        self.retired |= self.machine.health.draining
+        self.report(events.Disconnected())
 
     def drain(self) -> None:
-        self.retired |= self.socket is None
-        self.machine.drain()
-        self.after(self.settings.drain_timeout, self._carry_out, effects.Exit())
+        self.report(events.Terminated())
 
     def receive(self, messages: list[link.ToWorker]) -> None:
         for message in messages:
             self.watch.hears(message)
-            self.machine.handle(message)
+            self.report(message)
 
     def slot_said(self, index: int, message: FromSlot) -> None:
         if (trace := self.world.network.trace) is not None:
             trace(f"{self.name} slot {index} says {message!r}")
-        self.machine.slot_said(index, message)
+        self.report(events.SlotSaid(index, message))
 
     def serve(self, transfer: Transfer) -> None:
         if self.blocked:
             self.after(STALL_SECONDS, transfer.sent, self, False)
-            return
-        copy = self.machine.store.lend(transfer.key, transfer.checksum)
+        else:
+            self.report(events.Requested(transfer, transfer.key, transfer.checksum))
+
+    def complete(self, space: Space, offset: int, content: Content, checksum: int) -> None:
+        if space.contents.get(offset) is not content:
+            raise Violation(f"{self.name} reused space while key {content.key} was written to it")
+        content.checksum = checksum
+
+    def _tick(self) -> None:
+        self.after(self.world.pace.worker_tick, self._tick)
+        self.report(events.Tick())
+
+    def _send_greeting(self, pages: list[link.Inventory | link.Register]) -> None:
+        *earlier, hello = pages
+        assert self.socket is not None and isinstance(hello, link.Register)
+        held = [each for page in earlier if isinstance(page, link.Inventory) for each in page.held]
+        self.watch.said([replace(hello, inventory=held + hello.inventory)])
+        for page in pages:
+            self.socket.send([page])
+
+    def _send(self, transfer: Transfer, copy: Copy | None) -> None:
         if copy is None:
             transfer.sent(self, False)
             return
@@ -106,22 +124,22 @@ class Worker(Peer):
         place = (self.arena, copy.offset) if copy.ready else (self.spill_file, copy.disk)
         self.after(seconds, self._served, transfer, copy, *place)
 
-    def complete(self, space: Space, offset: int, content: Content, checksum: int) -> None:
-        if space.contents.get(offset) is not content:
-            raise Violation(f"{self.name} reused space while key {content.key} was written to it")
-        content.checksum = checksum
+    def _checked(self, copy: Copy, offset: int, disk: int) -> None:
+        in_memory = offset < 0 or self._read(self.arena, offset, copy)
+        on_disk = disk < 0 or self._read(self.spill_file, disk, copy)
+        self.report(events.Checked(copy, in_memory, on_disk))
 
-    def _tick(self) -> None:
-        self.after(self.world.pace.worker_tick, self._tick)
-        self.machine.tick()
+    def _measured(self, disk: float = 0.0, network: float = 0.0) -> None:
+        health = self.machine.health
+        self.report(events.Rates(disk or health.disk_rate, network or health.network_rate, 1 << 50))
 
     def _carry_out(self, effect: effects.Effect) -> None:
         if (trace := self.world.network.trace) is not None:
             trace(f"{self.name} does {effect!r}")
         match effect:
-            case effects.Tell(index, message):
+            case slot_effects.Tell(index, message):
                 self.after(MESSAGE_SECONDS, self.slots[index].resume, message)
-            case effects.Respawn(index):
+            case slot_effects.Respawn(index):
                 self.slots[index] = Slot(self, index, self.slots.get(index))
             case effects.Punch(offset, size, on_disk):
                 (self.spill_file if on_disk else self.arena).punch(offset, size)
@@ -139,6 +157,11 @@ class Worker(Peer):
                 content = self.arena.write(copy.offset, Content(copy.key, 0, copy.size))
                 done = partial(self._fetched, copy, copy.offset, address, content)
                 Transfer(self.world, self, self.host, copy.key, copy.checksum, done).start(address)
+            case effects.Send(Transfer() as transfer, lent):
+                self._send(transfer, lent)
+            case effects.Check(copy, offset, disk):
+                seconds = self.host.disk.carry(copy.size) if disk >= 0 else copy.size / HASH_RATE
+                self.after(seconds, self._checked, copy, offset, disk)
             case effects.Exit():
                 self.retired = True
         self.watch.check_memory()
@@ -154,28 +177,26 @@ class Worker(Peer):
     def _written(self, copy: Copy, offset: int, disk: int, content: Content) -> None:
         self._read(self.arena, offset, copy)
         self.complete(self.spill_file, disk, content, 0 if self.disk_full else copy.checksum)
-        self.machine.health.disk_rate = self.host.disk.rate / max(self.host.disk.slowdowns)
-        self.machine.store.written(copy, "No space left on device" if self.disk_full else "")
+        self._measured(disk=self.host.disk.rate / max(self.host.disk.slowdowns))
+        self.report(events.Written(copy, effects.DISK_FULL if self.disk_full else ""))
 
     def _loaded(self, copy: Copy, offset: int, disk: int, content: Content) -> None:
         intact = self._read(self.spill_file, disk, copy)
         self.complete(self.arena, offset, content, copy.checksum if intact else 0)
-        self.machine.store.loaded(copy, intact)
+        self.report(events.Loaded(copy, intact))
 
     def _fetched(
         self, copy: Copy, offset: int, address: str, content: Content, intact: bool
     ) -> None:
         self.complete(self.arena, offset, content, copy.checksum if intact else 0)
         if intact:
-            self.machine.health.network_rate = self.host.inward.rate
-        self.machine.store.fetched(copy, address, intact)
+            self._measured(network=self.host.inward.rate)
+        self.report(events.Received(copy, address, intact))
 
     def _served(self, transfer: Transfer, copy: Copy, space: Space, offset: int) -> None:
         if copy.data is not None:
             intact = checksum_of(copy.data) == transfer.checksum
         else:
             intact = self._read(space, offset, copy)
-        if not intact:
-            self.machine.store.damaged(copy)
-        self.machine.store.returned(copy)
+        self.report(events.Sent(copy, damaged=not intact))
         transfer.sent(self, intact)

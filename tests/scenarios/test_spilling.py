@@ -43,22 +43,36 @@ def test_small_results_that_outrun_the_disk_tenfold_stay_under_the_cap():
     assert worker.watch.peak <= 256 * MIB < worker.machine.store.spilled < 500 * MIB
 
 
-def test_spilling_2_gb_at_20_mb_a_second_slows_tasks_without_a_pause():
+def count_stalls(stage):
+    stalls, hand_back = [], stage.workers["w0"].machine._hand_back
+
+    def counting(keep=0):
+        stalls.append(stage.clock.now)
+        hand_back(keep)
+
+    stage.workers["w0"].machine._hand_back = counting
+    return stalls
+
+
+def test_spilling_2_gb_at_20_mb_a_second_goes_at_the_pace_of_the_disk():
     """dask/distributed#4424"""
     stage = Stage(2, disk_rate=20e6)
+    stalls = count_stalls(stage)
 
     def program(client):
         tasks = [client.task("part", size=8 * MIB, options=on("w0")) for _ in range(300)]
         yield from workloads.persist(client, tasks)
+        assert stage.clock.now < 1.02 * stage.totals.bytes_spilled / 20e6
 
     stage.play(program)
     assert stage.totals.bytes_spilled > 2 * GB
-    assert stage.totals.workers_lost == stage.totals.paused_seconds == 0
+    assert stage.totals.workers_lost == 0 and not stalls
 
 
 @pytest.mark.parametrize("stalls", [False, True])
-def test_a_disk_pauses_its_worker_by_stalling_and_not_by_being_slow(stalls):
+def test_a_worker_hands_back_its_queue_if_its_disk_stalls_but_not_if_it_is_slow(stalls):
     stage = Stage(1, disk_rate=2.5 * MIB)  # a write takes 3.2 s
+    handed_back = count_stalls(stage)
     if stalls:
         stage.after(20.0, stage.cause.slow_disk, "w0", 10.0, 10.0)
 
@@ -67,7 +81,8 @@ def test_a_disk_pauses_its_worker_by_stalling_and_not_by_being_slow(stalls):
         yield from workloads.persist(client, tasks)
 
     stage.play(program)
-    assert (stage.totals.paused_seconds > 0) == stalls
+    assert stage.totals.paused_seconds > 0
+    assert bool(handed_back) == stalls
 
 
 def test_writing_ahead_frees_memory_for_a_waiting_task_though_an_older_result_should_go_first():

@@ -186,7 +186,7 @@ def test_an_outline_that_is_no_longer_assigned_does_not_block_its_worker():
     def after_a_late_return(key, size):
         """As when a task was given back just as it was stopped and sent again."""
         machine.store.reserve_heap = reserve_heap
-        machine.outbox.append(Returned([key]))
+        machine._outbox.append(Returned([key]))
         reserve_heap(key, size)
 
     machine.store.reserve_heap = after_a_late_return

@@ -8,10 +8,18 @@ from __future__ import annotations
 
 from msgspec import field
 
-from slackwater.protocol.base import Failure, Message, Output, Ping, Record, Rejected
+from slackwater.protocol.base import Message, Ping, Record, Rejected
 from slackwater.protocol.stamps import Stamps
-
-Made = tuple[int, int, int]  # a result's key, checksum and basis
+from slackwater.protocol.tasks import Describe as Describe
+from slackwater.protocol.tasks import Done as Done
+from slackwater.protocol.tasks import Erred as Erred
+from slackwater.protocol.tasks import File as File
+from slackwater.protocol.tasks import FromTasks, ToTasks
+from slackwater.protocol.tasks import Input as Input
+from slackwater.protocol.tasks import Made as Made
+from slackwater.protocol.tasks import Recall as Recall
+from slackwater.protocol.tasks import Returned as Returned
+from slackwater.protocol.tasks import Run as Run
 
 
 class Held(Record):
@@ -74,35 +82,7 @@ class Health(Message):
     stalled: bool = False  # the pause has lasted, so it has handed back its queue
     slot_time: SlotTime = field(default_factory=SlotTime)
     unclaimed: int = 0  # bytes kept in case the scheduler has the wrong state folder
-
-
-class Done(Message):
-    key: int
-    copy: int
-    size: int
-    checksum: int
-    basis: int
-    seconds: float
-    data: bytes | None = None  # the result itself, if it is tiny
-    scratch: int = 0  # the grant that it took, if the first was too small
-    writes_inputs: bool = False
-
-
-class Erred(Message):
-    key: int
-    failure: Failure
-
-
-class Returned(Message):
-    """Tasks that this worker gives back, unfinished and blameless."""
-
-    keys: list[int]
-
-
-class Describe(Message):
-    """Asks for the whole of a Run that came in outline, now that there is room for it."""
-
-    key: int
+    disk_room: int = 1 << 50  # bytes that its disk would still take
 
 
 class Locate(Message):
@@ -161,37 +141,6 @@ class WorkerWelcome(Message):
     strangers: list[int] = []  # those of Register.met whose work this state folder may lack
 
 
-class Input(Record):
-    key: int
-    size: int
-    checksum: int
-    hot: bool = False
-    data: bytes | None = None
-
-
-class Run(Message):
-    key: int
-    priority: int  # higher starts first, and then the lower key
-    payload: bytes
-    inputs: list[Input]
-    steps: int
-    size_hint: int  # what similar tasks returned, or 0
-    scratch: int  # what similar tasks needed, or 0
-    writes_inputs: bool
-    next_use: int  # the last task known to want the result, or 0, as a hint for eviction
-    urgent: bool = False
-    overflow: float = 0.0  # the share of results like this one that are not going to fit in memory
-    bulk: int = 0  # the memory that this message takes to handle, if that must be reserved
-    outline: bool = False  # payload and inputs are left out, until the worker sends Describe
-
-
-class Recall(Message):
-    """Give these tasks back if they have not started. With `stop`, end them even if they have."""
-
-    keys: list[int]
-    stop: bool = False
-
-
 class Source(Message):
     key: int
     address: str | None  # "" is the scheduler; None means that the key is gone for now
@@ -224,18 +173,11 @@ class Keep(Message):
     key: int
 
 
-class File(Message):
-    name: str
-    content: bytes
-
-
 class Stop(Message):
     """The worker is drained, and exits."""
 
 
-FromWorker = (Register | Health | Done | Erred | Returned | Locate | Fetched | Declined) | (
-    Offer | Vouched | Spilled | Damaged | Describe | Output | Inventory
-)
-ToWorker = (WorkerWelcome | Rejected | Run | Recall | Source | Acquire | Vouch | Free) | (
-    Keep | File | Stop | Ping | Stamps
-)
+FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged
+ToStore = Source | Acquire | Vouch | Free | Keep
+FromWorker = Inventory | Register | Health | FromStore | FromTasks
+ToWorker = WorkerWelcome | Rejected | Stamps | Stop | Ping | ToStore | ToTasks

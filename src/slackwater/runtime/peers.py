@@ -10,12 +10,13 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import cast
 
 from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import MIB, PAGE
-from slackwater.core.worker.effects import Copy
-from slackwater.core.worker.store import Store
+from slackwater.core.worker.effects import Copy, Send
+from slackwater.core.worker.events import Event, Received, Requested, Sent
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool, Purpose
@@ -48,19 +49,20 @@ def _send_briefly(link: socket.socket, view: memoryview) -> int:
 class Peers:
     def __init__(
         self,
-        store: Store,
         arena: Arena,
         spill: SpillFile,
         scheduler: str,
         token: str,
-        changed: Callable[[], None],
+        report: Callable[[Event], None],
+        step: Callable[[], None],
     ) -> None:
+        """`report` tells the machine of an event, and `step` has it act on those so far."""
         self._rates = {False: Rate(), True: Rate()}  # by whether the link leaves the machine
-        self._store = store
         self._arena = arena
         self._spill = spill
         self._scheduler = scheduler
-        self._changed = changed
+        self._report = report
+        self._step = step
         self._pool = Pool(token, IDLE_LINKS)
         self._senders = ThreadPoolExecutor(SENDERS, "sender")
         self._turns = asyncio.Semaphore(PEERS_AT_ONCE)
@@ -79,17 +81,27 @@ class Peers:
     async def serve(self, channel: Channel, purpose: Purpose) -> None:
         while purpose is Purpose.DATA:
             for key, checksum in (await channel.receive(_GET, REQUEST_BYTES)).wanted:
-                if (copy := self._store.lend(key, checksum)) is None:
+                if (copy := await self._borrow(key, checksum)) is None:
                     channel.send(Blob(ABSENT))
                     continue
+                damaged = False
                 try:
                     await self._send(channel, copy)
                 except Damaged:
-                    self._store.damaged(copy)
+                    damaged = True
                     raise
                 finally:
-                    self._store.returned(copy)
-                    self._changed()
+                    self._report(Sent(copy, damaged))
+                    self._step()
+
+    def lent(self, send: Send) -> None:
+        cast("asyncio.Future[Copy | None]", send.ticket).set_result(send.copy)
+
+    async def _borrow(self, key: int, checksum: int) -> Copy | None:
+        ticket: asyncio.Future[Copy | None] = asyncio.Future()
+        self._report(Requested(ticket, key, checksum))
+        self._step()
+        return await ticket
 
     async def _send(self, channel: Channel, copy: Copy) -> None:
         if not copy.ready:
@@ -124,8 +136,8 @@ class Peers:
                 # The peer may have closed a pooled link as idle just as it was used.
                 fresh = reused and isinstance(error, ConnectionError)
                 while queue and not fresh:
-                    self._store.fetched(queue.popleft(), address, intact=False)
-                self._changed()
+                    self._report(Received(queue.popleft(), address, intact=False))
+                self._step()
         del self._queues[address]
 
     async def _fetch_some(self, channel: Channel, address: str, queue: deque[Copy]) -> None:
@@ -142,6 +154,6 @@ class Peers:
             intact = await receive_result(channel, view, copy.checksum)
             if intact:
                 self._rates[channel.encrypted].add(copy.size, time.monotonic() - began)
-            self._store.fetched(queue.popleft(), address, intact)
+            self._report(Received(queue.popleft(), address, intact))
             if copy is batch[-1] or size > EAGER_BYTES:
-                self._changed()
+                self._step()

@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
@@ -21,7 +22,7 @@ from pathlib import Path
 import xxhash
 
 from slackwater.config.limits import KIB, MIB, PAGE
-from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.effects import DISK_FULL, Check, Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.deploy.machine import is_in_memory
 from slackwater.protocol.base import as_checksum
@@ -86,6 +87,9 @@ class SpillFile:
         # One writer a worker bounds the writers to a disk, and keeps punches in order with writes.
         self._writer = ThreadPoolExecutor(1, "spill-writer")
         self._readers = ThreadPoolExecutor(2, "spill-reader")
+        # Checks have threads of their own, and one in memory never waits for the disk.
+        self._checkers = [ThreadPoolExecutor(1, "checker") for _ in range(2)]
+        self._check_buffer = memoryview(mmap.mmap(-1, BOUNCE_BYTES, mmap.MAP_PRIVATE))
         self._bounces: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
         for _ in range(BOUNCE_BUFFERS):
             self._bounces.put_nowait(memoryview(mmap.mmap(-1, BOUNCE_BYTES, mmap.MAP_PRIVATE)))
@@ -99,6 +103,15 @@ class SpillFile:
     def read(self, copies: list[Copy]) -> Future[list[bool]]:
         """Takes one of `batches`. Gives whether each copy is intact."""
         return self._readers.submit(lambda: list(map(self._read, copies)))
+
+    def check(self, check: Check) -> Future[tuple[bool, bool]]:
+        """Gives whether the bytes in memory, and those on disk, are intact."""
+        return self._checkers[check.disk >= 0].submit(self._check, check)
+
+    @property
+    def free_space(self) -> int:
+        space = os.fstatvfs(self.descriptor)
+        return space.f_bavail * space.f_frsize
 
     def punch(self, offset: int, size: int) -> Future[int]:
         return self._writer.submit(self._fallocate, self.descriptor, _PUNCH_HOLE, offset, size)
@@ -140,9 +153,11 @@ class SpillFile:
                 piece = self._arena.view(offset + done, min(size - done, PIECE_BYTES))
                 written = os.pwrite(self.descriptor, piece, position + done)
                 if written < PAGE:
-                    return "the spill disk is full"
+                    return DISK_FULL
                 done += written & -PAGE
         except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                return DISK_FULL
             return f"the spill disk failed: {error.strerror}"
         self.rate.add(size, time.monotonic() - began)
         return ""
@@ -157,6 +172,21 @@ class SpillFile:
         except Damaged:
             return False
         return as_checksum(digest.intdigest()) == copy.checksum
+
+    def _check(self, check: Check) -> tuple[bool, bool]:
+        copy, in_memory, digest = check.copy, True, xxhash.xxh3_64()
+        if check.offset >= 0:
+            view = self._arena.view(check.offset, copy.size)
+            in_memory = as_checksum(xxhash.xxh3_64(view).intdigest()) == copy.checksum
+        if check.disk < 0:
+            return in_memory, True
+        try:
+            for start in range(0, copy.size, BOUNCE_BYTES):
+                size = min(BOUNCE_BYTES, copy.size - start)
+                digest.update(self._read_piece(self._check_buffer, check.disk + start, size))
+        except Damaged:
+            return in_memory, False
+        return in_memory, as_checksum(digest.intdigest()) == copy.checksum
 
     def _read_piece(self, target: memoryview, position: int, size: int) -> memoryview:
         try:

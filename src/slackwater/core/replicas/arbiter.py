@@ -1,7 +1,7 @@
 """Checks every suggested copy and drop against the promises, and carries out those that pass.
 
-A count of holders is never trusted. A drop commits only when another holder has answered,
-after the drop was proposed, that it has the result, and is still live and on record.
+A count of holders is never trusted. A drop commits only when another holder has checked its
+own copy's bytes, after the drop was proposed, and is still live and on record.
 """
 
 from __future__ import annotations
@@ -12,12 +12,14 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import count, islice
 
+from slackwater.config.limits import MIB
 from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler.cluster import Cluster
 from slackwater.core.scheduler.records import DONE, Task, Worker
 from slackwater.protocol.workers import Acquire, Keep, Vouch, Vouched
 
-VOUCH_SECONDS = 1.0
+VOUCH_SECONDS = 1.0  # for an answer, beyond the time to read the bytes
+SLOWEST_CHECK = 2 * MIB  # a second; below any working disk, since a timeout only wastes the reading
 MOST_ASKED = 256  # copies on their way to one worker
 DECLINE_SECONDS = 0.5  # a worker that declined is left alone for this long
 REMEMBERED_DROPS = 256
@@ -29,7 +31,17 @@ class _Drop:
     task: Task
     worker: Worker
     copy: int
+    size: int
     reason: str
+
+
+@dataclass(slots=True)
+class _Round:
+    """One Vouch, and the drops that still wait for its answers, by key."""
+
+    voucher: Worker
+    deadline: float
+    drops: dict[int, list[_Drop]]
 
 
 def _is_alone_on_second_machine(task: Task, worker: Worker) -> bool:
@@ -44,8 +56,9 @@ class Arbiter:
         self.coming: dict[int, dict[Worker, Worker | None]] = {}  # targets, and whom they relieve
         self.dropping: dict[int, set[Worker]] = {}
         self._gathering: Counter[int] = Counter()
-        self._unasked: dict[Worker, list[_Drop]] = {}
-        self._rounds: dict[int, tuple[Worker, float, list[_Drop]]] = {}
+        self._unasked: dict[Worker, dict[int, list[_Drop]]] = {}
+        self._rounds: dict[int, _Round] = {}
+        self._unchecked: Counter[Worker] = Counter()  # bytes that each voucher has yet to read
         self._round_numbers = count(1)
 
     def add(
@@ -100,11 +113,16 @@ class Arbiter:
             return False
         staying = (w for w in holders if not (w.retiring or w.shunned))
         others = (w for w in staying if w is not worker and w not in dropping)
-        voucher = max(islice(others, SAMPLE), key=lambda other: other.heard, default=None)
+        voucher = max(
+            islice(others, SAMPLE),
+            key=lambda other: (task.key not in other.on_disk, other.heard),
+            default=None,
+        )
         if voucher is None:
             return False
         self.dropping.setdefault(task.key, dropping).add(worker)
-        self._unasked.setdefault(voucher, []).append(_Drop(task, worker, holders[worker], reason))
+        drop = _Drop(task, worker, holders[worker], task.size, reason)
+        self._unasked.setdefault(voucher, {}).setdefault(task.key, []).append(drop)
         return True
 
     @contextmanager
@@ -125,26 +143,21 @@ class Arbiter:
         """Asks each voucher once, about all its keys."""
         for voucher, drops in self._unasked.items():
             number = next(self._round_numbers)
-            self._rounds[number] = voucher, self._cluster.now + VOUCH_SECONDS, drops
-            self._cluster.tell(voucher, Vouch(number, [drop.task.key for drop in drops]))
+            self._unchecked[voucher] += sum(each[0].size for each in drops.values())
+            allowed = VOUCH_SECONDS + voucher.alive * self._unchecked[voucher] / SLOWEST_CHECK
+            self._rounds[number] = _Round(voucher, self._cluster.now + allowed, drops)
+            self._cluster.tell(voucher, Vouch(number, list(drops)))
         self._unasked.clear()
 
     def vouched(self, voucher: Worker, answer: Vouched) -> None:
-        if answer.round not in self._rounds or self._rounds[answer.round][0] is not voucher:
+        asked = self._rounds.get(answer.round)
+        if asked is None or asked.voucher is not voucher:
             return
-        confirmed = dict(answer.copies)
-        for drop in self._rounds.pop(answer.round)[2]:
-            task, worker = drop.task, drop.worker
-            holders = task.holders or {}
-            self._close(drop)
-            if holders.get(worker) != drop.copy:
-                continue
-            vouches = voucher in holders and holders[voucher] == confirmed.get(task.key)
-            if vouches and self._spare_copies(task, worker) >= 0:
-                self.commit(task, worker, f"{drop.reason}; {voucher.name} vouched for its copy")
-            elif voucher in holders or not self.drop(task, worker, drop.reason):
-                # A voucher that has dropped its own copy meanwhile is replaced by another.
-                self.keep(task, worker, f"{voucher.name} could not vouch for its copy")
+        for key, copy in [*answer.copies, *((key, None) for key in answer.refused)]:
+            for drop in self._take(answer.round, key):
+                self._settle(drop, voucher, copy)
+        if not asked.drops:
+            del self._rounds[answer.round]
 
     def commit(self, task: Task, worker: Worker, reason: str) -> None:
         self._cluster.strike(task, worker)
@@ -157,16 +170,45 @@ class Arbiter:
 
     def tick(self) -> None:
         now = self._cluster.now
-        for number in [number for number, each in self._rounds.items() if each[1] <= now]:
-            voucher, _, drops = self._rounds.pop(number)
-            for drop in drops:
-                self._close(drop)
-                self._cluster.totals.drops_unconfirmed += 1
-                self.keep(drop.task, drop.worker, f"{voucher.name} did not answer in time")
+        for number in [number for number, each in self._rounds.items() if each.deadline <= now]:
+            self._give_up(number, f"{self._rounds[number].voucher.name} did not answer in time")
 
     def left(self, worker: Worker) -> None:
         for key in list(worker.asked):
             self.answered(worker, key)
+        for number in [number for number, each in self._rounds.items() if each.voucher is worker]:
+            self._give_up(number, f"{worker.name} left before it could vouch")
+
+    def _settle(self, drop: _Drop, voucher: Worker, confirmed: int | None) -> None:
+        """`confirmed` is the number of the copy that the voucher found whole, if it found one."""
+        task, worker = drop.task, drop.worker
+        holders = task.holders or {}
+        self._close(drop)
+        if holders.get(worker) != drop.copy:
+            return
+        vouches = voucher in holders and holders[voucher] == confirmed
+        if vouches and self._spare_copies(task, worker) >= 0:
+            self.commit(task, worker, f"{drop.reason}; {voucher.name} vouched for its copy")
+        elif voucher in holders or not self.drop(task, worker, drop.reason):
+            # A voucher that has lost its own copy meanwhile is replaced by another.
+            self.keep(task, worker, f"{voucher.name} could not vouch for its copy")
+
+    def _take(self, number: int, key: int) -> list[_Drop]:
+        asked = self._rounds[number]
+        drops = asked.drops.pop(key, [])
+        if drops:
+            self._unchecked[asked.voucher] -= drops[0].size
+            if self._unchecked[asked.voucher] <= 0:
+                del self._unchecked[asked.voucher]
+        return drops
+
+    def _give_up(self, number: int, reason: str) -> None:
+        for key in list(self._rounds[number].drops):
+            for drop in self._take(number, key):
+                self._close(drop)
+                self._cluster.totals.drops_unconfirmed += 1
+                self.keep(drop.task, drop.worker, reason)
+        del self._rounds[number]
 
     def _spare_copies(self, task: Task, leaving: Worker) -> int:
         """How many copies beyond those required would be left without this one."""

@@ -6,7 +6,11 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from slackwater.protocol.slots import ToSlot
+from slackwater.core.worker.slot_effects import Respawn as Respawn
+from slackwater.core.worker.slot_effects import SlotEffect
+from slackwater.core.worker.slot_effects import Tell as Tell
+
+DISK_FULL = "the spill disk is full"  # the error of a Write that freeing other space would cure
 
 
 class Busy(IntEnum):
@@ -38,17 +42,8 @@ class Copy(Struct, gc=False, eq=False):
     lives: int = 0  # times that eviction will pass it over
     next_use: int = 0
     touched: float = 0.0
-
-
-class Tell(Struct, gc=False):
-    slot: int
-    message: ToSlot
-
-
-class Respawn(Struct, gc=False):
-    """Kill the slot's process tree, if any, and start another. Report Idle when it is up."""
-
-    slot: int
+    disk_damaged: bool = False  # only its bytes in memory are good
+    recorded_by: int = 0  # an earlier scheduler, if the present one may not know of its work
 
 
 class Punch(Struct, gc=False):
@@ -72,31 +67,44 @@ class Fill(Struct, gc=False):
 
 
 class Write(Struct, gc=False):
-    """Arena to spill file. Report with `written`."""
+    """Arena to spill file. Report with Written."""
 
     copy: Copy
 
 
 class Read(Struct, gc=False):
-    """Spill file to arena, checking the checksum. Report with `loaded`."""
+    """Spill file to arena, checking the checksum. Report with Loaded."""
 
     copy: Copy
 
 
+class Check(Struct, gc=False):
+    """Verify the checksum at these places; -1 leaves one out. Report with Checked."""
+
+    copy: Copy
+    offset: int
+    disk: int
+
+
 class Fetch(Struct, gc=False):
-    """Peer to arena, checking the checksum. Report with `fetched`."""
+    """Peer to arena, checking the checksum. Report with Received."""
 
     copy: Copy
     address: str
 
 
-class Install(Struct, gc=False):
-    name: str
-    content: bytes
+class Send(Struct, gc=False):
+    """Answers a peer's request: from memory if the copy is `ready`, or else from disk.
+
+    With a copy, report with Sent. With none, the result is not here.
+    """
+
+    ticket: object
+    copy: Copy | None
 
 
 class Exit(Struct, gc=False):
     """The worker has been retired."""
 
 
-Effect = Tell | Respawn | Punch | Warm | Fill | Write | Read | Fetch | Install | Exit
+Effect = Punch | Warm | Fill | Write | Read | Check | Fetch | Send | Exit | SlotEffect

@@ -1,257 +1,266 @@
-"""The worker's state machine. Its driver reports events, calls `advance`, then drains
-`effects` and `outbox`. It sets `store.now` before each batch of events."""
+"""The worker's state machine. A driver calls `handle` for each event, and then `ready`."""
 
 from __future__ import annotations
 
-from functools import partial
+from collections.abc import Iterator
+from itertools import islice
 
+from msgspec import Struct
 from msgspec.structs import replace
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker.admission import LEAST_GRANT
-from slackwater.core.worker.effects import Busy, Effect, Exit, Install
-from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker import events
+from slackwater.core.worker.acquiring import Acquiring
+from slackwater.core.worker.effects import Effect, Exit, Send
 from slackwater.core.worker.ledger import Ledger
-from slackwater.core.worker.slots import Phase, Slots
-from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
+from slackwater.core.worker.pausing import Pausing
+from slackwater.core.worker.slots import Slots
+from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
-from slackwater.protocol import slots as process
+from slackwater.core.worker.vouching import Vouching
+from slackwater.core.worker.waits import Waits
 from slackwater.protocol import workers as link
-from slackwater.protocol.base import Output
+from slackwater.protocol.base import superseded
+from slackwater.protocol.slots import FromSlot
 from slackwater.protocol.stamps import Stamps
+from slackwater.protocol.tasks import File, ForgetFile, Recall, Run
 
-STUCK_SECONDS = 2.0  # waiting this much longer than its writes should take pauses a full worker
-LONGEST_WAIT = 15.0  # and so does this, whatever they should take
-SHORTEST_PAUSE = 1.0
-QUIET_SECONDS = 3.0
-REST_SECONDS = 10.0  # an idle process then gives its caches back
-ACQUIRE_SECONDS = 10.0
+INVENTORY_PAGE = 8_192  # copies; a page is 300 KiB, and the greeting's only use of memory
+QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
+
+
+class Ready(Struct, gc=False):
+    """What the driver must do, in this order, before it reports another event."""
+
+    greeting: Iterator[link.Inventory | link.Register] | None  # to send, one frame each
+    effects: list[Effect]
+    messages: list[link.FromWorker]  # for the scheduler; dropped if there is no link
+    may_linger: bool  # enough tasks are queued that these messages may wait for more
 
 
 class WorkerMachine:
-    def __init__(self, settings: WorkerSettings, overhead: int) -> None:
+    """Decides everything that a worker does, with no I/O and no clock of its own."""
+
+    def __init__(
+        self, settings: WorkerSettings, overhead: int, heartbeat: float = HEARTBEAT_SECONDS
+    ) -> None:
         self.settings = settings
-        self.effects: list[Effect] = []
-        self.outbox: list[link.FromWorker] = []
-        self.ledger = Ledger(settings.memory_limit, overhead, self.effects)
-        self.store = Store(self.ledger, settings.spill_limit, self.effects, self.outbox)
-        self.slots = Slots(settings.slots, self.ledger, self.store, self.effects)
-        self.health = link.Health()
-        out_of_room = partial(self._pause, out_of_room=True)
-        self._tasks = Tasks(self.store, self.slots, self.health, self.outbox, out_of_room)
-        self.jobs, self.admission = self._tasks.jobs, self._tasks.admission
-        self._wishes: list[tuple[link.Acquire, float]] = []
-        self._stamps = Stamps()
-        self._files: dict[str, int] = {}
-        self._moving_at = 0.0  # when the claimant last had the memory it needed
-        self._spilled_by_then = 0
-        self._paused_at = 0.0
-        self._ticked_at = 0.0
-
-    def register(
-        self, address: str, process_id: int, versions: dict[str, str], superseded: list[int]
-    ) -> link.Register:
-        """Begins an incarnation: the first message of a new connection."""
-        self.store.refuse_incoming()  # a Locate made while disconnected was never heard
-        self.outbox.clear()
-        self.store.connected = True
-        settings = self.settings
-        return link.Register(
-            settings.name or address,
-            address,
-            process_id,
-            settings.slots,
-            settings.memory_limit,
-            versions,
-            superseded,
-            self.store.inventory(),
-            [key for key, job in self.jobs.items() if not job.abandoned],
-            self.measure(),
-            list(reversed(self._tasks.recent)),
-            self._stamps,
+        self._effects: list[Effect] = []
+        self._outbox: list[link.FromWorker] = []
+        effects, outbox = self._effects, self._outbox
+        self.health = health = link.Health()
+        self.ledger = Ledger(settings.memory_limit, overhead, effects)
+        self.store = store = Store(self.ledger, settings.spill_limit, effects, outbox)
+        self.slots = Slots(settings.slots, self.ledger, store, effects)
+        self._pausing = Pausing(
+            settings, store, health, lambda: self.admission.needed, self._pause_changed
         )
+        self._tasks = Tasks(store, self.slots, health, outbox, self._pausing.out_of_room)
+        self.jobs, self.admission = self._tasks.jobs, self._tasks.admission
+        self.admission.reserve_share = 1 - settings.pause_at
+        self._acquiring = Acquiring(store, self._pausing, health, outbox)
+        self._vouching = Vouching(store, effects, outbox)
+        self._waits = Waits(self.slots.all, self.admission, store, health)
+        self._stamps = Stamps()
+        self._schedulers: list[int] = []  # the instances that it has worked for, in order
+        self._recorders: list[int] = []  # those that recorded what it holds, the latest last
+        self._connecting: events.Connected | None = None
+        self._disk_free = 1 << 50
+        self._heartbeat = heartbeat
+        self._reported_at = 0.0
+        self._exit_by = float("inf")
 
-    def disconnected(self) -> None:
-        self.store.connected = False
-        self._hand_back()
-
-    def handle(self, message: link.ToWorker) -> None:
+    def handle(self, event: events.Event, now: float) -> None:
+        """The commonest events come first."""
         store = self.store
-        match message:
-            case link.Run():
-                self._tasks.accept(message)
+        store.now = now
+        match event:
+            case events.SlotSaid():
+                self._tasks.slot_said(event.slot, event.message)
+            case Run() | Recall():
+                self._tasks.handle(event)
             case link.Free():
-                for key, number in message.copies:
+                for key, number in event.copies:
                     store.free(key, number)
             case link.Source():
-                store.source(message.key, message.address)
-                if message.address is None:
-                    self._tasks.input_gone(message.key)
-            case link.Recall():
-                self._tasks.recall(message)
+                store.source(event.key, event.address)
+                if event.address is None:
+                    self._tasks.input_gone(event.key)
+            case events.Received():
+                store.fetched(event.copy, event.address, event.intact)
+            case events.Requested():
+                self._effects.append(Send(event.ticket, store.lend(event.key, event.checksum)))
+            case events.Sent():
+                if event.damaged:
+                    store.damaged_on_disk(event.copy)
+                store.returned(event.copy)
+            case events.Written():
+                store.written(event.copy, event.error)
+            case events.Loaded():
+                store.loaded(event.copy, event.intact)
             case link.Acquire():
-                self._wishes.append((message, store.now + ACQUIRE_SECONDS))
-            case link.Vouch():
-                self.outbox.append(link.Vouched(message.round, store.vouch(message.keys)))
+                self._acquiring.ask(event)
             case link.Keep():
-                store.keep(message.key)
-            case link.File():
-                self._install(message)
+                store.keep(event.key)
+            case link.Vouch():
+                self._vouching.ask(event)
+            case events.Checked():
+                self._vouching.checked(event.copy, event.in_memory, event.on_disk)
+            case _:
+                self._handle_rarer(event)
+
+    def ready(self, now: float) -> Ready:
+        """Decides what follows from the events since the last call."""
+        self.store.now = now
+        self._advance()
+        greeting = None
+        if self._connecting is not None:
+            self.store.refuse_incoming()  # a Locate made while disconnected was never heard
+            self._outbox.clear()
+            self.store.connected = True
+            self.slots.connected()
+            greeting, self._connecting = self._greeting(self._connecting), None
+        if self._outbox and now - self._reported_at > self._heartbeat / 2:
+            self._report_health()  # a frame costs the scheduler more than a message does
+        may_linger = len(self.admission.queue) > 2 * self.settings.slots and not self.health.paused
+        ready = Ready(greeting, self._effects.copy(), self._outbox.copy(), may_linger)
+        self._effects.clear()
+        self._outbox.clear()
+        return ready
+
+    def _handle_rarer(self, event: events.Event) -> None:
+        match event:
+            case events.Tick():
+                self._tick()
+            case events.Heartbeat():
+                self._report_health()
+            case events.Measured():
+                self.ledger.overhead = event.overhead
+                self.ledger.settle()
+            case events.Rates():
+                self.health.disk_rate, self.health.network_rate = event.disk, event.network
+                self._disk_free = event.disk_free
+            case events.SlotDied():
+                self._tasks.died(self.slots.all[event.slot], event.code, event.overran)
+            case File() | ForgetFile():
+                self.slots.handle(event)
+            case events.Connected():
+                self._connecting = event
+            case link.WorkerWelcome():
+                self._welcomed(event)
             case Stamps():
-                self._stamps.merge(message)
+                self._stamps.merge(event)
+            case events.Disconnected():
+                self.store.connected = False
+                self._vouching.forget_questions()
+                self._hand_back()
+            case events.Terminated():
+                self.health.draining = True
+                self._exit_by = min(self._exit_by, self.store.now + self.settings.drain_timeout)
+                self._report_health()
             case link.Stop():
-                self.effects.append(Exit())
+                self._effects.append(Exit())
 
-    def slot_said(self, index: int, message: process.FromSlot) -> None:
-        slot = self.slots.all[index]
-        match message:
-            case process.Result():
-                self._tasks.finish(slot, message)
-            case process.Idle():
-                self.slots.rested(slot, message.usage)
-            case process.Raised():
-                self._tasks.raised(slot, message)
-            case Output():
-                self.outbox.append(message)
-            case process.NeedOutput():
-                slot.need = message
-                self.slots.drop_output(slot)
-                if not slot.unguarded:  # or the watchdog would find it too close to its limit
-                    held = message.usage.resident + LEAST_GRANT
-                    self.slots.allow(slot, min(slot.allowance, held))
-            case process.NeedInputs():
-                slot.need = message
-                self.slots.unpin(slot)
-            case process.NeedMemory():
-                slot.need = message
-
-    def slot_died(self, index: int, code: int, overran: bool = False) -> None:
-        """A task process ended (a negative code is a signal), or was caught over its allowance."""
-        self._tasks.died(self.slots.all[index], code, overran)
-
-    def measured(self, overhead: int) -> None:
-        """What the worker process really holds beyond `ledger.heap`, with slack."""
-        self.ledger.overhead = overhead
+    def _advance(self) -> None:
+        pausing = self._pausing
+        if self.health.paused:
+            pausing.update(bool(self.jobs), self.admission.blocked)
+        self.admission.advance(pausing.queue_depth)
+        if self._acquiring.pending:
+            self._acquiring.advance(self.admission.blocked)
+        depth = pausing.queue_depth
+        pausing.update(bool(self.jobs), self.admission.blocked)
+        if depth is not None and pausing.queue_depth != depth:
+            self.admission.advance(pausing.queue_depth)
+        self._vouching.flush()
+        self._waits.update()
         self.ledger.settle()
+        if self.health.draining and not (self.store.connected or self.store.copies or self.jobs):
+            self._effects.append(Exit())  # with anything to hand over, it waits for the scheduler
 
-    def drain(self) -> None:
-        self.health.draining = True
-        self.outbox.append(self.measure())
-
-    def advance(self) -> None:
-        self.admission.advance()
-        store = self.store
-        if not self.admission.blocked:
-            self._moving_at, self._spilled_by_then = store.now, store.spilled
-        if self._wishes:
-            self._wishes = [wish for wish in self._wishes if not self._acquire(*wish)]
-        if (excess := self._excess(self.settings.spill_at)) > 0:
-            store.evict(excess, idly=True)
-        self.ledger.settle()
-
-    def tick(self) -> None:
-        """Called about ten times a second."""
+    def _tick(self) -> None:
         store, now = self.store, self.store.now
         store.expire_offers()
+        store.expire_unclaimed()
         store.report_residence()
-        self._tasks.end_abandoned()
-        for slot in self.slots.all:
-            resting = not self.admission.blocked and now - slot.started > REST_SECONDS
-            if slot.phase is Phase.IDLE and not slot.shrunk and resting:
-                self.slots.shrink(slot)
-            elif slot.phase is Phase.IDLE and self.health.paused:
-                # No task will come to reclaim it, and a leak can't be spilled.
-                if not slot.shrunk:
-                    self.slots.shrink(slot)
-                elif self.slots.is_bloated(slot):
-                    self.slots.respawn(slot)
+        stuck = self.health.stalled or bool(self.health.paused and not store.leaving)
+        self._tasks.tick(stuck)
+        self.slots.tick(self.admission.blocked, stuck)
         # Punching holds up reads of the same file, and peers may still be fetching from it.
         quiet = not self.jobs and all(now - slot.started > QUIET_SECONDS for slot in self.slots.all)
         if store.disk.warm > store.disk.used and (quiet or store.disk_error):
             store.trim_disk()
-        if store.disk_error and not self.jobs and self._excess(self.settings.spill_at) <= 0:
+        if store.disk_error and not self.jobs and self._pausing.excess_to_spill <= 0:
             store.disk_error = ""  # no write is coming that could clear it
-        self._pause_or_resume()
-        self._ticked_at = now
+        if now - self._reported_at > 0.9 * self._heartbeat:
+            self._report_health()
+        if now >= self._exit_by:
+            self._effects.append(Exit())
 
-    def measure(self) -> link.Health:
+    def _greeting(self, link_up: events.Connected) -> Iterator[link.Inventory | link.Register]:
+        inventory, settings = self.store.inventory(), self.settings
+        page = list(islice(inventory, INVENTORY_PAGE))
+        while following := list(islice(inventory, INVENTORY_PAGE)):
+            yield link.Inventory(page)
+            page = following
+        yield link.Register(
+            settings.name or link_up.address,
+            link_up.address,
+            link_up.process,
+            settings.slots,
+            settings.memory_limit,
+            link_up.versions,
+            superseded(self._schedulers),
+            page,
+            [key for key, job in self.jobs.items() if not job.abandoned],
+            self._measure(),
+            list(reversed(self._tasks.recent)),
+            self._stamps,
+            self._recorders,
+        )
+
+    def _welcomed(self, welcome: link.WorkerWelcome) -> None:
+        if welcome.instance not in self._schedulers:
+            self._schedulers.append(welcome.instance)
+        if self._recorders and (len(self._recorders) > 1 or welcome.strangers):
+            self.store.change_scheduler(self._recorders[-1], welcome.strangers)
+        strangers = [each for each in self._recorders if each in welcome.strangers]
+        self._recorders = [*strangers, welcome.instance]
+
+    def _measure(self) -> link.Health:
         ledger, store, health = self.ledger, self.store, self.health
         health.in_memory = ledger.arena.used + ledger.heap
-        health.room = max(health.in_memory - self._excess(self.settings.spill_at), MIB)
+        health.room = max(health.in_memory - self._pausing.excess_to_spill, MIB)
         health.overhead, health.task_memory = ledger.overhead, ledger.allowances
-        health.on_disk = store.disk.used
+        health.on_disk, health.unclaimed = store.disk.used, store.unclaimed.size
         health.spilled, health.read_back = store.spilled, store.read_back
-        return replace(health)
+        health.disk_room = store.disk_room(self._disk_free)
+        return replace(health, slot_time=replace(health.slot_time))
 
-    def _excess(self, share: float) -> int:
-        """Bytes past a share of usable memory, counting the grants that tasks have needed."""
-        ledger = self.ledger
-        tasks = sum(slot.standing or slot.allowance for slot in self.slots.all)
-        return ledger.arena.used + ledger.heap + tasks - int(ledger.usable * share)
+    def _report_health(self) -> None:
+        self._reported_at = self.store.now
+        self._outbox.append(self._measure())
 
-    def _pause_or_resume(self) -> None:
-        store, health, now = self.store, self.health, self.store.now
-        if health.paused:
-            health.paused_seconds += now - self._ticked_at
-            relieved = self._excess(self.settings.spill_at) <= 0
-            nothing_to_spill = not (store.leaving or store.disk_error or self.jobs)
-            if now - self._paused_at > SHORTEST_PAUSE and (relieved or nothing_to_spill):
-                health.paused, health.out_of_room = "", False
-                self.outbox.append(self.measure())
-        elif self._excess(self.settings.pause_at) > 0:
-            if store.disk_error:
-                self._pause(f"memory is full, and {store.disk_error}", out_of_room=True)
-            elif store.leaving and now - self._moving_at > self._patience():
-                self._pause("memory is full, and the disk is slow", out_of_room=False)
-
-    def _patience(self) -> float:
-        """A disk at its usual pace, however slow, only sets the pace of tasks."""
-        store, rate = self.store, self.health.disk_rate
-        usual = (store.spilled - self._spilled_by_then + store.leaving) / rate if rate else 0.0
-        return min(STUCK_SECONDS + 2 * usual, LONGEST_WAIT)
-
-    def _pause(self, reason: str, out_of_room: bool) -> None:
-        self.health.paused, self.health.out_of_room = reason, out_of_room
-        self._paused_at = self.store.now
-        self.outbox.append(self.measure())
-        # If fetching a task's inputs is what fills memory, giving it back would only start the
-        # same round again. So one task is seen through, to its result or to a refusal.
-        running = len(self.jobs) > len(self.admission.queue)
-        self._hand_back(keep=int(out_of_room and not running))
+    def _pause_changed(self) -> None:
+        self._report_health()
+        if self.health.stalled:
+            # If fetching a task's inputs is what fills memory, giving it back would only start
+            # the same round again. So one task is seen through, to its result or to a refusal.
+            running = len(self.jobs) > len(self.admission.queue)
+            waits_for_disk = self.store.leaving and not self.health.out_of_room
+            self._hand_back(keep=int(not (running or waits_for_disk)))
 
     def _hand_back(self, keep: int = 0) -> None:
         self._tasks.hand_back(keep)
-        self.outbox.extend(link.Declined(wish.key) for wish, _ in self._wishes)
-        self._wishes.clear()
+        self._acquiring.decline_all()
         self.store.refuse_incoming()
 
-    def _acquire(self, wish: link.Acquire, deadline: float) -> bool:
-        """Starts or refuses a copy that the scheduler asked for. False if it must wait."""
-        store, size = self.store, whole_pages(wish.size) + COPY_BOOKKEEPING
-        copy = store.copies.get(wish.key)
-        if copy is not None and copy.checksum == wish.checksum and copy.busy >= Busy.LOCATING:
-            copy.asked_for = True
-            return True
-        fits = size < (
-            self.ledger.usable if wish.to_disk else -self._excess(self.settings.spill_at)
-        )
-        if copy is not None or self.health.paused or not fits or store.now > deadline:
-            self.outbox.append(link.Declined(wish.key))
-            return True
-        if self.admission.blocked:
-            return False
-        if size > self.ledger.available:
-            store.evict(size - self.ledger.available)
-            return False
-        store.bring(wish.key, wish.size, wish.checksum, wish.hot).asked_for = True
-        return True
+    def slot_said(self, index: int, message: FromSlot) -> None:
+        self.handle(events.SlotSaid(index, message), self.store.now)
 
-    def _install(self, file: link.File) -> None:
-        if self._files.get(file.name) != (fingerprint := hash(file.content)):
-            self._files[file.name] = fingerprint
-            self.effects.append(Install(file.name, file.content))
-            for slot in self.slots.all:
-                slot.outdated = True
-                if slot.job is None:
-                    self.slots.respawn(slot)
+    def slot_died(self, index: int, code: int, overran: bool = False) -> None:
+        self.handle(events.SlotDied(index, code, overran), self.store.now)
+
+    def measured(self, overhead: int) -> None:
+        self.handle(events.Measured(overhead), self.store.now)

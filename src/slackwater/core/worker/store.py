@@ -2,13 +2,24 @@
 
 from __future__ import annotations
 
-from collections.abc import Container
+from collections.abc import Callable, Container, Iterator
 
 from slackwater.config.limits import KIB, MIB, PAGE
-from slackwater.core.worker.effects import Busy, Copy, Effect, Fetch, Fill, Punch, Read, Write
+from slackwater.core.worker.effects import (
+    DISK_FULL,
+    Busy,
+    Copy,
+    Effect,
+    Fetch,
+    Fill,
+    Punch,
+    Read,
+    Write,
+)
 from slackwater.core.worker.eviction import Eviction
 from slackwater.core.worker.extents import Extents, whole_pages
 from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.unclaimed import Unclaimed
 from slackwater.protocol import workers as link
 
 COPY_BOOKKEEPING = 512  # bytes of heap for each result
@@ -21,20 +32,32 @@ IDLE_WRITE_SHARE = 64  # writes that no task waits for stop at this fraction of 
 REMEMBERED_EXITS = 256
 
 
+def _heap_of(copy: Copy) -> int:
+    return COPY_BOOKKEEPING + len(copy.data or b"")
+
+
+def _disk_of(copy: Copy) -> int:
+    return whole_pages(copy.size) if copy.disk >= 0 else 0
+
+
 class Store:
     def __init__(
         self, ledger: Ledger, disk_limit: int, effects: list[Effect], outbox: list[link.FromWorker]
     ) -> None:
         self.ledger = ledger
-        self.disk = Extents(disk_limit & -PAGE or 1 << 43)
+        self._disk_limit = disk_limit & -PAGE or 1 << 43
+        self.disk = Extents(self._disk_limit)
         self.copies: dict[int, Copy] = {}
         self.uses: dict[int, int] = {}  # by tasks that are queued or running here
         self.eviction = Eviction()
+        self.unclaimed = Unclaimed()
         self.now = 0.0
         self.connected = False
         self.losses = 0  # rises whenever a task's input leaves memory
         self.leaving = 0  # bytes being written out or offered
         self.in_flight = 0  # reads, fetches and sends, whose end may free memory
+        self.reading = 0
+        self.fetching = 0
         self.disk_error = ""
         self.spilled = 0
         self.read_back = 0
@@ -42,7 +65,6 @@ class Store:
         self._outbox = outbox
         self._last_number = 0
         self._disk_retry = 0.0
-        self._reading = 0
         self._owed = 0.0  # bytes to write ahead of need
         self._ahead: set[int] = set()  # being written, but staying in memory
         self._offers: dict[int, tuple[Copy, float]] = {}
@@ -60,7 +82,7 @@ class Store:
             copy.offset = ledger.allocate(copy.size)
             self._effects.append(Fill(copy.offset, copy.data))
             copy.data = None
-        ledger.heap += COPY_BOOKKEEPING + len(copy.data or b"")
+        ledger.heap += _heap_of(copy)
         self.copies[copy.key] = copy
         self._number(copy)
         if not copy.ready:
@@ -87,7 +109,7 @@ class Store:
         self.eviction.discard(copy)
         copy.hot |= wanted.hot
         if not copy.number and copy.busy < Busy.LOCATING:
-            self._announce(copy)  # struck from the record, but needed again before it went
+            self.announce(copy)  # struck from the record, but needed again before it went
         return True
 
     def unuse(self, key: int) -> None:
@@ -100,10 +122,10 @@ class Store:
                 copy.lives = min(self._exits.get(key, 0), MOST_LIVES)
             self._rest(copy)
 
-    def unpin(self, copy: Copy) -> None:
+    def unpin(self, copy: Copy, used: bool = True) -> None:
         copy.pins -= 1
         if not copy.pins:
-            self._rest(copy)
+            self._rest(copy, used)
 
     def bring(self, key: int, size: int, checksum: int, hot: bool) -> Copy:
         """Starts loading or fetching a result. The caller has checked that there is room."""
@@ -112,6 +134,7 @@ class Store:
             copy = self.copies[key] = Copy(key, size, checksum, hot=hot, elsewhere=True)
             self.ledger.heap += COPY_BOOKKEEPING
             copy.busy = Busy.LOCATING
+            self.fetching += 1
             self._outbox.append(link.Locate(key, checksum))
         else:
             copy.busy = Busy.READING
@@ -119,9 +142,16 @@ class Store:
         self.in_flight += 1
         if copy.busy is Busy.READING:
             self._effects.append(Read(copy))
-            self._reading += 1
+            self.reading += 1
             self._owed = 0.0  # results are being used now, so the forecast has run out
         return copy
+
+    def announce(self, copy: Copy) -> None:
+        """Tells the scheduler of a copy that it has no record of."""
+        self.unclaimed.discard(copy)
+        self._number(copy)
+        self._outbox.append(link.Fetched(copy.key, copy.number, copy.checksum, copy.size))
+        self._rest(copy)
 
     def source(self, key: int, address: str | None) -> None:
         copy = self.copies.get(key)
@@ -137,9 +167,9 @@ class Store:
         current = self.copies.get(copy.key) is copy
         if current and intact:
             self.in_flight -= 1
+            self.fetching -= 1
             copy.busy, copy.ready = Busy.NO, True
-            self._announce(copy)
-            self._rest(copy)
+            self.announce(copy)
         elif current and self.connected and (copy.key in self.uses or copy.asked_for):
             copy.busy = Busy.LOCATING
             self._outbox.append(link.Locate(copy.key, copy.checksum, address))
@@ -148,7 +178,7 @@ class Store:
 
     def loaded(self, copy: Copy, intact: bool) -> None:
         self.in_flight -= 1
-        self._reading -= 1
+        self.reading -= 1
         copy.busy, copy.ready = Busy.NO, intact
         if intact:
             self.read_back += copy.size
@@ -162,20 +192,33 @@ class Store:
             self._outbox.append(link.Damaged(copy.key, copy.number))
         self._delete(copy)
 
+    def damaged_on_disk(self, copy: Copy) -> None:
+        """For a pinned copy. Bytes that are in memory too are still good."""
+        if copy.ready:
+            copy.disk_damaged = True
+        else:
+            self.damaged(copy)
+
     def lend(self, key: int, checksum: int) -> Copy | None:
         """Pins a copy while a peer reads it, from memory if it is `ready`, or else from disk."""
         copy = self.copies.get(key)
         if copy is None or copy.checksum != checksum or copy.busy >= Busy.LOCATING:
             return None
         self.eviction.discard(copy)
-        self.in_flight += 1
-        copy.pins += 1
+        self.pin(copy)
         copy.elsewhere = True
         return copy
 
-    def returned(self, copy: Copy) -> None:
+    def pin(self, copy: Copy) -> None:
+        """Keeps a copy's bytes where they are until it is `returned`."""
+        if copy.offset >= 0:
+            self.eviction.discard(copy)
+        self.in_flight += 1
+        copy.pins += 1
+
+    def returned(self, copy: Copy, used: bool = True) -> None:
         self.in_flight -= 1
-        self.unpin(copy)
+        self.unpin(copy, used)
 
     def evict(self, size: int, wanted: Container[int] | None = None, idly: bool = False) -> bool:
         """Starts freeing this much, counting what is already leaving. False if it can't.
@@ -183,7 +226,14 @@ class Store:
         With `wanted`, inputs of queued tasks may go too, except those keys. `idly` means that
         no task waits for the memory, so only a disk with time to spare is written to.
         """
+        if size <= 0:
+            return True
         target = self.ledger.available + size
+        while self.unclaimed and self.ledger.available + self.leaving < target:
+            if (stray := self.unclaimed.take_from_arena()) is None:
+                break
+            if not self._push_out(stray):
+                self._delete(stray)
         while self.ledger.available < target:
             victim = self.eviction.choose(self.now)
             if victim is None or victim.disk < 0 or victim.hot:
@@ -192,6 +242,8 @@ class Store:
                     break
                 if idly and victim and not (self._is_spare(victim) or self._disk_has_time()):
                     return False
+            if victim is None and self._give_up_unclaimed(target - self.ledger.available, _heap_of):
+                continue
             if (victim := victim or self._queued_input(wanted)) is None:
                 return False
             if not self._push_out(victim):
@@ -211,7 +263,7 @@ class Store:
 
     def _disk_has_time(self) -> bool:
         """A write can't be called back, and by its turn the memory may have come free anyway."""
-        return not self._reading and self.leaving < self.ledger.cap // IDLE_WRITE_SHARE
+        return not self.reading and self.leaving < self.ledger.cap // IDLE_WRITE_SHARE
 
     def _keep_writing(self) -> None:
         while self._owed > 0 and self._disk_has_time() and not self.disk_error:
@@ -236,7 +288,10 @@ class Store:
         if error:
             self.disk.free(copy.disk, copy.size)
             copy.disk = -1
-            self.disk_failed(error)
+            # What it gives up stays allocated on the disk, so the next write there succeeds.
+            needed = error == DISK_FULL and copy not in self.unclaimed
+            if not (needed and self._give_up_unclaimed(copy.size, _disk_of)):
+                self.disk_failed(error)
         else:
             self.disk_error = ""
             self.spilled += copy.size
@@ -245,16 +300,24 @@ class Store:
         self._rest(copy, used=False)
         self._keep_writing()
 
-    def reserve_disk(self, size: int) -> int | None:
+    def reserve_disk(self, size: int, needed: bool = True) -> int | None:
         if self.disk_error and self.now < self._disk_retry:
             return None
         offset = self.disk.allocate(size)
         if offset is None:
             self.trim_disk()
             offset = self.disk.allocate(size)
-        if offset is None:
+        while offset is None and needed and self._give_up_unclaimed(size, _disk_of):
+            self.trim_disk()
+            offset = self.disk.allocate(size)
+        if offset is None and needed:
             self.disk_failed("the spill limit is reached")
         return offset
+
+    def disk_room(self, free: int) -> int:
+        """What the disk would still take, given its file system's free space."""
+        room = min(self._disk_limit - self.disk.used, free + self.disk.warm)
+        return 0 if self.disk_error else min(room + self.unclaimed.size, self._disk_limit)
 
     def disk_failed(self, error: str) -> None:
         self.disk_error = error
@@ -270,7 +333,20 @@ class Store:
             if copy.busy is Busy.OFFERED:
                 self._end_offer(copy)
                 self._note_exit(copy)
+            if copy.recorded_by:
+                self.eviction.discard(copy)
+                self.unclaimed.add(copy, self.now)
             self._rest(copy)
+
+    def change_scheduler(self, former: int, strangers: list[int]) -> None:
+        """From now on, freeing what one of `strangers` recorded only makes it unclaimed."""
+        for copy in self.copies.values():
+            recorder = copy.recorded_by or former
+            copy.recorded_by = recorder if recorder in strangers else 0
+
+    def expire_unclaimed(self) -> None:
+        for copy in self.unclaimed.expired(self.now):
+            self._delete(copy)
 
     def keep(self, key: int) -> None:
         """An offer was turned down or not answered, so the copy is spilled instead."""
@@ -285,27 +361,27 @@ class Store:
         for key in [key for key, (_, deadline) in self._offers.items() if deadline <= self.now]:
             self.keep(key)
 
-    def vouch(self, keys: list[int]) -> list[tuple[int, int]]:
-        found = (self.copies.get(key) for key in keys)
-        return [(copy.key, copy.number) for copy in found if copy is not None and copy.number]
-
     def refuse_incoming(self) -> None:
         for copy in [copy for copy in self.copies.values() if copy.busy is Busy.LOCATING]:
             if copy.key not in self.uses or not self.connected:
                 self._give_up(copy)
 
-    def inventory(self) -> list[link.Held]:
-        """Numbers every copy afresh, so that no order from an earlier connection can name one."""
+    def inventory(self) -> Iterator[link.Held]:
+        """Numbers every copy afresh, so that no order from an earlier connection can name one.
+
+        Unclaimed copies are offered again. Nothing else may happen until this has been used up.
+        """
         self._residence = link.Spilled([], [])
-        held = []
+        unclaimed, self.unclaimed = self.unclaimed, Unclaimed()
         for copy in self.copies.values():
-            if copy.number:
+            if copy.number or copy in unclaimed:
                 self._number(copy)
+                if copy in unclaimed:
+                    self._rest(copy, used=False)
                 on_disk = not copy.ready
-                held.append(
-                    link.Held(copy.key, copy.number, copy.size, copy.checksum, copy.basis, on_disk)
+                yield link.Held(
+                    copy.key, copy.number, copy.size, copy.checksum, copy.basis, on_disk
                 )
-        return held
 
     def report_residence(self) -> None:
         changed = self._residence
@@ -320,9 +396,18 @@ class Store:
     def _number(self, copy: Copy) -> None:
         self._last_number = copy.number = self._last_number + 1
 
-    def _announce(self, copy: Copy) -> None:
-        self._number(copy)
-        self._outbox.append(link.Fetched(copy.key, copy.number, copy.checksum, copy.size))
+    def _give_up_unclaimed(self, size: int, takes: Callable[[Copy], int]) -> bool:
+        """Deletes the oldest, up to this much of what `takes` measures. False if it found none."""
+        victims = []
+        for copy in self.unclaimed:
+            if size <= 0:
+                break
+            if (taken := takes(copy)) and not (copy.pins or copy.busy):
+                victims.append(copy)
+                size -= taken
+        for copy in victims:
+            self._delete(copy)
+        return bool(victims)
 
     def _give_up(self, copy: Copy) -> None:
         copy.busy = Busy.LOCATING  # nothing is writing to it any more
@@ -330,6 +415,9 @@ class Store:
 
     def _rest(self, copy: Copy, used: bool = True) -> None:
         """Puts a copy where it belongs once something has finished with it."""
+        if copy.disk_damaged and not copy.pins and copy.disk >= 0:
+            self.disk.free(copy.disk, copy.size)
+            copy.disk, copy.disk_damaged = -1, False
         if copy.busy is Busy.LOCATING and not copy.asked_for and copy.key not in self.uses:
             self._give_up(copy)
         elif copy.pins or copy.busy:
@@ -339,7 +427,10 @@ class Store:
         elif copy.key in self.uses:
             return
         elif not copy.number:
-            self._delete(copy)
+            if copy in self.unclaimed:
+                self.unclaimed.add(copy, self.now)
+            else:
+                self._delete(copy)
         elif copy.offset >= 0:
             if used:
                 copy.touched = self.now
@@ -351,7 +442,8 @@ class Store:
         if self.copies.get(copy.key) is copy:
             del self.copies[copy.key]
             self.eviction.discard(copy)
-            self.ledger.heap -= COPY_BOOKKEEPING + len(copy.data or b"")
+            self.unclaimed.discard(copy)
+            self.ledger.heap -= _heap_of(copy)
             self.losses += copy.key in self.uses
             if copy.busy >= Busy.LOCATING:
                 self._outbox.append(link.Declined(copy.key))
@@ -359,6 +451,7 @@ class Store:
             self._end_offer(copy)
         elif copy.busy is Busy.LOCATING:
             self.in_flight -= 1
+            self.fetching -= 1
             copy.busy = Busy.NO
         if not copy.pins and not copy.busy:
             self._release(copy)
@@ -387,6 +480,7 @@ class Store:
     def _is_spare(self, copy: Copy) -> bool:
         """Whether it may leave memory without a write."""
         worth_asking = copy.elsewhere and copy.size >= LEAST_OFFERED and self.connected
+        worth_asking &= bool(copy.number)
         return copy.disk >= 0 or (worth_asking and copy.key not in self.uses)
 
     def _push_out(self, copy: Copy) -> bool:
@@ -398,7 +492,9 @@ class Store:
             copy.busy = Busy.OFFERED
             self._offers[copy.key] = copy, self.now + OFFER_SECONDS
             self._outbox.append(link.Offer(copy.key, copy.number))
-        elif (offset := self.reserve_disk(copy.size)) is not None:
+        elif (
+            offset := self.reserve_disk(copy.size, bool(copy.number or copy.key in self.uses))
+        ) is not None:
             copy.busy, copy.disk = Busy.WRITING, offset
             self._effects.append(Write(copy))
             self._owed = max(self._owed - copy.size, 0.0)

@@ -1,0 +1,107 @@
+"""What a driver tells a worker's state machine, besides the scheduler's messages."""
+
+from __future__ import annotations
+
+from msgspec import Struct
+
+from slackwater.core.worker.effects import Copy
+from slackwater.protocol.slots import FromSlot
+from slackwater.protocol.workers import ToWorker
+
+
+class Connected(Struct, gc=False):
+    """A new link to the scheduler is up. The next Ready has its greeting."""
+
+    address: str  # at which peers reach this worker
+    process: int
+    versions: dict[str, str]
+
+
+class Disconnected(Struct, gc=False):
+    """The link to the scheduler has broken."""
+
+
+class Terminated(Struct, gc=False):
+    """SIGTERM: hand over the results, and then exit."""
+
+
+class Tick(Struct, gc=False):
+    """About ten times a second."""
+
+
+class Heartbeat(Struct, gc=False):
+    """Report health now, for a driver whose ticks are rarer than heartbeats."""
+
+
+class Rates(Struct, gc=False):
+    """Bytes a second, as measured (0 if not yet), and the free space of the spill disk."""
+
+    disk: float
+    network: float
+    disk_free: int
+
+
+class Measured(Struct, gc=False):
+    """What the worker process really holds beyond `ledger.heap`, with slack."""
+
+    overhead: int
+
+
+class Written(Struct, gc=False):
+    copy: Copy
+    error: str
+
+
+class Loaded(Struct, gc=False):
+    copy: Copy
+    intact: bool
+
+
+class Checked(Struct, gc=False):
+    """False for a place means that it was checked, and failed."""
+
+    copy: Copy
+    in_memory: bool
+    on_disk: bool
+
+
+class Received(Struct, gc=False):
+    """A Fetch has ended, and nothing writes to the copy's space any more."""
+
+    copy: Copy
+    address: str
+    intact: bool
+
+
+class Requested(Struct, gc=False):
+    """A peer asks for a result. Answered by a Send with the same ticket."""
+
+    ticket: object
+    key: int
+    checksum: int
+
+
+class Sent(Struct, gc=False):
+    """A Send has ended, whether or not the peer got it all."""
+
+    copy: Copy
+    damaged: bool  # it was read from disk, and failed its checksum
+
+
+class SlotSaid(Struct, gc=False):
+    slot: int
+    message: FromSlot
+
+
+class SlotDied(Struct, gc=False):
+    """A task process ended (a negative code is a signal), or was caught over its allowance."""
+
+    slot: int
+    code: int
+    overran: bool = False
+
+
+LinkEvent = Connected | Disconnected | Terminated | ToWorker
+ClockEvent = Tick | Heartbeat | Rates | Measured
+CopyEvent = Written | Loaded | Checked | Received | Requested | Sent
+Event = LinkEvent | ClockEvent | CopyEvent | SlotSaid | SlotDied

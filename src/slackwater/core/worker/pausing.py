@@ -1,0 +1,128 @@
+"""The two thresholds: past `spill_at` a worker spills, and past `pause_at` it pauses."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+from slackwater.config.settings import WorkerSettings
+from slackwater.core.worker.store import Store
+from slackwater.protocol.workers import Health
+
+STALL_SECONDS = 2.0  # by which a pause may outlast twice the usual time of its writes
+LONGEST_BRIEF_PAUSE = 15.0  # whatever its writes usually take
+OUT_OF_ROOM_SECONDS = 1.0  # at least, so that a task that it refused can go to another worker
+
+
+class Pausing:
+    """Keeps `health.paused` set whenever the node is past `pause_at`, whatever its disk is doing.
+
+    Most pauses end as soon as the disk has caught up, and the queue waits for that. A pause that
+    lasts, or that the disk can't end, is a stall, and so is a task's long wait for the disk. The
+    queue is then handed back.
+    """
+
+    def __init__(
+        self,
+        settings: WorkerSettings,
+        store: Store,
+        health: Health,
+        task_memory: Callable[[], int],
+        changed: Callable[[], None],
+    ) -> None:
+        """`changed` is called when a pause begins, becomes a stall, or ends."""
+        self._spill_at, self._pause_at = settings.spill_at, settings.pause_at
+        self._resume_at = (settings.spill_at + settings.pause_at) / 2
+        self._store = store
+        self._ledger = store.ledger
+        self._health = health
+        self._task_memory = task_memory
+        self._changed = changed
+        self._since = self._counted_until = 0.0
+        self._spilled_before = 0
+
+    @property
+    def excess_to_spill(self) -> int:
+        return self._excess(self._spill_at)
+
+    @property
+    def excess_to_pause(self) -> int:
+        return self._excess(self._pause_at)
+
+    @property
+    def queue_depth(self) -> int | None:
+        """How many of the tasks that were taken before a pause may be got ready or started.
+
+        While the disk is ending a pause, they all wait. Otherwise the first goes ahead, since
+        only a task's end can free memory. With no pause there is no limit.
+        """
+        if not self._health.paused:
+            return None
+        return 0 if self._store.leaving else 1
+
+    def update(self, has_tasks: bool, blocked: bool) -> None:
+        """Spills, pauses and resumes. `blocked` says that a task is waiting for memory."""
+        store, health = self._store, self._health
+        if health.paused:
+            health.paused_seconds += store.now - self._counted_until
+        self._counted_until = store.now
+        if not (health.paused or blocked):
+            self._since, self._spilled_before = store.now, store.spilled
+        past = False
+        if self.excess_to_spill > 0:
+            if health.paused or self._is_past_pause_at(has_tasks):
+                store.evict(self._excess(self._resume_at))
+            store.evict(self.excess_to_spill, idly=True)
+            past = self._is_past_pause_at(has_tasks)
+        if past and store.disk_error and not store.leaving and not health.out_of_room:
+            self.out_of_room(f"memory is full, and {store.disk_error}")
+        elif past and not health.paused:
+            self._set("memory is nearly full")
+        elif health.paused and not past and self._may_resume(has_tasks):
+            self._set("")
+        elif (health.paused or store.leaving) and store.now - self._since > self._patience():
+            self._stall(has_tasks)
+
+    def out_of_room(self, reason: str) -> None:
+        """Stalls at once, because nothing more can leave memory."""
+        self._set(reason, stalled=True, out_of_room=True)
+
+    def _excess(self, share: float) -> int:
+        """Bytes past a share of usable memory. Negative if it is short of that share."""
+        ledger = self._ledger
+        return ledger.arena.used + ledger.heap + self._task_memory() - int(ledger.usable * share)
+
+    def _is_past_pause_at(self, has_tasks: bool) -> bool:
+        """An empty node never is, or one whose idle processes alone pass it could never work."""
+        return self.excess_to_pause > 0 and (has_tasks or bool(self._store.copies))
+
+    def _may_resume(self, has_tasks: bool) -> bool:
+        store = self._store
+        if not self._health.out_of_room:
+            disk_moves = store.spilled > self._spilled_before or not self._health.stalled
+            return not store.leaving or (disk_moves and self._excess(self._resume_at) <= 0)
+        settled = not (store.leaving or store.disk_error or has_tasks)
+        relieved = settled or self.excess_to_spill <= 0
+        return relieved and store.now - self._since > OUT_OF_ROOM_SECONDS
+
+    def _patience(self) -> float:
+        """A disk at its usual pace, however slow, only sets the pace of tasks."""
+        store, rate = self._store, self._health.disk_rate
+        usual = (store.spilled - self._spilled_before + store.leaving) / rate if rate else 0.0
+        return min(STALL_SECONDS + 2 * usual, LONGEST_BRIEF_PAUSE)
+
+    def _stall(self, has_tasks: bool) -> None:
+        store = self._store
+        if not (store.leaving or store.in_flight or has_tasks or self._health.out_of_room):
+            self.out_of_room("memory is full, and holds too many results")
+        elif not self._health.stalled:
+            cause = "the disk is slow" if store.leaving else "tasks are using it"
+            self._set(f"memory is full, and {cause}", stalled=True)
+
+    def _set(self, reason: str, stalled: bool = False, out_of_room: bool = False) -> None:
+        health, now = self._health, self._store.now
+        if not health.paused:
+            self._counted_until = now
+        health.paused, health.stalled, health.out_of_room = reason, stalled, out_of_room
+        if stalled:
+            self._since, self._spilled_before = now, self._store.spilled
+        self._changed()

@@ -1,0 +1,55 @@
+"""Copies that a scheduler freed although its state folder may be the wrong one."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+
+from slackwater.core.worker.effects import Copy
+
+KEEP_SECONDS = 3600.0  # for an operator to notice, and to start again from the right folder
+
+
+class Unclaimed:
+    """Holds them, oldest first, for KEEP_SECONDS. They give way to anything that needs room."""
+
+    def __init__(self) -> None:
+        self.size = 0
+        self._until: dict[Copy, float] = {}
+        self._in_arena: dict[Copy, None] = {}  # entries go stale
+
+    def __contains__(self, copy: Copy) -> bool:
+        return copy in self._until
+
+    def __iter__(self) -> Iterator[Copy]:
+        return iter(self._until)
+
+    def __bool__(self) -> bool:
+        return bool(self._until)
+
+    def add(self, copy: Copy, now: float) -> None:
+        if copy not in self._until:
+            self._until[copy] = now + KEEP_SECONDS
+            self.size += copy.size
+        if copy.offset >= 0:
+            self._in_arena[copy] = None
+
+    def discard(self, copy: Copy) -> None:
+        if self._until.pop(copy, None) is not None:
+            self.size -= copy.size
+            self._in_arena.pop(copy, None)
+
+    def take_from_arena(self) -> Copy | None:
+        """One that could leave memory now. If it stays after all, it must be added again."""
+        while self._in_arena:
+            copy, _ = self._in_arena.popitem()
+            if copy.offset >= 0 and not (copy.pins or copy.busy):
+                return copy
+        return None
+
+    def expired(self, now: float) -> list[Copy]:
+        copies = []
+        for copy, until in self._until.items():
+            if until > now:
+                break
+            copies.append(copy)
+        return copies

@@ -1,0 +1,78 @@
+"""Answers the scheduler's question "do you really have this?" by reading the bytes."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+
+from slackwater.core.worker.effects import Busy, Check, Copy, Effect
+from slackwater.core.worker.store import Store
+from slackwater.protocol import workers as link
+
+
+class Vouching:
+    """Vouches for a copy only after a checksum that began after the question.
+
+    A copy that is both in memory and on disk is checked in both, because either may be all that
+    is left a moment later. Each copy has one check under way at most; questions that arrive
+    meanwhile share the next.
+    """
+
+    def __init__(self, store: Store, effects: list[Effect], outbox: list[link.FromWorker]) -> None:
+        self._store = store
+        self._effects = effects
+        self._outbox = outbox
+        self._checking: dict[Copy, list[int]] = {}  # the rounds that its check will answer
+        self._next: defaultdict[Copy, list[int]] = defaultdict(list)
+        self._answers: dict[int, link.Vouched] = {}
+
+    def ask(self, vouch: link.Vouch) -> None:
+        for key in vouch.keys:
+            copy = self._store.copies.get(key)
+            if copy is None or not copy.number:
+                self._answer_to(vouch.round).refused.append(key)
+            elif copy in self._checking:
+                self._next[copy].append(vouch.round)
+            else:
+                self._check(copy, [vouch.round])
+
+    def checked(self, copy: Copy, in_memory: bool, on_disk: bool) -> None:
+        """False for a place means that it was checked, and failed."""
+        if not in_memory:
+            self._store.damaged(copy)
+        elif not on_disk:
+            self._store.damaged_on_disk(copy)
+        self._answer(copy, self._checking.pop(copy))
+        if rounds := self._next.pop(copy, None):
+            self._check(copy, rounds)
+        self._store.returned(copy, used=False)
+
+    def flush(self) -> None:
+        if self._answers:
+            self._outbox.extend(self._answers.values())
+            self._answers.clear()
+
+    def forget_questions(self) -> None:
+        """A round's number means nothing on a later connection."""
+        self._next.clear()
+        self._answers.clear()
+        for rounds in self._checking.values():
+            rounds.clear()
+
+    def _check(self, copy: Copy, rounds: list[int]) -> None:
+        if copy.data is not None or not copy.number:  # immutable bytes on the heap, or gone
+            self._answer(copy, rounds)
+            return
+        self._checking[copy] = rounds
+        self._store.pin(copy)
+        disk = -1 if copy.busy is Busy.WRITING else copy.disk
+        self._effects.append(Check(copy, copy.offset if copy.ready else -1, disk))
+
+    def _answer(self, copy: Copy, rounds: list[int]) -> None:
+        for answer in map(self._answer_to, rounds):
+            if copy.number:
+                answer.copies.append((copy.key, copy.number))
+            else:
+                answer.refused.append(copy.key)
+
+    def _answer_to(self, round: int) -> link.Vouched:
+        return self._answers.get(round) or self._answers.setdefault(round, link.Vouched(round, []))
