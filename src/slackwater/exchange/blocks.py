@@ -20,6 +20,7 @@ from slackwater.config.limits import INLINE_BYTES
 MARK = b"\xffBLOCK\x00\x01"
 HEAD = struct.Struct("<8sQ")
 FRAME = struct.Struct("<QQ")  # before a section's contents: their length and checksum
+GATHERED_HEAD = 64  # bytes before gathered sections, which make them a value that a task can take
 _WORD = 8
 
 Bytes = bytes | bytearray | memoryview
@@ -58,6 +59,8 @@ def index_size(block: Bytes) -> int:
 def find(index: Bytes, section: int) -> tuple[int, int, int]:
     """Where a section starts and ends in its block, and the checksum of its contents."""
     count = HEAD.unpack_from(index)[1]
+    if not 0 <= section < count:
+        raise OSError(f"a block has no section {section}")
     at, body = HEAD.size + _WORD * section, HEAD.size + 2 * _WORD * count
     start, end = struct.unpack_from("<QQ", index, at - _WORD)
     (checksum,) = struct.unpack_from("<Q", index, at + _WORD * count)

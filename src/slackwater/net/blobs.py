@@ -22,13 +22,18 @@ _HELD_BACK = 256  # bytes of each piece, trickled out one a second while the nex
 _BLOB = Decoder(Blob)
 
 
-async def is_coming(channel: Channel, size: int) -> bool:
-    """Reads the answer for one result. If it is True, the result's bytes follow."""
+async def announced_size(channel: Channel) -> int:
+    """Reads the answer to a request: ABSENT, or how many bytes follow."""
     answer = BUSY
     while answer == BUSY:
         async with asyncio.timeout(STALL_SECONDS):
             answer = (await channel.receive(_BLOB, KIB)).size
-    if answer not in (size, ABSENT):
+    return answer
+
+
+async def is_coming(channel: Channel, size: int) -> bool:
+    """Reads the answer for one result. If it is True, the result's bytes follow."""
+    if (answer := await announced_size(channel)) not in (size, ABSENT):
         raise ConnectionError(f"{channel.peer_host} sent {answer} bytes, not {size}")
     return answer != ABSENT
 

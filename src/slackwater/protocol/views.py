@@ -26,6 +26,7 @@ class Totals(Struct):
     slot_seconds_memory: float = 0.0  # a slot had a task, which waited for this
     slot_seconds_disk: float = 0.0
     slot_seconds_copies: float = 0.0
+    bytes_exchanged: int = 0  # gathered for the outputs of joins, sorts and rechunks
 
 
 class WorkerView(Struct):
@@ -121,6 +122,7 @@ class GroupReport(Struct):
     bytes_copied: int = 0
     bytes_spilled: int = 0
     recomputed: int = 0
+    bytes_exchanged: int = 0
 
 
 class Report(Struct):

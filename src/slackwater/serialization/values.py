@@ -123,6 +123,13 @@ def deserialize(view: memoryview, *, copy: bool = False) -> Any:
     return pickle.loads(stream, buffers=buffers)
 
 
+def buffer_head(size: int) -> bytes:
+    """The ALIGNMENT bytes that make the `size` bytes after them a value: a buffer of them."""
+    stream = pickle.dumps(pickle.PickleBuffer(_WRITABLE), 5, buffer_callback=lambda _: False)
+    head = _HEADER.pack(VERSION, _PLAIN_ARRAY, 1, len(stream)) + struct.pack("<Q", size) + stream
+    return head.ljust(ALIGNMENT, b"\0")
+
+
 def pickle_bytes(view: memoryview) -> int:
     """How much of a serialised value `deserialize` has to parse, as opposed to point at."""
     length: int = _HEADER.unpack_from(view)[3]

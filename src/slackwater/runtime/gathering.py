@@ -1,0 +1,169 @@
+"""Puts one result of an exchange together in the arena, from every worker that has blocks."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import random
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from slackwater.core.worker.effects import Copy
+from slackwater.exchange import blocks
+from slackwater.net.blobs import announced_size
+from slackwater.net.links import Pool
+from slackwater.protocol.exchanges import Blocks, GetSections, Holders
+from slackwater.runtime.arena import Arena
+from slackwater.runtime.sections import Sections
+from slackwater.serialization import buffer_head
+
+REQUESTS_AT_ONCE = 12
+LINKS = 64  # kept open: with more peers than this, an exchange takes two hops
+REQUEST_BLOCKS = 1_024  # so that a request stays within its limit
+RETRY_SECONDS = 0.2
+DETOUR_SECONDS = 30.0  # for which a holder that only the scheduler could reach is asked there
+
+
+@dataclass(slots=True)
+class _Progress:
+    """What has arrived of one result. It is kept from one try to the next."""
+
+    copy: Copy
+    filled: int = blocks.GATHERED_HEAD
+    regions: list[tuple[int, int]] = field(default_factory=list)  # that were checked
+    done: set[int] = field(default_factory=set)  # blocks
+
+    def claim(self, size: int) -> int:
+        if self.filled + size > self.copy.size:
+            raise ConnectionError("a holder sent more than the scheduler measured")
+        self.filled += size
+        return self.filled - size
+
+
+class Gathering:
+    def __init__(
+        self,
+        arena: Arena,
+        sections: Sections,
+        scheduler: str,
+        token: str,
+        ended: Callable[[Copy, str, bool], None],
+    ) -> None:
+        """`ended` is given the result, a holder that failed, and whether the result is whole."""
+        self.address = ""  # this worker's own
+        self._arena = arena
+        self._sections = sections
+        self._scheduler = scheduler
+        self._ended = ended
+        self._pool = Pool(token, LINKS)
+        self._turns = asyncio.Semaphore(REQUESTS_AT_ONCE)
+        self._links: dict[str, asyncio.Lock] = {}  # one request at a time to each holder
+        self._link_users: Counter[str] = Counter()
+        self._detours: dict[str, float] = {}  # until when
+        self._unfinished: dict[int, _Progress] = {}
+        self._running: set[asyncio.Task[None]] = set()
+
+    def start(self, copy: Copy, section: int, holders: Holders) -> None:
+        task = asyncio.create_task(self._gather(copy, section, holders))
+        self._running.add(task)
+        task.add_done_callback(self._running.remove)
+        task.add_done_callback(lambda task: task.cancelled() or task.result())
+
+    async def _gather(self, copy: Copy, section: int, holders: Holders) -> None:
+        progress = self._unfinished.pop(copy.key, None)
+        if progress is None or progress.copy is not copy:
+            progress = _Progress(copy)
+        requests = []
+        for address, held in holders:
+            wanted = (
+                [each for each in held if each[0] not in progress.done] if progress.done else held
+            )
+            for at in range(0, len(wanted), REQUEST_BLOCKS):
+                requests.append((address, wanted[at : at + REQUEST_BLOCKS]))
+        random.shuffle(requests)  # or every reader would start at the same holder
+        arrived = await asyncio.gather(*(self._ask(progress, section, *each) for each in requests))
+        self._close_gaps(progress)
+        if all(arrived) and progress.filled == copy.size:
+            head = buffer_head(copy.size - blocks.GATHERED_HEAD)
+            self._arena.view(copy.offset, blocks.GATHERED_HEAD)[:] = head
+            self._ended(copy, "", True)
+            return
+        await asyncio.sleep(RETRY_SECONDS)
+        self._unfinished = {
+            k: each for k, each in self._unfinished.items() if each.copy.offset >= 0
+        }
+        if not all(arrived):
+            self._unfinished[copy.key] = progress
+        failed = (address for (address, _), ok in zip(requests, arrived, strict=True) if not ok)
+        self._ended(copy, next(failed, ""), False)
+
+    async def _ask(self, progress: _Progress, section: int, holder: str, wanted: Blocks) -> bool:
+        self._link_users[holder] += 1
+        try:
+            async with self._links.setdefault(holder, asyncio.Lock()), self._turns:
+                if holder == self.address:
+                    return await self._copy_own(progress, section, wanted)
+                return await self._fetch(progress, GetSections(section, wanted, holder))
+        finally:
+            self._link_users[holder] -= 1
+            if not self._link_users[holder]:
+                del self._link_users[holder], self._links[holder]
+
+    async def _copy_own(self, progress: _Progress, section: int, wanted: Blocks) -> bool:
+        try:
+            pieces, size = await self._sections.locate(section, wanted)
+            start = at = progress.claim(size)
+            async with contextlib.aclosing(self._sections.read(pieces)) as parts:
+                async for part in parts:
+                    self._view(progress, at, len(part))[:] = part
+                    at += len(part)
+                    await asyncio.sleep(0)
+        except OSError:
+            return False
+        progress.regions.append((start, size))
+        progress.done.update(key for key, _ in wanted)
+        return True
+
+    async def _fetch(self, progress: _Progress, request: GetSections) -> bool:
+        """Asks the holder, again if a kept link was stale, and then by way of the scheduler."""
+        holder, region = request.holder, None
+        direct = self._detours.get(holder, 0.0) < time.monotonic()
+        routes = [(self._scheduler, True), (holder, False)] if direct else [(self._scheduler, True)]
+        while routes:
+            (target, fresh), reused = routes.pop(), False
+            try:
+                async with self._pool.channel(target, fresh=fresh) as channel:
+                    reused = channel.reused
+                    channel.send(request)
+                    if (size := await announced_size(channel)) < 0:
+                        return False
+                    if region is None or region[1] != size:
+                        region = progress.claim(size), size
+                    await channel.receive_into(self._view(progress, *region))
+            except OSError as error:
+                if reused and isinstance(error, ConnectionError):
+                    routes.append((holder, True))
+                continue
+            if blocks.are_intact(self._view(progress, *region)):
+                if direct and target != holder:
+                    self._detours[holder] = time.monotonic() + DETOUR_SECONDS
+                progress.regions.append(region)
+                progress.done.update(key for key, _ in request.blocks)
+                return True
+        self._detours.pop(holder, None)
+        return False
+
+    def _close_gaps(self, progress: _Progress) -> None:
+        """Requests that broke off leave gaps between the regions that arrived."""
+        at = blocks.GATHERED_HEAD
+        for start, size in sorted(progress.regions):
+            if start != at:
+                self._view(progress, at, size)[:] = self._view(progress, start, size)
+            at += size
+        progress.filled = at
+        progress.regions = [(blocks.GATHERED_HEAD, at - blocks.GATHERED_HEAD)]
+
+    def _view(self, progress: _Progress, start: int, size: int) -> memoryview:
+        return self._arena.view(progress.copy.offset + start, size)

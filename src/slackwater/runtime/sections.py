@@ -1,0 +1,218 @@
+"""Reads sections of a worker's blocks, from memory or disk, without bringing a block back.
+
+Nothing is pinned, or the blocks that every output needs could never be evicted. Bytes in memory
+are copied at once, and whatever is read is checked against the block's index.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import mmap
+import os
+from collections import OrderedDict
+from collections.abc import AsyncGenerator, Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from xxhash import xxh3_64, xxh3_64_intdigest
+
+from slackwater.config.limits import KIB, MIB, PAGE
+from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.extents import whole_pages
+from slackwater.exchange import blocks
+from slackwater.exchange.blocks import FRAME, Bytes
+from slackwater.protocol.exchanges import Blocks
+from slackwater.runtime.arena import Arena
+from slackwater.runtime.spill import Damaged, SpillFile
+
+# Buffers and cached indexes each take up to this share of the cap, out of the worker's slack.
+CAP_SHARE = 256
+BUFFERS = range(4, 17)  # so many reads of the disk can be under way
+BUFFER_BYTES = range(256 * KIB, MIB + 1)
+
+Piece = tuple[Copy, int, int, int]  # a block, where the contents start and end, their checksum
+Span = tuple[Piece, int, int, int]  # a part of a piece: its start and end, and its buffer offset
+
+
+class Gone(OSError):
+    """A block is not here, or no longer."""
+
+
+def _within(bounds: range, value: int) -> int:
+    return min(max(value, bounds[0]), bounds[-1])
+
+
+class Sections:
+    def __init__(
+        self,
+        cap: int,
+        arena: Arena,
+        spill: SpillFile,
+        find: Callable[[int, int], Copy | None],
+        damaged: Callable[[Copy], None],
+        read_back: Callable[[int], None],
+    ) -> None:
+        self._arena = arena
+        self._spill = spill
+        self._find = find
+        self._damaged = damaged
+        self._read_back = read_back
+        self._budget = cap // CAP_SHARE
+        self._buffer_bytes = _within(BUFFER_BYTES, self._budget // BUFFERS[-1]) & -PAGE
+        count = _within(BUFFERS, self._budget // self._buffer_bytes)
+        self._readers = ThreadPoolExecutor(count, "section-reader")
+        self._buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
+        for _ in range(count):
+            self._buffers.put_nowait(
+                memoryview(mmap.mmap(-1, self._buffer_bytes, mmap.MAP_PRIVATE))
+            )
+        self._indexes: OrderedDict[int, bytes] = OrderedDict()  # of spilled blocks, by digest
+        self._index_bytes = 0
+
+    def before_write(self, copy: Copy) -> None:
+        """Notes a block's index, so that it can be trusted later without reading the rest."""
+        view = self._arena.view(copy.offset, copy.size)
+        if size := blocks.index_size(view):
+            self._remember(copy, bytes(view[:size]))
+
+    async def measure(self, wanted: Blocks) -> bytes:
+        """The summed ends of some blocks' sections; nothing if one of them is gone."""
+        sizes = blocks.Sizes()
+        try:
+            for key, checksum in wanted:
+                copy = self._block(key, checksum)
+                sizes.add_block(self._index(copy) or await self._load_index(copy))
+        except OSError:
+            return b""
+        return sizes.ends()
+
+    async def locate(self, section: int, wanted: Blocks) -> tuple[list[Piece], int]:
+        """The pieces that are not empty, and how long `read` will make them. Raises OSError."""
+        pieces, size = [], 0
+        for key, checksum in wanted:
+            copy = self._block(key, checksum)
+            index = self._index(copy) or await self._load_index(copy)
+            start, end, digest = blocks.find(index, section)
+            if end > start:
+                pieces.append((copy, start + FRAME.size, end, digest))
+                size += end - start
+        return pieces, size
+
+    async def read(self, pieces: list[Piece]) -> AsyncGenerator[memoryview, None]:
+        """Yields the pieces end to end, a buffer at a time. Raises OSError."""
+        digest, left = xxh3_64(), pieces[::-1]
+        position = left[-1][1] if left else 0
+        while left:
+            buffer = await self._buffers.get()
+            try:
+                spans, reads, position = self._fill(buffer, left, position)
+                if reads:
+                    await self._read_disk(reads)
+                yield buffer[: self._pack(buffer, spans, digest)]
+            finally:
+                self._buffers.put_nowait(buffer)
+
+    def _fill(
+        self, buffer: memoryview, left: list[Piece], position: int
+    ) -> tuple[list[Span], list[tuple[memoryview, int]], int]:
+        """Takes as much off `left` as a buffer holds: copies it, or lists the reads for it."""
+        spans, reads, at = [], [], 0
+        while left and at + 4 * PAGE <= len(buffer):
+            copy, start, end, _ = piece = left[-1]
+            at += FRAME.size * (position == start)
+            stop = min(end, position + len(buffer) - at - 3 * PAGE)
+            if copy.ready:
+                buffer[at : at + stop - position] = self._arena.view(
+                    copy.offset + position, stop - position
+                )
+                spans.append((piece, position, stop, at))
+                at += stop - position
+            elif copy.disk >= 0:
+                lead, at = (copy.disk + position) % PAGE, whole_pages(at)
+                size = whole_pages(lead + stop - position)
+                reads.append((buffer[at : at + size], copy.disk + position - lead))
+                spans.append((piece, position, stop, at + lead))
+                at += size
+            else:
+                raise Gone("a block was let go while it was being read")
+            position = stop
+            if stop == end:
+                left.pop()
+                position = left[-1][1] if left else 0
+        return spans, reads, position
+
+    def _pack(self, buffer: memoryview, spans: list[Span], digest: xxh3_64) -> int:
+        """Closes the gaps between spans, frames each piece and checks it. Returns the length."""
+        at = 0
+        for (copy, start, end, checksum), first, last, offset in spans:
+            if first == start:
+                FRAME.pack_into(buffer, at, end - start, checksum)
+                at += FRAME.size
+                digest.reset()
+            if at != offset:
+                buffer[at : at + last - first] = buffer[offset : offset + last - first]
+            digest.update(buffer[at : (at := at + last - first)])
+            if last == end and digest.intdigest() != checksum:
+                self._fail(copy)
+        return at
+
+    async def _read_disk(self, reads: list[tuple[memoryview, int]]) -> None:
+        def read_all() -> None:
+            for target, position in reads:
+                with contextlib.suppress(OSError):  # the checksum will tell
+                    os.preadv(self._spill.descriptor, [target], position)
+
+        work = asyncio.wrap_future(self._readers.submit(read_all))
+        try:
+            await asyncio.shield(work)
+        finally:
+            if not work.done():  # cancelled, and the buffer is about to be used again
+                await asyncio.wait([work])
+        self._read_back(sum(len(target) for target, _ in reads))
+
+    def _block(self, key: int, checksum: int) -> Copy:
+        if (copy := self._find(key, checksum)) is None:
+            raise Gone("a block is not here")
+        return copy
+
+    def _index(self, copy: Copy) -> Bytes | None:
+        """A view of one in memory must be used before anything else happens."""
+        if copy.ready:
+            view = self._arena.view(copy.offset, copy.size)
+            if not blocks.index_size(view):
+                self._fail(copy)
+            return view
+        if (index := self._indexes.get(copy.index_digest)) is not None:
+            self._indexes.move_to_end(copy.index_digest)
+        return index
+
+    async def _load_index(self, copy: Copy) -> bytes:
+        """Without a digest of the index, only the whole block's checksum can vouch for it."""
+        index, size = bytearray(), 0
+        try:
+            async with contextlib.aclosing(self._spill.stream(copy)) as parts:
+                async for part in parts:
+                    size = size or blocks.index_size(part)
+                    index += part[: size - len(index)]
+                    if len(index) == size and xxh3_64_intdigest(index) == copy.index_digest:
+                        break
+        except Damaged:
+            self._fail(copy)
+        if not size:
+            self._fail(copy)
+        return self._remember(copy, bytes(index))
+
+    def _remember(self, copy: Copy, index: bytes) -> bytes:
+        copy.index_digest = xxh3_64_intdigest(index)
+        if copy.index_digest not in self._indexes:
+            self._indexes[copy.index_digest] = index
+            self._index_bytes += len(index)
+        while self._index_bytes > self._budget:
+            self._index_bytes -= len(self._indexes.popitem(last=False)[1])
+        return index
+
+    def _fail(self, copy: Copy) -> None:
+        if self._find(copy.key, copy.checksum) is not copy:
+            raise Gone("a block was let go while it was being read")
+        self._damaged(copy)
+        raise Damaged("a block failed its checksum")
