@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import TypeVar
 
 import xxhash
@@ -50,10 +50,13 @@ async def receive_result(channel: Channel, view: memoryview, checksum: int) -> b
     return as_checksum(digest.intdigest()) == checksum
 
 
-async def send_slowly(channel: Channel, size: int, pieces: AsyncIterator[memoryview]) -> None:
+async def send_slowly(
+    channel: Channel, size: int | Callable[[], int], pieces: AsyncIterator[memoryview]
+) -> None:
     """Sends a result from a source that may be slow, without ever looking dead.
 
-    A source that yields nothing at all is reported as absent.
+    A source that yields nothing at all is reported as absent. If `size` is a function, it is
+    called once the first piece has come.
     """
     held = bytearray()
     started = False
@@ -73,7 +76,7 @@ async def send_slowly(channel: Channel, size: int, pieces: AsyncIterator[memoryv
 
     while (piece := await patiently(anext(pieces, None))) is not None:
         if not started:
-            channel.send(Blob(size))
+            channel.send(Blob(size() if callable(size) else size))
             started = True
         channel.write(bytes(held))
         await channel.send_bytes(piece[:-_HELD_BACK])

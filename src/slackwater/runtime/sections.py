@@ -21,7 +21,9 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.exchange import blocks
 from slackwater.exchange.blocks import FRAME, Bytes
-from slackwater.protocol.exchanges import Blocks
+from slackwater.net.blobs import send_slowly
+from slackwater.net.channel import Channel
+from slackwater.protocol.exchanges import Blocks, GetSections
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.spill import Damaged, SpillFile
 
@@ -85,6 +87,24 @@ class Sections:
         except OSError:
             return b""
         return sizes.ends()
+
+    async def serve(self, channel: Channel, request: GetSections) -> None:
+        size = 0
+
+        async def parts() -> AsyncGenerator[memoryview, None]:
+            nonlocal size
+            try:
+                pieces, size = await self.locate(request.section, request.blocks)
+            except OSError:
+                return
+            if not pieces:
+                yield memoryview(b"")
+            async with contextlib.aclosing(self.read(pieces)) as read:
+                async for part in read:
+                    yield part
+
+        async with contextlib.aclosing(parts()) as source:
+            await send_slowly(channel, lambda: size, source)
 
     async def locate(self, section: int, wanted: Blocks) -> tuple[list[Piece], int]:
         """The pieces that are not empty, and how long `read` will make them. Raises OSError."""

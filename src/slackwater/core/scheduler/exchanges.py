@@ -130,7 +130,8 @@ class Exchanges:
         sizes = [GATHERED_HEAD + by_section[section] for section in task.sections]
         cap = max(worker.memory_limit for worker in self._cluster.workers.values())
         if TIMES_IN_MEMORY * max(sizes) > cap:
-            text = f"{_describe(max(sizes), by_section)}, and fits no worker's cap of {cap // MIB:,} MiB"
+            output = _describe(max(sizes), by_section)
+            text = f"{output}, and fits no worker's cap of {cap // MIB:,} MiB"
             self._lifecycle.fail(task, Failure(Cause.MEMORY, text))
         else:
             self._lifecycle.finish_exchange(task, sizes)
