@@ -9,6 +9,7 @@ from __future__ import annotations
 from msgspec import field
 
 from slackwater.protocol.base import Message, Ping, Record, Rejected
+from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import Describe as Describe
 from slackwater.protocol.tasks import Done as Done
@@ -177,7 +178,7 @@ class Stop(Message):
     """The worker is drained, and exits."""
 
 
-FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged
-ToStore = Source | Acquire | Vouch | Free | Keep
+FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes
+ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
 FromWorker = Inventory | Register | Health | FromStore | FromTasks
 ToWorker = WorkerWelcome | Rejected | Stamps | Stop | Ping | ToStore | ToTasks

@@ -29,6 +29,7 @@ from slackwater.net import links
 from slackwater.net.channel import Channel
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Rejected
+from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.tasks import Erred
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
@@ -233,6 +234,8 @@ class Worker:
                     arena.view(effect.offset, len(effect.data))[:] = effect.data
                 case effects.Exit():
                     self._stop()
+                case effects.Gather() | MeasureSections():
+                    raise NotImplementedError
                 case _:
                     self._slots.perform(effect)
         for batch in batches(writes):

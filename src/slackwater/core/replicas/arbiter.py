@@ -111,7 +111,7 @@ class Arbiter:
             return False
         if self._spare_copies(task, worker) < len(dropping):
             return False
-        staying = (w for w in holders if not (w.retiring or w.shunned))
+        staying = (w for w in holders if not (w.retiring or w.shunned or w.unreachable))
         others = (w for w in staying if w is not worker and w not in dropping)
         voucher = max(
             islice(others, SAMPLE),

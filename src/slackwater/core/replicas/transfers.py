@@ -136,7 +136,10 @@ class Transfers:
         holders = (h for h in reversed(task.holders or {}) if h.address not in tried)
         return min(
             (holder for holder in islice(holders, SAMPLE) if holder is not worker),
-            key=lambda holder: holder.sending + 2 * (holder.host != worker.host),
+            key=lambda holder: (
+                holder.unreachable,
+                holder.sending + 2 * (holder.host != worker.host),
+            ),
             default=None,
         )
 

@@ -44,7 +44,7 @@ class Acquiring:
             if copy.busy >= Busy.LOCATING:
                 copy.asked_for = True
                 return True
-            if not copy.number:
+            if not (copy.number or copy.assembled):
                 store.announce(copy)  # struck from the record, but still here
                 return True
         fits = size < (ledger.usable if acquire.to_disk else -self._pausing.excess_to_spill)

@@ -9,6 +9,7 @@ from msgspec import Struct
 from slackwater.core.worker.slot_effects import Respawn as Respawn
 from slackwater.core.worker.slot_effects import SlotEffect
 from slackwater.core.worker.slot_effects import Tell as Tell
+from slackwater.protocol.exchanges import Holders, MeasureSections
 
 DISK_FULL = "the spill disk is full"  # the error of a Write that freeing other space would cure
 
@@ -42,6 +43,8 @@ class Copy(Struct, gc=False, eq=False):
     lives: int = 0  # times that eviction will pass it over
     next_use: int = 0
     touched: float = 0.0
+    assembled: bool = False  # from an exchange's blocks; never recorded, served or spilled
+    index_digest: int = 0  # of a block's index, noted by the driver before it writes the block
     disk_damaged: bool = False  # only its bytes in memory are good
     recorded_by: int = 0  # an earlier scheduler, if the present one may not know of its work
 
@@ -93,6 +96,14 @@ class Fetch(Struct, gc=False):
     address: str
 
 
+class Gather(Struct, gc=False):
+    """One section of each of these blocks, to the arena. Report with Received."""
+
+    copy: Copy
+    section: int
+    holders: Holders
+
+
 class Send(Struct, gc=False):
     """Answers a peer's request: from memory if the copy is `ready`, or else from disk.
 
@@ -107,4 +118,5 @@ class Exit(Struct, gc=False):
     """The worker has been retired."""
 
 
-Effect = Punch | Warm | Fill | Write | Read | Check | Fetch | Send | Exit | SlotEffect
+CopyEffect = Punch | Warm | Fill | Write | Read | Check | Fetch | Gather | Send
+Effect = CopyEffect | SlotEffect | MeasureSections | Exit

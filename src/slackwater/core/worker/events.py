@@ -5,6 +5,7 @@ from __future__ import annotations
 from msgspec import Struct
 
 from slackwater.core.worker.effects import Copy
+from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.slots import FromSlot
 from slackwater.protocol.workers import ToWorker
 
@@ -88,6 +89,18 @@ class Sent(Struct, gc=False):
     damaged: bool  # it was read from disk, and failed its checksum
 
 
+class FoundDamaged(Struct, gc=False):
+    """Part of a copy was read from disk without a pin, and failed its checksum."""
+
+    copy: Copy
+
+
+class ReadBack(Struct, gc=False):
+    """This much was read from disk, other than by a Read."""
+
+    size: int
+
+
 class SlotSaid(Struct, gc=False):
     slot: int
     message: FromSlot
@@ -103,5 +116,5 @@ class SlotDied(Struct, gc=False):
 
 LinkEvent = Connected | Disconnected | Terminated | ToWorker
 ClockEvent = Tick | Heartbeat | Rates | Measured
-CopyEvent = Written | Loaded | Checked | Received | Requested | Sent
-Event = LinkEvent | ClockEvent | CopyEvent | SlotSaid | SlotDied
+CopyEvent = Written | Loaded | Checked | Received | Requested | Sent | FoundDamaged | ReadBack
+Event = LinkEvent | ClockEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied

@@ -12,7 +12,8 @@ from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import events
 from slackwater.core.worker.acquiring import Acquiring
-from slackwater.core.worker.effects import Effect, Exit, Send
+from slackwater.core.worker.assembling import Assembling
+from slackwater.core.worker.effects import Copy, Effect, Exit, Send
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.slots import Slots
@@ -22,6 +23,7 @@ from slackwater.core.worker.vouching import Vouching
 from slackwater.core.worker.waits import Waits
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import superseded
+from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.slots import FromSlot
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import File, ForgetFile, Recall, Run
@@ -61,6 +63,7 @@ class WorkerMachine:
         self.admission.reserve_share = 1 - settings.pause_at
         self._acquiring = Acquiring(store, self._pausing, health, outbox)
         self._vouching = Vouching(store, effects, outbox)
+        self._assembling = Assembling(store, effects, outbox)
         self._waits = Waits(self.slots.all, self.admission, store, health)
         self._stamps = Stamps()
         self._schedulers: list[int] = []  # the instances that it has worked for, in order
@@ -107,6 +110,10 @@ class WorkerMachine:
                 self._vouching.ask(event)
             case events.Checked():
                 self._vouching.checked(event.copy, event.in_memory, event.on_disk)
+            case Assemble() | Directory() | MeasureSections() | SectionSizes():
+                self._assembling.handle(event)
+            case events.ReadBack():
+                store.read_back += event.size
             case _:
                 self._handle_rarer(event)
 
@@ -129,6 +136,10 @@ class WorkerMachine:
         self._outbox.clear()
         return ready
 
+    def find(self, key: int, checksum: int) -> Copy | None:
+        """A copy that can be read now, with no pin: in memory if `ready`, or else on disk."""
+        return self.store.find(key, checksum)
+
     def _handle_rarer(self, event: events.Event) -> None:
         match event:
             case events.Tick():
@@ -141,6 +152,8 @@ class WorkerMachine:
             case events.Rates():
                 self.health.disk_rate, self.health.network_rate = event.disk, event.network
                 self._disk_free = event.disk_free
+            case events.FoundDamaged():
+                self.store.check_failed(event.copy)
             case events.SlotDied():
                 self._tasks.died(self.slots.all[event.slot], event.code, event.overran)
             case File() | ForgetFile():
@@ -154,6 +167,7 @@ class WorkerMachine:
             case events.Disconnected():
                 self.store.connected = False
                 self._vouching.forget_questions()
+                self._assembling.disconnected()
                 self._hand_back()
             case events.Terminated():
                 self.health.draining = True

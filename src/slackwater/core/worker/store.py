@@ -108,7 +108,7 @@ class Store:
             return True
         self.eviction.discard(copy)
         copy.hot |= wanted.hot
-        if not copy.number and copy.busy < Busy.LOCATING:
+        if not (copy.number or copy.assembled) and copy.busy < Busy.LOCATING:
             self.announce(copy)  # struck from the record, but needed again before it went
         return True
 
@@ -160,8 +160,16 @@ class Store:
         if address is None:
             self._give_up(copy)
         else:
-            copy.busy = Busy.FETCHING
+            copy.busy, copy.assembled = Busy.FETCHING, False
             self._effects.append(Fetch(copy, address))
+
+    def assemble(self, key: int) -> Copy | None:
+        """The copy that waited for a source, if it still does. The caller has it gathered."""
+        copy = self.copies.get(key)
+        if copy is None or copy.busy is not Busy.LOCATING:
+            return None
+        copy.busy, copy.assembled = Busy.FETCHING, True
+        return copy
 
     def fetched(self, copy: Copy, address: str, intact: bool) -> None:
         current = self.copies.get(copy.key) is copy
@@ -169,7 +177,10 @@ class Store:
             self.in_flight -= 1
             self.fetching -= 1
             copy.busy, copy.ready = Busy.NO, True
-            self.announce(copy)
+            if copy.assembled:
+                self._rest(copy)
+            else:
+                self.announce(copy)
         elif current and self.connected and (copy.key in self.uses or copy.asked_for):
             copy.busy = Busy.LOCATING
             self._outbox.append(link.Locate(copy.key, copy.checksum, address))
@@ -199,10 +210,22 @@ class Store:
         else:
             self.damaged(copy)
 
-    def lend(self, key: int, checksum: int) -> Copy | None:
-        """Pins a copy while a peer reads it, from memory if it is `ready`, or else from disk."""
+    def check_failed(self, copy: Copy) -> None:
+        """The same, for a copy that was not pinned, and may have gone meanwhile."""
+        if self.copies.get(copy.key) is copy and copy.disk >= 0 and copy.busy is not Busy.WRITING:
+            self.pin(copy)
+            self.damaged_on_disk(copy)
+            self.returned(copy, used=False)
+
+    def find(self, key: int, checksum: int) -> Copy | None:
         copy = self.copies.get(key)
         if copy is None or copy.checksum != checksum or copy.busy >= Busy.LOCATING:
+            return None
+        return None if copy.assembled else copy
+
+    def lend(self, key: int, checksum: int) -> Copy | None:
+        """Pins a copy while a peer reads it, from memory if it is `ready`, or else from disk."""
+        if (copy := self.find(key, checksum)) is None:
             return None
         self.eviction.discard(copy)
         self.pin(copy)
@@ -276,6 +299,8 @@ class Store:
 
     def put_on_disk(self, copy: Copy) -> bool:
         """Starts moving a task's input out of memory. False if the disk won't take it."""
+        if copy.assembled:
+            return False
         if copy.offset < 0 or copy.busy or (copy.pins and copy.disk >= 0):
             return True
         return self._push_out(copy)
@@ -475,7 +500,7 @@ class Store:
             and copy.offset >= 0
             and not (copy.pins or copy.busy)
         ]
-        return min(candidates, key=lambda copy: copy.hot, default=None)
+        return min(candidates, key=lambda copy: (copy.assembled, copy.hot), default=None)
 
     def _is_spare(self, copy: Copy) -> bool:
         """Whether it may leave memory without a write."""
@@ -484,6 +509,9 @@ class Store:
         return copy.disk >= 0 or (worth_asking and copy.key not in self.uses)
 
     def _push_out(self, copy: Copy) -> bool:
+        if copy.assembled:
+            self._delete(copy)
+            return True
         if copy.disk >= 0:
             self.eviction.discard(copy)
             self._unload(copy)
