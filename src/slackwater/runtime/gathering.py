@@ -10,13 +10,15 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.effects import Copy, Gather
+from slackwater.core.worker.events import Received
 from slackwater.exchange import blocks
 from slackwater.net.blobs import announced_size
 from slackwater.net.links import Pool
 from slackwater.protocol.exchanges import Blocks, GetSections, Holders
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.sections import Sections
+from slackwater.runtime.serving import Errands
 from slackwater.serialization import buffer_head
 
 REQUESTS_AT_ONCE = 12
@@ -49,9 +51,8 @@ class Gathering:
         sections: Sections,
         scheduler: str,
         token: str,
-        ended: Callable[[Copy, str, bool], None],
+        ended: Callable[[Received], None],
     ) -> None:
-        """`ended` is given the result, a holder that failed, and whether the result is whole."""
         self.address = ""  # this worker's own
         self._arena = arena
         self._sections = sections
@@ -63,13 +64,10 @@ class Gathering:
         self._link_users: Counter[str] = Counter()
         self._detours: dict[str, float] = {}  # until when
         self._unfinished: dict[int, _Progress] = {}
-        self._running: set[asyncio.Task[None]] = set()
+        self._running = Errands()
 
-    def start(self, copy: Copy, section: int, holders: Holders) -> None:
-        task = asyncio.create_task(self._gather(copy, section, holders))
-        self._running.add(task)
-        task.add_done_callback(self._running.remove)
-        task.add_done_callback(lambda task: task.cancelled() or task.result())
+    def start(self, order: Gather) -> None:
+        self._running.start(self._gather(order.copy, order.section, order.holders))
 
     async def _gather(self, copy: Copy, section: int, holders: Holders) -> None:
         progress = self._unfinished.pop(copy.key, None)
@@ -88,7 +86,7 @@ class Gathering:
         if all(arrived) and progress.filled == copy.size:
             head = buffer_head(copy.size - blocks.GATHERED_HEAD)
             self._arena.view(copy.offset, blocks.GATHERED_HEAD)[:] = head
-            self._ended(copy, "", True)
+            self._ended(Received(copy, "", intact=True))
             return
         await asyncio.sleep(RETRY_SECONDS)
         self._unfinished = {
@@ -97,7 +95,7 @@ class Gathering:
         if not all(arrived):
             self._unfinished[copy.key] = progress
         failed = (address for (address, _), ok in zip(requests, arrived, strict=True) if not ok)
-        self._ended(copy, next(failed, ""), False)
+        self._ended(Received(copy, next(failed, ""), intact=False))
 
     async def _ask(self, progress: _Progress, section: int, holder: str, wanted: Blocks) -> bool:
         self._link_users[holder] += 1

@@ -20,9 +20,11 @@ from slackwater.core.worker.events import Event, Received, Requested, Sent
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool, Purpose
+from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.transfers import ABSENT, Blob, Get
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.rates import Rate
+from slackwater.runtime.sections import Sections
 from slackwater.runtime.spill import Damaged, SpillFile
 
 PEERS_AT_ONCE = 8
@@ -33,7 +35,7 @@ EAGER_BYTES = MIB  # a smaller batch is acted on as a whole
 THREADED_BYTES = 32 * MIB
 SENDERS = 4
 TURN_SECONDS = 0.05
-_GET = Decoder(Get)
+_REQUEST: Decoder[Get | GetSections] = Decoder(Get | GetSections)
 
 
 def _send_briefly(link: socket.socket, view: memoryview) -> int:
@@ -51,6 +53,7 @@ class Peers:
         self,
         arena: Arena,
         spill: SpillFile,
+        sections: Sections,
         scheduler: str,
         token: str,
         report: Callable[[Event], None],
@@ -60,6 +63,7 @@ class Peers:
         self._rates = {False: Rate(), True: Rate()}  # by whether the link leaves the machine
         self._arena = arena
         self._spill = spill
+        self._sections = sections
         self._scheduler = scheduler
         self._report = report
         self._step = step
@@ -80,7 +84,11 @@ class Peers:
 
     async def serve(self, channel: Channel, purpose: Purpose) -> None:
         while purpose is Purpose.DATA:
-            for key, checksum in (await channel.receive(_GET, REQUEST_BYTES)).wanted:
+            request = await channel.receive(_REQUEST, REQUEST_BYTES)
+            if isinstance(request, GetSections):
+                await self._sections.serve(channel, request)
+                continue
+            for key, checksum in request.wanted:
                 if (copy := await self._borrow(key, checksum)) is None:
                     channel.send(Blob(ABSENT))
                     continue

@@ -18,13 +18,15 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 
 from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.events import Event, FoundDamaged, ReadBack
 from slackwater.core.worker.extents import whole_pages
 from slackwater.exchange import blocks
 from slackwater.exchange.blocks import FRAME, Bytes
 from slackwater.net.blobs import send_slowly
 from slackwater.net.channel import Channel
-from slackwater.protocol.exchanges import Blocks, GetSections
+from slackwater.protocol.exchanges import Blocks, GetSections, MeasureSections, SectionSizes
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.serving import Errands
 from slackwater.runtime.spill import Damaged, SpillFile
 
 # Buffers and cached indexes each take up to this share of the cap, out of the worker's slack.
@@ -51,14 +53,16 @@ class Sections:
         arena: Arena,
         spill: SpillFile,
         find: Callable[[int, int], Copy | None],
-        damaged: Callable[[Copy], None],
-        read_back: Callable[[int], None],
+        report: Callable[[Event], None],
+        step: Callable[[], None],
     ) -> None:
+        """`report` tells the machine of an event, and `step` has it act on those so far."""
         self._arena = arena
         self._spill = spill
         self._find = find
-        self._damaged = damaged
-        self._read_back = read_back
+        self._report = report
+        self._step = step
+        self._measuring = Errands()
         self._budget = cap // CAP_SHARE
         self._buffer_bytes = _within(BUFFER_BYTES, self._budget // BUFFERS[-1]) & -PAGE
         count = _within(BUFFERS, self._budget // self._buffer_bytes)
@@ -77,16 +81,19 @@ class Sections:
         if size := blocks.index_size(view):
             self._remember(copy, bytes(view[:size]))
 
-    async def measure(self, wanted: Blocks) -> bytes:
-        """The summed ends of some blocks' sections; nothing if one of them is gone."""
+    def measure(self, question: MeasureSections) -> None:
+        self._measuring.start(self._measure(question))
+
+    async def _measure(self, question: MeasureSections) -> None:
         sizes = blocks.Sizes()
         try:
-            for key, checksum in wanted:
+            for key, checksum in question.blocks:
                 copy = self._block(key, checksum)
                 sizes.add_block(self._index(copy) or await self._load_index(copy))
         except OSError:
-            return b""
-        return sizes.ends()
+            sizes = blocks.Sizes()
+        self._report(SectionSizes(question.exchange, question.round, sizes.ends()))
+        self._step()
 
     async def serve(self, channel: Channel, request: GetSections) -> None:
         size = 0
@@ -188,7 +195,7 @@ class Sections:
         finally:
             if not work.done():  # cancelled, and the buffer is about to be used again
                 await asyncio.wait([work])
-        self._read_back(sum(len(target) for target, _ in reads))
+        self._report(ReadBack(sum(len(target) for target, _ in reads)))
 
     def _block(self, key: int, checksum: int) -> Copy:
         if (copy := self._find(key, checksum)) is None:
@@ -234,5 +241,6 @@ class Sections:
     def _fail(self, copy: Copy) -> None:
         if self._find(copy.key, copy.checksum) is not copy:
             raise Gone("a block was let go while it was being read")
-        self._damaged(copy)
+        self._report(FoundDamaged(copy))
+        self._step()
         raise Damaged("a block failed its checksum")

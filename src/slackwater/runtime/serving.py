@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import os
+from collections.abc import Coroutine
 from typing import Any
 
 from slackwater.net.listener import Handler, Listener, listen
@@ -22,6 +23,22 @@ async def listen_or_refuse(
         return await listen(host, port, token, handle, max_connections=max_connections)
     except OSError as error:
         raise cannot_listen(host, port, error) from None
+
+
+class Errands:
+    """Keeps coroutines that nobody awaits. One that raises is the event loop's error."""
+
+    def __init__(self) -> None:
+        self._running: set[asyncio.Task[None]] = set()
+
+    def start(self, errand: Coroutine[Any, Any, None]) -> None:
+        self._running.add(task := asyncio.create_task(errand))
+        task.add_done_callback(self._ended)
+
+    def _ended(self, task: asyncio.Task[None]) -> None:
+        self._running.remove(task)
+        if not task.cancelled():
+            task.result()
 
 
 def stop_on_error(stopped: asyncio.Future[None]) -> None:

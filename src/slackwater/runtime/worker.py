@@ -33,7 +33,9 @@ from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.tasks import Erred
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.gathering import Gathering
 from slackwater.runtime.peers import Peers
+from slackwater.runtime.sections import Sections
 from slackwater.runtime.serving import listen_or_refuse, stop_on_error
 from slackwater.runtime.slots import SlotDriver
 from slackwater.runtime.spill import SpillFile, batches
@@ -46,7 +48,7 @@ CONNECT_SECONDS = 15.0
 RECONNECT_SECONDS = 0.1
 LINGER_SECONDS = 0.003  # for which a worker with plenty queued gathers its reports into one frame
 MOST_MESSAGES = 4_096  # in one frame, which is then at most a few MiB
-MOST_PEERS = 64
+MOST_PEERS = 96  # one link from every peer of an exchange, and some for ordinary copies
 MOST_UNSENT = 2 * MIB  # past which tasks' prints are dropped
 _TO_WORKER = Decoder(list[link.ToWorker])
 
@@ -78,7 +80,11 @@ class Worker:
         self._spill = spill = SpillFile(settings.spill_dir, arena)
         self._machine = machine = WorkerMachine(settings, overhead=0)
         self._slots = SlotDriver(machine, arena, spill, settings, self._step, self._is_congested)
-        self._peers = Peers(arena, spill, scheduler, token, self._report, self._step)
+        self._sections = sections = Sections(
+            settings.memory_limit, arena, spill, machine.find, self._report, self._step
+        )
+        self._gathering = Gathering(arena, sections, scheduler, token, self._act_on)
+        self._peers = Peers(arena, spill, sections, scheduler, token, self._report, self._step)
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
@@ -125,7 +131,8 @@ class Worker:
             else:
                 self._unsent.clear()
                 self._channel, self._silent_ticks = channel, 0
-                self._act_on(events.Connected(self._address(channel), process_id, known))
+                self._gathering.address = address = self._address(channel)
+                self._act_on(events.Connected(address, process_id, known))
                 await channel.pump(_TO_WORKER, self._hear)
                 self._channel = None
                 self._act_on(events.Disconnected())
@@ -212,6 +219,7 @@ class Worker:
         for effect in asked:
             match effect:
                 case effects.Write():
+                    self._sections.before_write(effect.copy)
                     writes.append(effect.copy)
                 case effects.Read():
                     arena.warm(effect.copy.offset, effect.copy.size)
@@ -234,8 +242,11 @@ class Worker:
                     arena.view(effect.offset, len(effect.data))[:] = effect.data
                 case effects.Exit():
                     self._stop()
-                case effects.Gather() | MeasureSections():
-                    raise NotImplementedError
+                case effects.Gather():
+                    arena.warm(effect.copy.offset, effect.copy.size)
+                    self._gathering.start(effect)
+                case MeasureSections():
+                    self._sections.measure(effect)
                 case _:
                     self._slots.perform(effect)
         for batch in batches(writes):
