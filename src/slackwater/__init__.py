@@ -40,6 +40,7 @@ if TYPE_CHECKING:
         Future,
         KilledWorker,
         LimitExceeded,
+        LocalCluster,
         ResultDiverged,
         SessionLost,
         TaskMemoryError,
@@ -51,14 +52,12 @@ if TYPE_CHECKING:
         progress,
         wait,
     )
-    from slackwater.deploy import LocalCluster
 else:
 
     def __getattr__(name: str) -> Any:
         if name not in __all__:
             raise AttributeError(f"module 'slackwater' has no attribute {name!r}")
-        package = "deploy" if name == "LocalCluster" else "client"
-        return getattr(importlib.import_module(f"slackwater.{package}"), name)
+        return getattr(importlib.import_module("slackwater.client"), name)
 
     def __dir__() -> list[str]:
         return sorted({*globals(), *__all__})

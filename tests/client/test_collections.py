@@ -170,3 +170,42 @@ def test_delayed_calls_are_not_culled_but_collections_among_them_are(default):
     assert dask.optimize(calls)[0].compute() == -10
     block = da.ones(100, chunks=10).to_delayed(optimize_graph=False)[0]
     assert len(dask.optimize(block)[0].dask) == 1
+
+
+def test_two_runs_of_one_graph_keep_their_own_data(default, tmp_path):
+    path = tmp_path / "values.npy"
+    loaded = dask.delayed(np.load)(path)
+    x = da.from_delayed(loaded, (4,), float)
+    kinds = x, dd.from_dask_array(x), db.from_delayed([loaded.tolist()]), loaded, xr.DataArray(x)
+
+    def run(value):
+        np.save(path, np.full(4, value))
+        kept = [*dask.persist(*kinds), default.compute(loaded)]
+        wait(kept)
+        return kept
+
+    for old, new in zip(run(1.0), run(2.0), strict=True):
+        assert dask.delayed(lambda *both: [float(sum(v)) for v in both])(old, new).compute() == [
+            4,
+            8,
+        ]
+        if dask.is_dask_collection(old):
+            assert [sum(each) for each in dask.compute(old, new)] == [4, 8]
+            assert {f.key for f in futures_of(old)}.isdisjoint(f.key for f in futures_of(new))
+
+
+def test_a_graph_keeps_the_persisted_data_that_it_uses(default):
+    total = dask.delayed(np.sum)(da.ones(4, chunks=2).persist())
+    assert total.compute() == 4
+
+
+def test_futures_become_collections(default):
+    array, frame = default.submit(np.ones, 3), default.submit(table)
+    assert da.from_delayed(array, (3,), float).sum().compute() == 3
+    assert dd.from_delayed([frame, frame]).v.sum().compute() == 999_000
+    assert db.from_delayed([default.submit(list, range(4))]).sum().compute() == 6
+    assert da.ones(6, chunks=3).map_blocks(add, array, dtype=float).sum().compute() == 12
+    counted = dd.from_pandas(table(), 2).map_partitions(
+        lambda p, a: p.v * len(a), array, meta=("v", int)
+    )
+    assert counted.sum().compute() == 3 * 499_500

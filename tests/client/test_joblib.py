@@ -19,3 +19,15 @@ def test_joblib_runs_its_calls_on_the_cluster(client):
         with pytest.raises(ZeroDivisionError):
             Parallel()(delayed(divmod)(1, n) for n in range(20))
         assert cross_val_score(Ridge(), x, y, n_jobs=-1) == pytest.approx(expected)
+
+
+def test_a_large_argument_is_sent_once_and_its_changes_are_seen(client, monkeypatch):
+    array, table, sent = np.zeros(200_000), dict.fromkeys(range(300_000), 0), []
+    scatter = client.scatter
+    monkeypatch.setattr(client, "scatter", lambda data: sent.append(1) or scatter(data))
+    with parallel_config(backend="dask", client=client), Parallel() as parallel:
+        for value in (1, 2):
+            array[:], table[7] = value, value
+            assert parallel(delayed(array.item)(n) for n in range(9)) == [value] * 9
+            assert parallel(delayed(dict.get)(table, 7) for _ in range(3)) == [value] * 3
+    assert len(sent) == 4

@@ -66,3 +66,13 @@ def test_a_function_that_changes_its_partition_changes_only_its_own(machine):
     rows = frame().assign(c=1)
     total = rows.map_partitions(spoil, meta=("a", float)) + rows.a
     assert total.compute(scheduler=machine.get).equals(frame().a.compute(scheduler="sync"))
+
+
+def test_a_value_that_only_a_delayed_call_uses_is_kept(machine):
+    rows = frame()
+    rows = rows.assign(b=rows.a * rows.b + 2)
+    count = dask.delayed(len)(rows)
+    counted = rows[rows.a > 0.5].map_partitions(
+        lambda p, n: p.assign(n=n), count, meta=rows._meta.assign(n=0)
+    )
+    same(machine, counted)

@@ -15,8 +15,8 @@ import pandas as pd
 import pytest
 
 from slackwater import program
+from slackwater.dask_compat.rechunking import BLOCK_BYTES, ENABLED
 from slackwater.graph import DASK_CONFIG
-from slackwater.graph.rechunking import BLOCK_BYTES, ENABLED
 from slackwater.serialization import Packed
 
 
@@ -123,7 +123,7 @@ def test_a_rechunk_takes_few_stages_of_small_blocks(shape, old, new):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_any_plan_gives_the_same_array(monkeypatch, seed):
-    monkeypatch.setattr("slackwater.graph.rechunking.PIECE_BYTES", 64)
+    monkeypatch.setattr("slackwater.dask_compat.rechunking.PIECE_BYTES", 64)
     rng = np.random.default_rng(seed)
 
     def widths(length, count):

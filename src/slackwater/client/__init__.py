@@ -6,6 +6,7 @@
 
 from concurrent.futures import CancelledError
 
+from slackwater.client import bridge
 from slackwater.client.client import Client, default_client, get_client
 from slackwater.client.errors import (
     ClusterError,
@@ -18,6 +19,7 @@ from slackwater.client.errors import (
     TaskMemoryError,
 )
 from slackwater.client.futures import Future, futures_of
+from slackwater.client.local_cluster import LocalCluster
 from slackwater.client.progress_bar import progress
 from slackwater.client.waiting import as_completed, fire_and_forget, wait
 
@@ -30,6 +32,7 @@ __all__ = [
     "Future",
     "KilledWorker",
     "LimitExceeded",
+    "LocalCluster",
     "ResultDiverged",
     "SessionLost",
     "TaskMemoryError",
@@ -41,3 +44,5 @@ __all__ = [
     "progress",
     "wait",
 ]
+
+bridge.install()  # which changes nothing for a program that makes no client

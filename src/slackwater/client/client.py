@@ -13,7 +13,7 @@ from dask.core import flatten
 from dask.delayed import delayed
 from dask.utils import funcname, is_namedtuple_instance
 
-from slackwater.client import defaults, expressions, work
+from slackwater.client import defaults, work
 from slackwater.client.arguments import (
     CALL_ARGUMENTS,
     Timeout,
@@ -34,6 +34,7 @@ from slackwater.client.naming import call_token, token_of, unique_token
 from slackwater.client.operations import Operations
 from slackwater.client.results import collect
 from slackwater.client.waiting import await_ends
+from slackwater.dask_compat.collections import plan as plan_collections
 from slackwater.graph.compiler import collector_paused
 from slackwater.net.links import format_address, parse_address
 
@@ -271,7 +272,7 @@ class Client(Operations, Sharing):
         places = [index for index, item in enumerate(items) if is_dask_collection(item)]
         if places:
             with defaults.using(self):
-                plan = expressions.plan([items[index] for index in places], optimize, persist)
+                plan = plan_collections([items[index] for index in places], optimize, persist)
                 futures = work.submit_graph(self, plan.graph, plan.keys, options)
             for index, build in zip(places, plan.builders, strict=True):
                 items[index] = build(futures)
@@ -288,9 +289,7 @@ class Client(Operations, Sharing):
 
 
 def default_client() -> Client:
-    client: Client | None = defaults.current()
-    if client is None:
-        raise ValueError("there is no default client: make one with Client(), outside any task")
+    client: Client = defaults.require()
     return client
 
 

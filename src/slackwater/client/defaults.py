@@ -9,8 +9,8 @@ from typing import Any
 
 import dask
 
+from slackwater.dask_compat.delayeds import optimise_delayed
 from slackwater.graph import DASK_CONFIG
-from slackwater.graph.delayeds import optimise_delayed
 
 _lock = threading.RLock()
 _clients: list[Any] = []
@@ -20,6 +20,12 @@ _first_change: list[dask.config.set] = []  # undoing it undoes the later ones to
 def current() -> Any:
     with _lock:
         return _clients[-1] if _clients else None
+
+
+def require() -> Any:
+    if (client := current()) is None:
+        raise ValueError("there is no default client: make one with Client(), outside any task")
+    return client
 
 
 def add(client: Any) -> None:

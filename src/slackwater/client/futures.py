@@ -32,7 +32,7 @@ class Future(Handle, Generic[T]):
     __slots__ = ("__weakref__", "_lease", "client", "session")
 
     def __init__(self, key: Hashable, lease: Lease, session: Session, client: Connection) -> None:
-        self.key = key  # type: ignore[assignment]
+        self.key = key
         self.id = lease.hold.id
         self.session = session
         self.client = client

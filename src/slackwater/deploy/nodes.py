@@ -10,6 +10,7 @@ from dataclasses import replace
 from slackwater.config.limits import MIB, MIN_MEMORY_LIMIT
 from slackwater.config.settings import SettingError, WorkerSettings
 from slackwater.deploy import machine
+from slackwater.deploy.dask_settings import with_dask_settings
 from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import Supervisor
 
@@ -44,9 +45,9 @@ def with_memory_share(settings: WorkerSettings, count: int) -> WorkerSettings:
 
 
 def child_environment(extra: Mapping[str, str]) -> dict[str, str]:
-    """Lets children import whatever this process can."""
+    """Lets children import whatever this process can, and gives them its Dask settings."""
     path = os.pathsep.join(os.path.abspath(entry) for entry in sys.path)
-    return {**os.environ, "PYTHONPATH": path, **extra}
+    return {**with_dask_settings(os.environ), "PYTHONPATH": path, **extra}
 
 
 def start_node(

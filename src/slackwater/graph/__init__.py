@@ -4,11 +4,11 @@ A graph passes through `columns`, `topology` (numbering), `hazards`, `fusion`, `
 `ordering` and `encoding`, in that order, driven by `compiler`. Single calls need only the last.
 """
 
+from slackwater.dask_compat.rechunking import take_over_planning
 from slackwater.graph.batch import Batch, GraphError, Handle
 from slackwater.graph.calls import compile_calls, compile_literals
 from slackwater.graph.compiler import Compiled, compile_graph
 from slackwater.graph.hazards import DASK_CONFIG
-from slackwater.graph.rechunking import take_over_planning
 
 __all__ = [
     "DASK_CONFIG",

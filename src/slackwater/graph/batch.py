@@ -6,8 +6,6 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
-from dask.task_spec import TaskRef
-
 from slackwater.protocol.clients import TaskSpec
 
 if TYPE_CHECKING:
@@ -30,10 +28,14 @@ class BuriedHandle(TypeError):
     """Raised by pickling a handle, which is how handles deep in an argument are noticed."""
 
 
-class Handle(TaskRef):
-    """A result that the cluster already knows: `key` is the user's name for it, `id` ours."""
+class Handle:
+    """A result that the cluster already knows: `key` is the user's name for it, `id` ours.
 
-    __slots__ = ("id",)
+    To Dask it is plain data, which it leaves as it is. Dask would reduce a `TaskRef` to its key,
+    and two results may have the same key.
+    """
+
+    __slots__ = ("id", "key")
 
     def __init__(self, key: Any, id: int) -> None:
         self.key = key

@@ -8,20 +8,20 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
-from dask._expr import HLGExpr
 from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import DataNode
 from dask.utils import ensure_dict
 from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_SESSION_TASKS
+from slackwater.dask_compat.private import HLGExpr
 from slackwater.graph import hazards
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
 from slackwater.graph.encoding import EncodedStep, Encoder, Resolve, Scope, unpicklable
 from slackwater.graph.exchanges import Layout, Meeting, Plan, Survey, of_kind
-from slackwater.graph.expressions import Annotations, first_output, materialise, persisted_handles
+from slackwater.graph.expressions import Annotations, first_output, materialise
 from slackwater.graph.fusion import fuse
 from slackwater.graph.gathering import Gathering
 from slackwater.graph.groups import group_of
@@ -51,28 +51,26 @@ def compile_graph(
     """Compiles what `keys` need of a mapping, or of the expression that a collection gives.
 
     `annotations` apply to every task. `known` has the handles for keys that the graph uses but
-    lacks, since Dask often replaces a future by its bare key. With `gather`, the outputs may be
-    a collection's parts, whose values `Compiled.gathering` joins. `survey` is called only if
-    a large exchange must be planned. Raises GraphError.
+    lacks. With `gather`, the outputs may be a collection's parts, whose values
+    `Compiled.gathering` joins. `survey` is called only if a large exchange must be planned.
+    Raises GraphError.
     """
     with collector_paused():
         if isinstance(graph, HighLevelGraph):
             graph = HLGExpr(dsk=graph, output_keys=list(keys))
         by_key: Annotations = {}
-        persisted: dict[Hashable, Handle] = {}
         namesake = keys[0] if keys else "empty"
         is_collection = not isinstance(graph, Mapping)
         if is_collection:
-            persisted = persisted_handles(graph)
             namesake = first_output(graph) or namesake
             graph, by_key = materialise(graph, keys)
         gathering = Gathering(graph, keys) if gather and is_collection else None
         keys = keys if gathering is None else gathering.keys
         known = {} if known is None else known
-        topology, teams = Topology(ensure_dict(graph), keys, persisted, known), {}
+        topology, teams = Topology(ensure_dict(graph), keys, {}, known), {}
         if of_kind(topology, Meeting):
             plan = Plan(topology, survey)
-            topology, teams = Topology(plan.graph, keys, persisted, known), plan.teams
+            topology, teams = Topology(plan.graph, keys, {}, known), plan.teams
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
         name, layout = group_of(namesake), Layout(topology, teams)
         return Compiled(name, topology, keys, choices, kinds, reserve, gathering, layout)
@@ -224,6 +222,8 @@ class Compiled:
         ):
             options = replace(options or Options(), team=team)
         encoder.add_task(first + place, group, steps, scope, self._uses[place], options)
+        if place in self._outputs:  # so that `explain` knows it by its future's key
+            encoder.batch.tasks[-1].name = name_of(self._outputs[place][0])
         encoder.batch.tasks[-1].divided = members[-1] in self._divided
 
     def _encode_exchange(self, place: int, encoder: Encoder, resolve: Resolve) -> int:

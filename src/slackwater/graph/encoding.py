@@ -202,7 +202,7 @@ class Encoder:
             return self._container(node.klass, items, scope)
         if kind is DataNode:
             return self.value(node.value, scope)
-        if not isinstance(node, GraphNode | TaskRef) or isinstance(node, Handle):
+        if not isinstance(node, GraphNode | TaskRef):
             return self.value(node, scope)
         if isinstance(node, Alias | TaskRef):
             return scope.resolve(scope, node.target if isinstance(node, Alias) else node.key)

@@ -7,13 +7,11 @@ from collections.abc import Hashable, Iterator, Sequence
 from itertools import chain
 from typing import Any
 
-from dask._expr import Expr, HLGExpr
 from dask.core import flatten
-from dask.highlevelgraph import MaterializedLayer
 from dask.task_spec import Alias
 from dask.utils import ensure_dict
 
-from slackwater.graph.batch import Handle
+from slackwater.dask_compat.private import Expr, HLGExpr
 from slackwater.graph.columns import fuse_columns
 
 Annotations = dict[str, dict[Hashable, Any]]
@@ -36,18 +34,6 @@ def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, A
                 for key in layer.get_output_keys() & needed.keys():
                     annotations.setdefault(name, {})[key] = value(key) if callable(value) else value
     return graph, annotations
-
-
-def persisted_handles(expr: Any) -> dict[Hashable, Handle]:
-    """Optimising leaves only their keys, and two collections may well have the same keys."""
-    return {
-        value.key: value
-        for part in _layered_parts(expr)
-        for layer in part.hlg.layers.values()
-        if isinstance(layer, MaterializedLayer)
-        for value in layer.mapping.values()
-        if isinstance(value, Handle)
-    }
 
 
 def first_output(expr: Any) -> Hashable | None:

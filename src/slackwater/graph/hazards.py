@@ -17,13 +17,13 @@ from typing import TYPE_CHECKING, Any
 
 import cloudpickle
 import numpy as np
-from dask._task_spec import Dict, List, Tuple
 from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
 from dask.utils import SerializableLock
 
+from slackwater.dask_compat.private import Dict, List, Tuple
+from slackwater.dask_compat.rechunking import ENABLED
 from slackwater.graph.batch import GraphError, Handle
 from slackwater.graph.nodes import TRANSPARENT, Reader, is_fused, qualified_name
-from slackwater.graph.rechunking import ENABLED
 
 if TYPE_CHECKING:
     from slackwater.graph.topology import Topology
@@ -125,7 +125,7 @@ def _trace(node: Any, look_up: Callable[[Any], Any], reader: Reader, calls: list
         return _known(node.value)
     if type(node) is Alias:
         return look_up(node.target)
-    if isinstance(node, TaskRef) and not isinstance(node, Handle):
+    if isinstance(node, TaskRef):
         return look_up(node.key)
     if type(node) not in TRANSPARENT:
         return _COMPUTED if isinstance(node, GraphNode) else _known(node)

@@ -6,10 +6,17 @@ from collections.abc import Callable, Container, Hashable
 from dataclasses import dataclass
 from typing import Any
 
-from dask._task_spec import Dict, List, Set, Tuple, _execute_subgraph, convert_legacy_task
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
-from slackwater.graph.batch import GraphError, Handle
+from slackwater.dask_compat.private import (
+    Dict,
+    List,
+    Set,
+    Tuple,
+    convert_legacy_task,
+    execute_subgraph,
+)
+from slackwater.graph.batch import GraphError
 
 ATOMS = frozenset({int, float, bool, complex, type(None)})
 INERT = ATOMS | {str, tuple, slice}  # as a task's arguments, these are never looked into
@@ -31,11 +38,11 @@ def qualified_name(function: Any) -> str:
 
 
 def is_fused(task: Task) -> bool:
-    return task.func is _execute_subgraph
+    return task.func is execute_subgraph
 
 
 def modernise(value: Any, keys: Container[Hashable]) -> Any:
-    """Converts a legacy task as Dask does, except that a handle is not reduced to its key."""
+    """Converts a legacy task as Dask does, but leaves containers of plain data as they are."""
     kind = type(value)
     if kind is tuple and value and callable(value[0]):
         arguments = [_argument(argument, keys) for argument in value[1:]]
@@ -83,7 +90,7 @@ class Reader:
     """Finds what nodes refer to, in argument order, never in hash order."""
 
     def __init__(self, is_notable: Callable[[Any], bool]) -> None:
-        self.handles: dict[Hashable, Handle] = {}
+        self.handles: dict[Hashable, Any] = {}
         self.notable = False  # set on meeting a function or argument that `is_notable`
         self._is_notable = is_notable
         self._layouts: dict[tuple[int, Hashable, int], tuple[Layout, Task]] = {}
@@ -109,8 +116,6 @@ class Reader:
             found.append(node.target)
         elif kind is DataNode:
             self.notable |= self._is_notable(node.value)
-        elif isinstance(node, Handle):
-            self.handles[node.key] = node
         elif isinstance(node, TaskRef):
             found.append(node.key)
         else:

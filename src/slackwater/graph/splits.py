@@ -13,10 +13,10 @@ from types import FunctionType
 from typing import Any
 
 import numpy as np
-from dask._task_spec import Dict, List
 from dask.task_spec import Alias, Task, TaskRef
 
 from slackwater import program
+from slackwater.dask_compat.private import Dict, List
 from slackwater.graph.edges import Numbers
 from slackwater.graph.nodes import is_fused, qualified_name
 from slackwater.graph.topology import Topology

@@ -138,7 +138,7 @@ def _arrow_array(array: Any) -> Any:
 def _masked_meaning(array: Any) -> Any:
     import numpy as np
 
-    if array.dtype.hasobject or type(array) is not np.ma.MaskedArray:
+    if array.dtype.hasobject or type(array).__name__ != "MaskedArray":
         return NotImplemented
     shown = np.asarray(array.filled(np.zeros((), array.dtype)))
     return type(array), (shown, array.mask, array._fill_value)

@@ -8,17 +8,16 @@ sees it, so it can only be changed inside Dask.
 from __future__ import annotations
 
 import math
-import sys
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from functools import partial
-from importlib.machinery import ModuleSpec, PathFinder
 from itertools import accumulate, pairwise
 from typing import Any
 
 import dask
 
 from slackwater.config.limits import KIB, MIB
+from slackwater.dask_compat.imports import after_import
 
 ENABLED = "slackwater.plan-rechunks"  # a Dask setting, which is on while a client is the default
 BLOCK_BYTES = 16 * MIB  # for a stage's blocks, unless the array's own are larger
@@ -32,25 +31,7 @@ Chunks = tuple[tuple[int, ...], ...]
 
 def take_over_planning() -> None:
     """Importing dask.array takes a second, so that is left until the user does it."""
-    if (module := sys.modules.get(_MODULE)) is not None:
-        _replace_planner(module)
-    elif _OnImport not in sys.meta_path:
-        sys.meta_path.insert(0, _OnImport)
-
-
-class _OnImport:
-    @staticmethod
-    def find_spec(name: str, path: Sequence[str] | None, target: Any = None) -> ModuleSpec | None:
-        spec: Any = PathFinder.find_spec(name, path) if name == _MODULE else None
-        if spec is not None:
-            execute = spec.loader.exec_module
-
-            def execute_and_replace(module: Any) -> None:
-                execute(module)
-                _replace_planner(module)
-
-            spec.loader.exec_module = execute_and_replace
-        return spec  # type: ignore[no-any-return]
+    after_import(_MODULE, _replace_planner)
 
 
 def _replace_planner(module: Any) -> None:

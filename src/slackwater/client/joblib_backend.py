@@ -1,0 +1,115 @@
+"""A backend for joblib, and so for scikit-learn."""
+
+from __future__ import annotations
+
+import weakref
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from types import BuiltinMethodType, MethodType, ModuleType
+from typing import Any
+
+from joblib import parallel_config
+from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
+
+from slackwater.client import defaults
+from slackwater.client.futures import Future
+from slackwater.config.limits import MIB
+from slackwater.serialization import serialize
+
+SHARED_BYTES = MIB  # a larger argument is sent once, however many calls take it
+MOST_KEPT = 8  # large lists and dicts, which take no weak reference, are kept to be recognised
+
+
+def run_calls(calls: list[list[Any]]) -> list[Any]:
+    """A function may be given as an object and the name of its method."""
+    with parallel_config(backend="sequential"):  # a slot is one core
+        return [
+            (getattr(*function) if type(function) is list else function)(*args, **kwargs)
+            for function, args, kwargs in calls
+        ]
+
+
+@dataclass(eq=False)
+class _Kept:
+    argument: Any
+
+
+class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
+    """Takes the arguments of joblib's own "dask" backend."""
+
+    supports_retrieve_callback = True
+    default_n_jobs = -1
+
+    def __init__(
+        self,
+        client: Any = None,
+        scatter: Sequence[Any] | None = None,
+        wait_for_workers_timeout: float = 10,
+        nesting_level: int | None = None,
+        inner_max_num_threads: int | None = None,
+        **submit_options: Any,
+    ) -> None:
+        """`scatter` is not needed: every large argument is sent once. Calls wait for workers."""
+        super().__init__(nesting_level=nesting_level)
+        self.client = client or defaults.require()
+        self._options = submit_options
+        self._running: dict[Future[Any], object] = {}  # and the arguments that they keep alive
+        self._sent: dict[int, tuple[object, Future[Any]]] = {}  # by the argument's id
+        self._kept: deque[_Kept] = deque(maxlen=MOST_KEPT)
+
+    def effective_n_jobs(self, n_jobs: int | None) -> int:
+        if n_jobs is not None and n_jobs > 0:
+            return n_jobs
+        return max(sum(self.client.nthreads().values()), 2)  # with 1, joblib would run it here
+
+    def submit(self, func: Any, callback: Callable[[Future[Any]], object]) -> Future[Any]:
+        share = self._share
+        calls = [
+            [
+                self._share_function(function),
+                list(map(share, args)),
+                {name: share(kwargs[name]) for name in kwargs},
+            ]
+            for function, args, kwargs in func.items
+        ]
+        future: Future[Any] = self.client.submit(run_calls, calls, pure=False, **self._options)
+        self._running[future] = calls
+        future.add_done_callback(callback)
+        future.add_done_callback(lambda done: self._running.pop(done, None))
+        return future
+
+    def retrieve_result_callback(self, out: Future[Any]) -> Any:
+        return out.result()
+
+    def abort_everything(self, ensure_ready: bool = True) -> None:
+        self.client.cancel(list(self._running))
+
+    def terminate(self) -> None:
+        self.reset_batch_stats()
+
+    def stop_call(self) -> None:
+        self._sent.clear()  # the user may change an argument before the next call
+        self._kept.clear()
+
+    def _share_function(self, function: Any) -> Any:
+        if isinstance(function, MethodType | BuiltinMethodType):
+            owner, name = function.__self__, getattr(function, "__name__", "")
+            if not isinstance(owner, ModuleType) and getattr(owner, name, None) == function:
+                return [self._share(owner), name]
+        return self._share(function)
+
+    def _share(self, argument: Any) -> Any:
+        sent, key = self._sent, id(argument)
+        if entry := sent.get(key):
+            return entry[1]
+        try:
+            if serialize(argument).size <= SHARED_BYTES:
+                return argument
+        except Exception:  # it holds futures, or `submit` will say what is wrong with it
+            return argument
+        future: Future[Any] = self.client.scatter([argument])[0]
+        if not type(argument).__weakrefoffset__:
+            self._kept.append(argument := _Kept(argument))
+        sent[key] = weakref.ref(argument, lambda _: sent.pop(key, None)), future
+        return future

@@ -1,0 +1,244 @@
+"""A whole cluster on this machine."""
+
+from __future__ import annotations
+
+import atexit
+import itertools
+import os
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import replace
+from typing import TYPE_CHECKING, Any, Self
+
+from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
+from slackwater.deploy import machine, nodes
+from slackwater.deploy.outcome import Outcome
+from slackwater.deploy.sources import as_flags, load, names_of
+from slackwater.deploy.supervisor import Process, Supervisor
+from slackwater.net.addresses import format_address, parse_address
+from slackwater.net.tokens import TOKEN_VARIABLE, find_token, token_path
+from slackwater.observe.access import dashboard_link
+from slackwater.runtime import StartError
+
+if TYPE_CHECKING:
+    from slackwater.client.client import Client
+
+SCHEDULER = "scheduler"
+START_SECONDS = 120.0
+
+# Arguments of dask.distributed's LocalCluster, with the values that describe what we do anyway.
+_ONLY = {
+    "processes": (True, None),
+    "asynchronous": (False, None),
+    "protocol": ("tcp", "tcp://", None),
+    "worker_dashboard_address": (None,),
+}
+
+
+class LocalCluster:
+    """A scheduler and workers as real processes, with dask.distributed's arguments.
+
+    Any field of SchedulerSettings or WorkerSettings is also accepted. Processes that die are
+    started again unless `restart` is False. Nothing is left behind when the cluster is closed
+    or its owner dies. The dashboard is always served, on a free port if none is given.
+    """
+
+    def __init__(
+        self,
+        name: str | None = None,
+        n_workers: int | None = None,
+        threads_per_worker: int | None = None,
+        *,
+        memory_limit: str | float | None = "auto",
+        host: str | None = None,
+        scheduler_port: int | None = None,
+        local_directory: str | os.PathLike[str] | None = None,
+        dashboard_address: str | int | None = None,
+        silence_logs: int | bool | None = None,
+        env: Mapping[str, object] | None = None,
+        restart: bool = True,
+        config: str | None = None,
+        **settings: Any,
+    ) -> None:
+        host = settings.pop("ip", None) or host  # Dask's older name
+        _refuse_unsupported(settings)
+        given = {
+            "host": host,
+            "slots": threads_per_worker,
+            "memory_limit": _dask_memory_limit(memory_limit),
+            "spill_dir": local_directory,
+        } | settings
+        scheduler = load(
+            SchedulerSettings,
+            given | {"port": scheduler_port, **_dashboard_port(dashboard_address, host)},
+            config,
+            defaults={"port": 0},
+        )
+        worker = load(WorkerSettings, given, config)
+        count = nodes.default_count(worker) if n_workers is None else n_workers
+        nodes.check_count(count)
+        self.worker_settings = nodes.with_memory_share(worker, count or machine.cores())
+        self.name = name or "LocalCluster"
+        self._restart = restart
+        self._indexes = itertools.count()
+        self._environment = nodes.child_environment(
+            {key: str(value) for key, value in (env or {}).items()} | _log_level(silence_logs)
+        )
+        machine.raise_file_limit()
+        self._supervisor = Supervisor(worker.spill_dir)
+        self.status = "running"
+        atexit.register(self.close)
+        try:
+            state_dir = given.get("state_dir") or self._supervisor.folder / "state"
+            self._start_scheduler(replace(scheduler, state_dir=str(state_dir)))
+            self.scale(count)
+        except BaseException:
+            self.close()
+            raise
+
+    @property
+    def workers(self) -> dict[str, Process]:
+        """The running worker processes by name. Each leads its own process group."""
+        processes = self._supervisor.processes()
+        return {name: process for name, process in processes.items() if name != SCHEDULER}
+
+    @property
+    def scheduler_process(self) -> Process | None:
+        return self._supervisor.processes().get(SCHEDULER)
+
+    @property
+    def is_serving(self) -> bool:
+        """Whether the scheduler is running, or about to be started again."""
+        return SCHEDULER in self._supervisor.names()
+
+    def get_client(self) -> Client:
+        from slackwater.client.client import Client
+
+        return Client(self)
+
+    def scale(self, n: int) -> None:
+        """Starts or drains workers, and returns when there are `n`."""
+        nodes.check_count(n)
+        present = [name for name in self._supervisor.names() if name != SCHEDULER]
+        surplus = present[n:]
+        self._supervisor.drain(surplus)
+        self._wait_until(
+            lambda: set(surplus).isdisjoint(self._supervisor.names()),
+            "workers to drain",
+            self.worker_settings.drain_timeout + nodes.EXIT_SECONDS,
+        )
+        added = {self._start_worker() for _ in range(n - len(present))}
+
+        def have_joined(names: set[str]) -> bool:
+            if failing := [name for name in added - names if self._supervisor.is_failing(name)]:
+                self._supervisor.check()
+                raise StartError(f"worker {min(failing)} died as it started; see its output above")
+            return added <= names
+
+        if added:
+            self._wait_for(have_joined, START_SECONDS + len(added))
+
+    def wait_for_workers(self, n_workers: int, timeout: float | None = None) -> None:
+        self._wait_for(lambda names: len(names) >= n_workers, timeout)
+
+    def close(self, timeout: float | None = None) -> None:
+        """Stops everything at once, which takes a few seconds at most whatever `timeout` is."""
+        self._supervisor.close()
+        self.status = "closed"
+        atexit.unregister(self.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"LocalCluster({self.scheduler_address!r}, workers={len(self.workers)})"
+
+    def _start_scheduler(self, settings: SchedulerSettings) -> None:
+        arguments = [SCHEDULER, *as_flags(settings)]
+        child = self._supervisor.start(SCHEDULER, arguments, self._environment, restart=False)
+        self._wait_until(lambda: bool(Outcome.read(child.outcome_file).port), "the scheduler")
+        outcome = Outcome.read(child.outcome_file)
+        # If it is started again, it must come back where workers and clients look for it.
+        settled = replace(settings, port=outcome.port, dashboard_port=outcome.dashboard_port)
+        child.arguments, child.restart = [SCHEDULER, *as_flags(settled)], self._restart
+        token = self._environment.get(TOKEN_VARIABLE, "").strip() or find_token(outcome.port)
+        assert token, "a scheduler publishes its token before it reports its port"
+        self.token = token
+        self._supervisor.remove_afterwards(token_path(outcome.port), if_holds=token)
+        host = machine.reachable_name(settings.host)
+        self.scheduler_address = f"tcp://{format_address(host, outcome.port)}"
+        self.dashboard_link = dashboard_link(host, outcome.dashboard_port, token)
+
+    def _start_worker(self) -> str:
+        return nodes.start_node(
+            self._supervisor,
+            self.scheduler_address,
+            self.worker_settings,
+            next(self._indexes),
+            self._environment | {TOKEN_VARIABLE: self.token},
+            self._restart,
+        )
+
+    def _wait_for(self, enough: Callable[[set[str]], bool], timeout: float | None) -> None:
+        from slackwater.client.client import Client
+
+        with Client(self, set_as_default=False) as client:
+            self._wait_until(
+                lambda: enough({worker["name"] for worker in client.ask("workers")}),
+                "workers to start",
+                timeout,
+            )
+
+    def _wait_until(
+        self, done: Callable[[], bool], what: str, timeout: float | None = START_SECONDS
+    ) -> None:
+        started = time.monotonic()
+        while not done():
+            stopped = not self.is_serving
+            self._supervisor.check()
+            if stopped:
+                raise StartError("the scheduler has stopped")
+            waited = time.monotonic() - started
+            if timeout is not None and waited > timeout:
+                raise TimeoutError(f"waited {timeout:g} s for {what}")
+            time.sleep(min(0.02 + waited / 20, 0.5))
+
+
+def _refuse_unsupported(arguments: dict[str, Any]) -> None:
+    known = {*names_of(SchedulerSettings), *names_of(WorkerSettings)} - {"port"}
+    for name in [name for name in arguments if name not in known]:
+        value = arguments.pop(name)
+        if name not in _ONLY:
+            raise TypeError(f"LocalCluster does not support the argument {name!r}")
+        if value not in _ONLY[name]:
+            raise TypeError(f"LocalCluster does not support {name}={value!r}; leave it out")
+
+
+def _dask_memory_limit(limit: str | float | None) -> str | float | None:
+    if limit == "auto":
+        return None
+    if limit in (None, 0, "0"):  # "no limit", which here is all that there is
+        return machine.memory_limit()
+    if isinstance(limit, float) and 0 < limit <= 1:
+        return int(limit * machine.memory_limit())
+    return limit
+
+
+def _dashboard_port(address: str | int | None, host: str | None) -> dict[str, str]:
+    if address is None or address is False:
+        return {}
+    place, _, port = str(address).strip().rpartition(":")
+    if place and parse_address(f"{place}:1")[0] not in (host or "127.0.0.1", host or "localhost"):
+        raise SettingError(
+            f"dashboard_address must be on the scheduler's host, as in ':8787', not {address!r}"
+        )
+    return {"dashboard_port": port}
+
+
+def _log_level(silence_logs: int | bool | None) -> dict[str, str]:
+    if silence_logs is None or silence_logs is True:
+        return {}
+    return {"SLACKWATER_LOG_LEVEL": str(silence_logs or "info")}

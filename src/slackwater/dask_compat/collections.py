@@ -1,0 +1,107 @@
+"""Optimises Dask collections into one graph, for `compute` and `persist`."""
+
+from __future__ import annotations
+
+import inspect
+import secrets
+from collections.abc import Callable, Hashable, Mapping
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+
+from dask._collections import new_collection
+from dask._expr import CompositeExpr, Expr, FinalizeCompute, HLGExpr, _ExprSequence
+from dask.base import collections_to_expr, get_name_from_key, replace_name_in_key
+from dask.core import flatten
+from dask.task_spec import Alias
+
+Futures = Mapping[Any, Any]
+Builder = Callable[[Futures], Any]
+
+
+@dataclass
+class Plan:
+    graph: Any
+    keys: list[Hashable]
+    builders: list[Builder]  # each makes one collection's return value from the keys' futures
+
+
+@dataclass
+class _Outputs:
+    """The keys to ask for. A persisted collection gets new ones.
+
+    Dask takes equal keys to mean equal data. But another run of the same graph, by this client or
+    in a published dataset, may have read a newer file or drawn other numbers.
+    """
+
+    sources: dict[Any, Any] = field(default_factory=dict)  # by key: the graph's own key
+    suffix: str = field(default_factory=lambda: secrets.token_hex(16))
+
+    def computed(self, keys: list[Any]) -> Builder:
+        (key,) = keys
+        self.sources[key] = key
+        return lambda futures: futures[key]
+
+    def persisted(self, collection: Any, keys: list[Any]) -> Builder:
+        rebuild, arguments = collection.__dask_postpersist__()
+        try:
+            names = {name: f"{name}-{self.suffix}" for name in map(get_name_from_key, keys)}
+            renamed = [replace_name_in_key(key, names) for key in keys]
+            if isinstance(getattr(collection, "expr", None), Expr):  # it is told its keys
+                arguments = [renamed if type(a) is list and a == keys else a for a in arguments]
+            else:
+                inspect.signature(rebuild).bind({}, *arguments, rename=names)
+                rebuild = partial(rebuild, rename=names)
+        except TypeError:  # a home-made collection, which can't be renamed
+            renamed = keys
+        self.sources.update(zip(renamed, keys, strict=True))
+        return lambda futures: rebuild({key: futures[key] for key in renamed}, *arguments)
+
+    def persisted_parts(self, collection: Any, expr: Any) -> Builder:
+        parts = [
+            self.persisted(new_collection(part), list(flatten(part.__dask_keys__())))
+            for part in expr.exprs
+        ]
+        return lambda futures: collection.__dask_rebuild_from_exprs__(
+            [build(futures).expr for build in parts]
+        )
+
+
+class _Union(Expr):
+    """Optimised expressions side by side. Dask's own sequence would optimise them again."""
+
+    sources: dict[Any, Any]
+
+    def __dask_graph__(self) -> dict[Any, Any]:
+        graph: dict[Any, Any] = {}
+        for part in self.operands:
+            graph.update(part.__dask_graph__())
+        graph.update({new: Alias(new, old) for new, old in self.sources.items() if new is not old})
+        return graph
+
+
+def plan(collections: list[Any], optimize_graph: bool, persist: bool) -> Plan:
+    """Collections are optimised together where Dask can, so that they share their work."""
+    families: dict[bool, dict[int, Any]] = {}
+    for index, collection in enumerate(collections):
+        expr = collections_to_expr(collection, optimize_graph)
+        families.setdefault(isinstance(expr, HLGExpr), {})[index] = expr
+    parts, outputs = [], _Outputs()
+    builders: dict[int, Builder] = {}
+    for layered, family in families.items():
+        together = _ExprSequence(*family.values())
+        part = (together if persist else FinalizeCompute(together)).optimize()
+        parts.append(part)
+        for place, (index, nested) in enumerate(zip(family, part.__dask_keys__(), strict=True)):
+            keys = list(flatten(nested))
+            if not persist:
+                builders[index] = outputs.computed(keys)
+            elif layered:
+                builders[index] = outputs.persisted(collections[index], keys)
+            elif isinstance(expr := part.operands[place], CompositeExpr):
+                builders[index] = outputs.persisted_parts(collections[index], expr)
+            else:  # optimising may have changed its partitions
+                builders[index] = outputs.persisted(new_collection(expr), keys)
+    graph = _Union(*parts)  # type: ignore[no-untyped-call]
+    vars(graph)["sources"] = outputs.sources  # as an operand, it would be hashed
+    return Plan(graph, list(outputs.sources), [builders[index] for index in sorted(builders)])

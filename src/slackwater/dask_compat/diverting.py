@@ -1,0 +1,31 @@
+"""Diverts calls of a library's function, even under names that were imported beforehand."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from functools import partial
+from types import FunctionType
+from typing import Any
+
+
+def divert(function: Any, route: Callable[..., Any]) -> None:
+    """From now on `function(...)` is `route(original, ...)`. It must not be a closure."""
+    original = FunctionType(function.__code__, function.__globals__, function.__name__)
+    original.__defaults__, original.__kwdefaults__ = function.__defaults__, function.__kwdefaults__
+    function.__wrapped__ = original  # which keeps its signature
+    function.__kwdefaults__ = {"_route": partial(route, original)}
+    function.__code__, function.__defaults__ = _call_route.__code__, None
+
+
+def divert_class(kind: Any, route: Callable[..., Any]) -> None:
+    """From now on `kind(...)` is `route(...)`, unless that gives None or `kind` is subclassed."""
+
+    def new(cls: Any, *args: Any, **kwargs: Any) -> Any:
+        other = route(*args, **kwargs) if cls is kind else None
+        return object.__new__(cls) if other is None else other
+
+    kind.__new__ = staticmethod(new)
+
+
+def _call_route(*args: Any, _route: Callable[..., Any], **kwargs: Any) -> Any:
+    return _route(*args, **kwargs)

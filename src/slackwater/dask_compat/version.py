@@ -1,0 +1,19 @@
+"""The releases of Dask that the tests have passed with. pyproject.toml states the same range."""
+
+from __future__ import annotations
+
+import dask
+
+OLDEST = (2026, 8)
+NEWEST = (2027, 1)
+
+
+def check_version() -> None:
+    version: str = dask.__version__  # type: ignore[attr-defined]
+    year, month, *_ = version.split(".")
+    if not (year.isdigit() and month.isdigit() and OLDEST <= (int(year), int(month)) <= NEWEST):
+        oldest, newest = (f"{year}.{month}" for year, month in (OLDEST, NEWEST))
+        raise ImportError(
+            f"Slackwater needs a Dask from {oldest} to {newest}, and this is {version}. "
+            f"Run: pip install 'dask=={newest}.*'"
+        )

@@ -1,0 +1,85 @@
+"""Code that imports from `distributed` reaches Slackwater, and a real client keeps working."""
+
+import gc
+import subprocess
+import sys
+import time
+from operator import neg
+
+import dask
+import dask.array as da
+import pytest
+
+from slackwater import Client, LocalCluster
+
+distributed = pytest.importorskip("distributed")
+
+
+@pytest.fixture
+def default(cluster):
+    with Client(cluster) as client:
+        yield client
+
+
+def test_work_that_is_forgotten_through_distributed_finishes(default, tmp_path):
+    first = default.submit(time.sleep, 0.3, pure=False)
+    distributed.fire_and_forget(default.submit(lambda _: (tmp_path / "done").touch(), first))
+    del first
+    gc.collect()
+    deadline = time.monotonic() + 30
+    while not (tmp_path / "done").exists():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def test_its_functions_take_our_futures_and_give_our_client(default):
+    futures = default.map(neg, range(3))
+    assert distributed.wait(futures, timeout="30s").done == set(futures)
+    assert sorted(f.result() for f in distributed.as_completed(futures)) == [-2, -1, 0]
+    assert len(distributed.futures_of(da.ones(4, chunks=2).persist())) == 2
+    for find in (distributed.get_client, distributed.default_client, distributed.Client.current):
+        assert find() is default
+    assert distributed.get_client(default.address) is default
+    assert da.ones(4).sum().compute(scheduler="distributed") == 4
+
+
+def test_a_real_client_beside_ours_keeps_working(cluster):
+    options = {"processes": False, "n_workers": 1, "dashboard_address": None}
+    with distributed.Client(**options) as real, Client(cluster) as ours:
+        theirs = real.submit(neg, 1)
+        assert distributed.wait(theirs).done == {theirs}
+        assert list(distributed.as_completed([theirs])) == [theirs]
+        distributed.Variable("x").set(1)
+        assert distributed.get_client() is ours
+        with pytest.raises(TypeError, match="together"):
+            distributed.wait([theirs, ours.submit(neg, 1)])
+        with distributed.Client(real.cluster) as newer:
+            assert distributed.get_client() is newer
+    with pytest.raises(ValueError, match="No clients found"):
+        distributed.default_client()
+
+
+@pytest.mark.parametrize("first", ["from distributed import wait", ""])
+def test_the_order_of_imports_does_not_matter(cluster, first):
+    code = f"""
+{first}
+import sys, slackwater
+with slackwater.Client({cluster.scheduler_address!r}, token={cluster.token!r}) as client:
+    assert ("distributed" in sys.modules) == {bool(first)}
+    {"" if first else "from distributed import wait"}
+    assert wait(client.submit(abs, 1)).done
+"""
+    subprocess.run([sys.executable, "-c", code], check=True)
+
+
+def test_dask_settings_reach_local_workers(monkeypatch, tmp_path):
+    monkeypatch.setenv("DASK_MINE__COUNT", "1")
+    settings = {"mine.count": 2, "mine.path": tmp_path, "dataframe.convert-string": False}
+    with (
+        dask.config.set(settings | {"mine.function": neg}),
+        pytest.warns(UserWarning, match="mine.function"),
+        LocalCluster(n_workers=1, memory_limit="256MiB") as cluster,
+        Client(cluster) as client,
+    ):
+        seen = client.submit(lambda names: list(map(dask.config.get, names)), list(settings))
+        assert seen.result() == [2, str(tmp_path), False]
