@@ -102,7 +102,12 @@ def pipeline(seed, scheduler):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_random_pipeline_matches_a_single_machine(client, seed):
-    for got, expected in zip(pipeline(seed, client.get), pipeline(seed, "sync"), strict=True):
+    try:
+        alone = pipeline(seed, "sync")
+    except AssertionError as error:
+        assert "Mismatched divisions" in str(error)
+        pytest.skip("Dask can't plan this pipeline for any scheduler")
+    for got, expected in zip(pipeline(seed, client.get), alone, strict=True):
         if isinstance(expected, pd.DataFrame):
             pd.testing.assert_frame_equal(got, expected, check_exact=True)
         else:

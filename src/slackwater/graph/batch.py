@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Hashable
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
@@ -12,6 +13,8 @@ if TYPE_CHECKING:
     from slackwater.serialization import Serialized
 
 Reserve = Callable[[int], int]  # returns the first of n fresh consecutive cluster keys
+# Set while pickling an object whose handles no task will look at.
+UNUSED_HANDLES = ContextVar("unused_handles", default=False)
 
 
 class GraphError(ValueError):
@@ -51,6 +54,8 @@ class Handle:
         return "slackwater", self.id
 
     def __reduce__(self) -> Any:
+        if UNUSED_HANDLES.get():
+            return Handle, (self.key, self.id)
         raise BuriedHandle(
             f"the future {self.key!r} is inside another object, where it can't be replaced by "
             "its result; pass it as an argument, or inside lists, tuples, sets or dicts"

@@ -5,9 +5,11 @@ from __future__ import annotations
 import pickle
 from collections import OrderedDict
 from collections.abc import Callable, Hashable, Sequence
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from contextvars import copy_context
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
+from dask.base import is_dask_collection
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
 from slackwater.config.limits import (
@@ -18,7 +20,7 @@ from slackwater.config.limits import (
     MIB,
 )
 from slackwater.graph import hazards
-from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
+from slackwater.graph.batch import UNUSED_HANDLES, Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.nodes import ATOMS, MEMO_ENTRIES, TRANSPARENT, Layout, Reader, is_fused
 from slackwater.program import (
     CACHED,
@@ -229,6 +231,10 @@ class Encoder:
         try:
             return self._serialised(value, scope, name, uses)
         except BuriedHandle:
+            if kind is MethodType and is_dask_collection(value.__self__):
+                context = copy_context()  # xarray's last step carries the whole Dataset along
+                context.run(UNUSED_HANDLES.set, True)
+                return context.run(self._serialised, value, scope, name, uses)
             if isinstance(value, dict):
                 items = [self.value(item, scope) for pair in value.items() for item in pair]
             elif isinstance(value, list | tuple | set | frozenset):
