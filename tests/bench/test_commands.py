@@ -100,6 +100,21 @@ def test_only_slackwater_fails_by_passing_the_cap(outcomes, system, status):
     assert compare.main(["--nodes=1", "--repeats=1"]) == status
 
 
+def test_several_workloads_end_with_a_geometric_mean(outcomes, capsys):
+    outcomes["dask"] = Result("right", {"seconds": 2.5})
+    assert compare.main(["latency", "storm", "--nodes=1", "--systems=slackwater,dask"]) == 0
+    assert capsys.readouterr().out.partition("geometric mean")[2].split()[:2] == ["1.00x", "2.50x"]
+
+
+def test_bench_uses_a_cluster_that_is_running_already(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("SLACKWATER_TOKEN", cluster.token)
+    results = tmp_path / "results.json"
+    arguments = ["nightly", "--keep-mib=8", "--repeats=1", f"--address={cluster.scheduler_address}"]
+    assert compare.main([*arguments, "--nodes=2", f"--json={results}"]) == 0
+    (run,) = json.loads(results.read_text())["runs"]
+    assert run["figures"]["sent MiB"] >= 32  # the table
+
+
 def test_names_are_read_as_people_type_them(outcomes):
     assert compare.main(["Tiny_Tasks,", "--systems", " Dask, dask", "--nodes=1"]) == 0
     assert outcomes["order"] == 3 * ["dask"]
@@ -121,6 +136,7 @@ def test_a_plot_is_drawn_even_if_a_system_failed(outcomes, tmp_path):
         ("--nodes=0", "--nodes: must be a whole number from 1"),
         ("--scale=nan", "--scale: must be a number"),
         ("--plot=figure.txt", "must end in .png"),
+        ("--address=tcp://127.0.0.1:1", "needs --nodes"),
         ("real-size --nodes=4000", "lower --nodes"),
     ],
 )

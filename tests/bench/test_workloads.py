@@ -7,7 +7,7 @@ import pytest
 
 from slackwater.bench import kernels
 from slackwater.bench.audit import Usage
-from slackwater.bench.catalogue import REALISTIC, workload_class
+from slackwater.bench.catalogue import LARGE, REALISTIC, TPCH, workload_class
 from slackwater.bench.workload import Size
 from slackwater.bench.workloads.fairness import Fairness
 from slackwater.bench.workloads.graphs import Nightly
@@ -99,3 +99,25 @@ def test_realistic_jobs_match_the_synchronous_scheduler(name, cluster):
     with Client(cluster) as client:
         assert job.run(client) == job.reference()
     assert job.reference_figures()["compute seconds"] > 0
+
+
+@pytest.mark.parametrize("name", LARGE)
+def test_large_jobs_match_their_references_at_a_small_size(name, client):
+    job = workload_class(name)(Size(nodes=2, part_mib=2, keep_mib=6, scale=0.5))
+    assert job.run(client) == job.reference()
+
+
+def test_tpch_queries_give_the_same_rows_on_a_cluster(client, tmp_path):
+    pytest.importorskip("pyarrow")
+    size = Size(scale=0.01, data=str(tmp_path))
+    for name in list(TPCH)[2::7]:  # all 22 would take too long
+        query = workload_class(name)(size)
+        expected = query.reference()
+        assert query.agrees(query.run(client), expected), name
+
+
+def test_a_tpch_answer_may_differ_only_by_rounding():
+    query = workload_class("tpch-1")(Size())
+    assert query.agrees('["a", 1, 0.30000000000000004]', '["a", 1, 0.3]')
+    for wrong in '["a", 1, 0.3001]', '["a", 2, 0.3]', '["a", 1]':
+        assert not query.agrees(wrong, '["a", 1, 0.3]')

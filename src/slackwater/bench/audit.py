@@ -11,6 +11,7 @@ import os
 import select
 import subprocess
 import sys
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Self
@@ -20,6 +21,7 @@ import msgspec
 from slackwater.config.limits import KIB
 
 INTERVAL_SECONDS = 0.05
+EXACT_SHARE = 0.1  # of the time, at most, in which a node's page tables are walked, which slows it
 _IO_FIELDS = {"write_bytes": "disk_written", "read_bytes": "disk_read", "rchar": "read_by_calls"}
 _SHARED_MEMORY_PREFIXES = ("/memfd:", "/dev/shm/")
 
@@ -88,13 +90,19 @@ def process_tree(root: int) -> list[int]:
     return tree
 
 
-def memory_of(pids: Iterable[int]) -> int:
-    """What these processes hold that the kernel can't reclaim. A shared file counts once."""
+def memory_of(pids: Iterable[int], exact: bool = True) -> int:
+    """What these processes hold that the kernel can't reclaim. A shared file counts once.
+
+    So does a page that forks share, but only if `exact`, which is slower.
+    """
     anonymous = most_mapped = 0
     files: dict[tuple[int, int], int] = {}
     for pid in pids:
         status = read_counters(f"/proc/{pid}/status", "RssAnon", "RssShmem")
-        anonymous += status["RssAnon"] * KIB
+        if exact:
+            anonymous += read_counters(f"/proc/{pid}/smaps_rollup", "Pss_Anon")["Pss_Anon"] * KIB
+        else:
+            anonymous += status["RssAnon"] * KIB
         most_mapped = max(most_mapped, status["RssShmem"] * KIB)
         files |= _open_shared_files(pid)
     # Shared memory can also be mapped with no open file.
@@ -140,13 +148,18 @@ class _Sampler:
         self.count_roots = count_roots
         self.usage = Usage()
         self.loopback_at_start = loopback_bytes()
+        self.rested: dict[int, float] = {}  # when each node may next be measured exactly
         self.last_counts: dict[tuple[int, str], int] = {}
 
     def sample(self, root: int) -> None:
         usage, tree = self.usage, process_tree(root)
-        memory = memory_of(tree if self.count_roots else tree[1:])
-        usage.at_start.setdefault(root, memory)
-        usage.peaks[root] = max(memory, usage.peaks.get(root, 0))
+        counted, peak = tree if self.count_roots else tree[1:], usage.peaks.get(root, -1)
+        if memory_of(counted, exact=False) > peak and time.monotonic() >= self.rested.get(root, 0):
+            started = time.monotonic()
+            memory = memory_of(counted)
+            usage.at_start.setdefault(root, memory)
+            usage.peaks[root] = max(memory, peak)
+            self.rested[root] = started + (time.monotonic() - started) / EXACT_SHARE
 
         # A parent inherits the counters of children that it reaps, so the living have them all.
         counters = [read_counters(f"/proc/{pid}/io", *_IO_FIELDS) for pid in tree]

@@ -25,7 +25,13 @@ REALISTIC = {
     "text": "realistic.objects:Text",
     "heavy-tail": "realistic.objects:HeavyTail",
 }
-WORKLOADS = SYNTHETIC | REALISTIC
+LARGE = {  # on workers of several GiB and slots
+    "join": "realistic.exchanges:Join",
+    "transpose": "realistic.exchanges:Transpose",
+    "lookup": "workloads.lookup:Lookup",
+}
+TPCH = {f"tpch-{number}": f"tpch.queries:Q{number}" for number in range(1, 23)}
+WORKLOADS = SYNTHETIC | REALISTIC | LARGE | TPCH
 
 
 def workload_class(name: str) -> type[Workload]:

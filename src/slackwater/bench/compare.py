@@ -3,15 +3,17 @@
 from __future__ import annotations
 
 import argparse
+import os
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import fields, replace
+from importlib.metadata import distributions
 from importlib.util import find_spec
 from pathlib import Path
 
 from rich.console import Console
 
 from slackwater.bench import report
-from slackwater.bench.catalogue import REALISTIC, WORKLOADS, workload_class
+from slackwater.bench.catalogue import LARGE, REALISTIC, SYNTHETIC, TPCH, WORKLOADS, workload_class
 from slackwater.bench.options import check_memory, cluster_parser, number
 from slackwater.bench.report import Run
 from slackwater.bench.systems import SYSTEMS
@@ -21,7 +23,8 @@ from slackwater.config.settings import SettingError
 from slackwater.deploy import machine
 from slackwater.deploy.sources import unknown
 
-GROUPS = {"realistic": [*REALISTIC], "all": [*WORKLOADS]}
+GROUPS = {"realistic": [*REALISTIC], "tpch": [*TPCH], "all": [*WORKLOADS]}
+SHOWN_ANSWER = 60  # characters
 
 
 def main(argv: Sequence[str]) -> int:
@@ -29,10 +32,14 @@ def main(argv: Sequence[str]) -> int:
     options = _parse(argv)
     names = _chosen("workload", options.names or ["nightly"], WORKLOADS, GROUPS)
     systems = _chosen("system", [options.systems], SYSTEMS, {})
+    if options.address and (len(systems) > 1 or options.nodes is None):
+        raise SettingError("--address needs --nodes, and only the one system that runs there")
+    if options.address and "hot-keys" in names:
+        raise SettingError("hot-keys measures its nodes from outside, so it can't use --address")
     _check_packages(names, systems, options)
     _check_files(options)
     sizes = {name: _size(name, options) for name in names}
-    conditions = Conditions(options.timeout, options.spill_dir, options.log)
+    conditions = Conditions(options.timeout, options.spill_dir, options.log, options.address)
     machine.raise_file_limit()
 
     console = Console(markup=False, highlight=False)
@@ -47,7 +54,12 @@ def main(argv: Sequence[str]) -> int:
             if options.json:
                 report.write_json(runs, options.json)
         console.print(report.table([run for run in runs if run.workload == name]))
-    console.print("Median (range). Bytes sent are all of this machine's loopback traffic.")
+    if len(sizes) > 1:
+        console.print(report.summary(runs))
+    if options.address:
+        console.print("Median (range). Figures other than seconds are the cluster's own.")
+    else:
+        console.print("Median (range). Bytes sent are all of this machine's loopback traffic.")
     if options.plot:
         report.write_plot(runs, options.plot)
     return int(any(map(_failed, runs)))
@@ -60,36 +72,45 @@ def _compare(
     if expected.error:
         yield Run(name, "one machine", size, {}, expected.error)
         return
-    if not workload_class(name).caps_dask:
+    job = workload_class(name)(size)
+    if not job.caps_dask:
         systems = [*dict.fromkeys("dask-unlimited" if s == "dask" else s for s in systems)]
     for system in systems * repeats:  # in turn, so that a noisy minute falls on them all
         result = run_trial(name, size, system, conditions)
-        if not result.error and result.answer != expected.answer:
-            result.error = f"wrong answer: {result.answer}, not {expected.answer}"
+        if not result.error and not job.agrees(result.answer, expected.answer):
+            answers = (each.answer[:SHOWN_ANSWER] for each in (result, expected))
+            result.error = "wrong answer: {}, not {}".format(*answers)
         yield Run(name, system, size, result.figures | expected.figures, result.error)
 
 
 def _failed(run: Run) -> bool:
-    return bool(run.error or (run.system == "slackwater" and run.figures["nodes over cap"]))
+    return bool(run.error or (run.system == "slackwater" and run.figures.get("nodes over cap")))
 
 
 def _parse(argv: Sequence[str]) -> argparse.Namespace:
     parser = cluster_parser("bench", "Compare with dask.distributed.", "the workload's own")
     add, count = parser.add_argument, number(int, 1)
-    add("names", nargs="*", metavar="NAME", help=f"{', '.join([*WORKLOADS, *GROUPS])}")
-    add("--systems", default=",".join(SYSTEMS), metavar="LIST", help="(default: %(default)s)")
+    names = [*SYNTHETIC, *REALISTIC, *LARGE, f"tpch-1 to tpch-{len(TPCH)}", *GROUPS]
+    add("names", nargs="*", metavar="NAME", help=", ".join(names))
+    add("--systems", metavar="LIST", help=f"(default: {','.join(SYSTEMS)})")
+    add("--address", default="", metavar="URL", help="use this running cluster, of one system")
+    add("--slots", type=count, metavar="N", help="tasks that each node runs at once")
+    add("--cap-mib", type=number(int, 128), metavar="MIB", help="each node's memory cap")
     add("--repeats", type=count, default=3, metavar="N", help="runs of each (default: 3)")
-    add("--scale", type=number(float, 0.001), metavar="X", help="multiplies each node's work")
+    add("--scale", type=number(float, 0.001), metavar="X", help="of the work; TPC-H's scale factor")
     add("--pace-ms", type=number(float, 0), metavar="MS", help="least time that a task takes")
-    add("--part-mib", type=count, metavar="MIB", help="size of a nightly partition")
-    add("--keep-mib", type=count, metavar="MIB", help="nightly results kept for each node")
+    add("--part-mib", type=count, metavar="MIB", help="size of a partition")
+    add("--keep-mib", type=count, metavar="MIB", help="results or input for each node")
     add("--clients", type=number(int, 0), metavar="N", help="further users in fairness")
+    add("--data", type=os.path.abspath, default=Size.data, metavar="DIR", help="for TPC-H's files")
     add("--timeout", type=number(float, 1), default=Conditions.timeout, metavar="SECONDS")
     add("--json", type=Path, metavar="FILE", help="write every run's figures")
     add("--plot", type=Path, metavar="FILE", help="draw them, as .png, .svg or .pdf")
     add("--log", type=Path, metavar="FILE", help="append the clusters' own output")
     options = parser.parse_args(argv)
     options.pace = None if options.pace_ms is None else options.pace_ms / 1000
+    if options.systems is None:
+        options.systems = "slackwater" if options.address else ",".join(SYSTEMS)
     return options
 
 
@@ -108,9 +129,12 @@ def _chosen(
 
 def _check_packages(names: list[str], systems: list[str], options: argparse.Namespace) -> None:
     needed = {SYSTEMS[system].package for system in systems}
-    needed |= {"pandas", "pyarrow"} if REALISTIC.keys() & names else set()
+    needed |= {"pandas", "pyarrow"} if set(names) - SYNTHETIC.keys() else set()
     needed |= {"matplotlib"} if options.plot else set()
-    if missing := sorted(package for package in needed if not find_spec(package)):
+    missing = sorted(package for package in needed if not find_spec(package))
+    if TPCH.keys() & names and not any(distributions(name="tpchgen-cli")):
+        missing.append("tpchgen-cli")
+    if missing:
         raise SettingError(f"this needs {', '.join(missing)}: install slackwater[bench]")
 
 
@@ -127,5 +151,6 @@ def _size(name: str, options: argparse.Namespace) -> Size:
     kind = workload_class(name)
     given = {field.name: getattr(options, field.name) for field in fields(Size)}
     size = replace(kind.default_size, **{k: v for k, v in given.items() if v is not None})
-    check_memory(name, size.nodes, kind(size).memory_limit)
+    if not options.address:
+        check_memory(name, size.nodes, kind(size).memory_limit)
     return size

@@ -26,7 +26,7 @@ class Order(msgspec.Struct):
     size: Size
     system: str = ""  # none, for the reference
     address: str = ""
-    nodes: dict[str, int] = {}  # process ids by name
+    nodes: dict[str, int] = {}  # process ids by name, if the nodes were started for this run
 
 
 class Result(msgspec.Struct):
@@ -38,17 +38,28 @@ class Result(msgspec.Struct):
 def measure(workload: Workload, order: Order) -> Result:
     system = SYSTEMS[order.system]
     client = system.connect(order.address, set_as_default=True)
-    client.wait_for_workers(len(order.nodes), timeout=CONNECT_SECONDS + len(order.nodes))
-    workload.warm_up(client, list(order.nodes))
+    nodes = order.size.nodes
+    client.wait_for_workers(nodes, timeout=CONNECT_SECONDS + nodes)
+    workers = client.scheduler_info(n_workers=-1)["workers"]
+    if (found := [each["nthreads"] for each in workers.values()]) != [workload.slots] * nodes:
+        return Result(error=f"the cluster has {len(found)} nodes and {sum(found)} slots in all")
+    workload.warm_up(client, list(workers))
     workload.prepare(partial(system.connect, order.address))
+    before = system.counters(client)
     with Audit(order.nodes.values(), count_roots=not system.has_nanny) as audit:
         started = time.perf_counter()
         answer = workload.run(client)
         seconds = time.perf_counter() - started
         usage = audit.usage()
+    counted = {name: count - before[name] for name, count in system.counters(client).items()}
+    own = {"slots busy %": 100 * counted.pop("task seconds") / (seconds * sum(found))}
+    if not order.nodes:
+        figures = {"seconds": seconds} | counted | own | workload.finish(usage)
+        client.close()
+        return Result(answer, figures)
     if system.spills_to_cache:
         usage.disk_read = usage.read_by_calls
-    figures: Figures = {
+    figures = {
         "seconds": seconds,
         "peak MiB": usage.peak / MIB,
         "nodes over cap": usage.nodes_over(workload.memory_limit),
@@ -60,7 +71,7 @@ def measure(workload: Workload, order: Order) -> Result:
         copies = 1 + system.times_fetched(client, *workload.table)
         figures["tables a worker"] = copies / len(order.nodes)
         figures["least peak MiB"] = min(usage.peaks.values()) / MIB  # would show a slot's own copy
-    return Result(answer, figures | workload.finish(usage))
+    return Result(answer, figures | own | workload.finish(usage))
 
 
 def carry_out(order: Order) -> Result:

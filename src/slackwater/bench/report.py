@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from importlib.metadata import distributions
 from pathlib import Path
-from statistics import median
+from statistics import geometric_mean, median
 
 import msgspec
 from rich import box
@@ -34,7 +34,8 @@ def table(runs: Sequence[Run]) -> Table:
     """One workload's figures by system: the median, then the range."""
     size, by_system = runs[0].size, _grouped(runs, "system")
     pace = f", {1000 * size.pace:g} ms pace" if size.pace else ""
-    title = f"{runs[0].workload}: {size.nodes} nodes{pace}"
+    slots = f" of {size.slots} slots" if size.slots > 1 else ""
+    title = f"{runs[0].workload}: {size.nodes} nodes{slots}{pace}"
     result = Table("", title=title, title_justify="left", box=box.SIMPLE_HEAD)
     for system in by_system:
         result.add_column(system, justify="right")
@@ -42,6 +43,28 @@ def table(runs: Sequence[Run]) -> Table:
     result.add_row("right answers", *right)
     for name in dict.fromkeys(name for run in runs if not run.error for name in run.figures):
         result.add_row(name, *(spread(_values(own, name)) for own in by_system.values()))
+    return result
+
+
+def summary(runs: Sequence[Run]) -> Table:
+    """Every workload's median seconds, and each system's over the first's where both answered."""
+    systems = list(_grouped(runs, "system"))
+    result = Table("seconds", box=box.SIMPLE)
+    ratios: dict[str, list[float]] = {system: [] for system in systems}
+    rows = []
+    for workload, own in _grouped(runs, "workload").items():
+        times = {s: _values(repeats, "seconds") for s, repeats in _grouped(own, "system").items()}
+        medians = {system: median(values) for system, values in times.items() if values}
+        rows.append([workload, *(_number(medians[s]) if s in medians else "-" for s in systems)])
+        for system in medians if systems[0] in medians else ():
+            ratios[system].append(medians[system] / medians[systems[0]])
+    for system, found in ratios.items():
+        result.add_column(
+            system, f"{geometric_mean(found):.2f}x" if found else "-", justify="right"
+        )
+    for row in rows:
+        result.add_row(*row)
+    result.columns[0].footer, result.show_footer = "geometric mean", True
     return result
 
 

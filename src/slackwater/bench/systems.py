@@ -8,7 +8,7 @@ from abc import ABC, abstractmethod
 from pathlib import Path
 from typing import Any
 
-from slackwater.bench.workload import Client
+from slackwater.bench.workload import Client, Figures
 from slackwater.config.limits import MIB
 
 HOST = "127.0.0.1"
@@ -31,6 +31,10 @@ class System(ABC):
     def times_fetched(self, client: Client, key: tuple[str, int], size: int) -> int:
         """By its own account, for a result of the latest graph that is alone in its group."""
 
+    @abstractmethod
+    def counters(self, client: Client) -> Figures:
+        """Its own totals so far. "task seconds" is the time that slots have spent in tasks."""
+
     def environment(self, folder: Path) -> dict[str, str]:
         return {}
 
@@ -52,6 +56,15 @@ class Slackwater(System):
     def times_fetched(self, client: Client, key: tuple[str, int], size: int) -> int:
         (group,) = (group for group in client.report()["groups"] if group["name"] == key[0])
         return round(float(group["bytes_copied"]) / size)
+
+    def counters(self, client: Client) -> Figures:
+        totals = client.ask("status")["totals"]
+        return {
+            "task seconds": totals["slot_seconds_running"],
+            "written MiB": totals["bytes_spilled"] / MIB,
+            "read MiB": totals["bytes_read_back"] / MIB,
+            "sent MiB": totals["bytes_copied"] / MIB,
+        }
 
 
 class Dask(System):
@@ -82,6 +95,13 @@ class Dask(System):
             return sum(key in entry["keys"] for entry in dask_worker.transfer_incoming_log)
 
         return sum(client.run(count).values())
+
+    def counters(self, client: Client) -> Figures:
+        def task_seconds(dask_scheduler: Any) -> float:
+            kinds = dask_scheduler.task_prefixes.values()
+            return float(sum(kind.all_durations.get("compute", 0.0) for kind in kinds))
+
+        return {"task seconds": client.run_on_scheduler(task_seconds)}
 
     def environment(self, folder: Path) -> dict[str, str]:
         return {"DASK_TEMPORARY_DIRECTORY": str(folder)}

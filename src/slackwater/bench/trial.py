@@ -1,4 +1,4 @@
-"""One run of one workload on a cluster of its own, which is gone afterwards."""
+"""One run of one workload. Unless it is given a cluster, it has its own, which is then ended."""
 
 from __future__ import annotations
 
@@ -34,6 +34,7 @@ class Conditions:
     timeout: float = 900.0
     spill_dir: str = ""
     log: Path | None = None  # keeps the processes' output
+    address: str = ""  # of a cluster that is running already, on any number of machines
 
 
 def run_reference(workload: str, size: Size, conditions: Conditions) -> Result:
@@ -42,6 +43,10 @@ def run_reference(workload: str, size: Size, conditions: Conditions) -> Result:
 
 
 def run_trial(workload: str, size: Size, system_name: str, conditions: Conditions) -> Result:
+    if conditions.address:
+        with _processes(conditions) as processes:
+            order = Order(workload, size, system_name, conditions.address)
+            return processes.drive(order, conditions.timeout)
     system, job, port = SYSTEMS[system_name], workload_class(workload)(size), _free_port()
     order = Order(workload, size, system_name, f"tcp://{HOST}:{port}")
     with _processes(conditions) as processes:

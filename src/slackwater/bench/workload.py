@@ -28,11 +28,14 @@ WARM_UP_SECONDS = 0.3  # long enough that each of a worker's slots takes one tas
 class Size:
     nodes: int = 16
     seed: int = 1
+    slots: int = 1  # of each node
+    cap_mib: int = 0  # of each node, or 0 for what suits the workload
     pace: float = 0.0  # least seconds that a synthetic task takes
     scale: float = 1.0  # multiplies the work given to each node
-    part_mib: int = 1  # of one nightly partition
-    keep_mib: int = 300  # of nightly results, for each node
+    part_mib: int = 1  # of one partition
+    keep_mib: int = 300  # of results or input, for each node
     clients: int = 0  # in the crowd of `fairness`
+    data: str = "bench-data"  # the folder for input files, which are made once
 
 
 class Workload(ABC):
@@ -40,14 +43,17 @@ class Workload(ABC):
     headline: ClassVar[str] = "seconds"  # the figure to plot
     imports: ClassVar[tuple[str, ...]] = (kernels.__name__,)  # what its tasks will import
     caps_dask: ClassVar[bool] = True  # False: Dask always gets all the memory that it needs
-    slots: ClassVar[int] = 1
 
     def __init__(self, size: Size) -> None:
         self.size = size
 
     @property
+    def slots(self) -> int:
+        return self.size.slots
+
+    @property
     def memory_limit(self) -> int:
-        return 256 * MIB
+        return (self.size.cap_mib or 256 * self.slots) * MIB
 
     @property
     def table(self) -> tuple[tuple[str, int], int] | None:
@@ -73,6 +79,9 @@ class Workload(ABC):
     @abstractmethod
     def reference(self) -> str:
         """Works out the same digest on this machine, with no cluster."""
+
+    def agrees(self, answer: str, expected: str) -> bool:
+        return answer == expected
 
     def finish(self, usage: Usage) -> Figures:
         """Ends what `prepare` began, and returns this workload's own figures of the run."""

@@ -154,15 +154,14 @@ class Storm(GraphWorkload):
 class RealSize(GraphWorkload):
     """Workers of 16 GB and 4 slots, a 2 GB table, and one result of over 4 GiB."""
 
-    default_size = Size(nodes=4)
-    slots = 4
+    default_size = Size(nodes=4, slots=4)
     PARTS_A_NODE = 64
     JOINED_PARTS = 66  # of 64 MiB
     SHARES = 32
 
     @property
     def memory_limit(self) -> int:
-        return max(super().memory_limit * self.slots, self.scaled(16e9))
+        return max(super().memory_limit, 0 if self.size.cap_mib else self.scaled(16e9))
 
     @property
     def table(self) -> tuple[tuple[str, int], int]:
