@@ -65,11 +65,15 @@ def _describe_array(array: Any) -> str:
 
 
 def _compare(job: Job, build: Build, describe: Callable[[Any], str]) -> Answer:
-    collection = build(Random(job.seed), None)
-    if job.random.random() < 0.3:
-        collection = job.client.persist(collection)
-    found = describe(collection.compute(scheduler=job.client.get))
-    return found, lambda: describe(build(Random(job.seed), "tasks").compute(scheduler="sync"))
+    persisted = job.random.random() < 0.3  # in both runs, since Dask then sorts ties differently
+
+    def run(method: str | None, scheduler: Any) -> str:
+        collection = build(Random(job.seed), method)
+        if persisted:
+            collection = collection.persist(scheduler=scheduler)
+        return describe(collection.compute(scheduler=scheduler))
+
+    return run(None, job.client.get), lambda: run("tasks", "sync")
 
 
 def join(job: Job) -> Answer:
