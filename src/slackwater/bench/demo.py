@@ -14,6 +14,7 @@ from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
 from rich.table import Table
 
+from slackwater import LocalCluster
 from slackwater.bench.audit import Audit, Usage
 from slackwater.bench.options import check_memory, cluster_parser, free_memory
 from slackwater.bench.workload import Size
@@ -21,7 +22,7 @@ from slackwater.bench.workloads.graphs import Nightly
 from slackwater.client import Client, ClusterError
 from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.config.settings import SettingError
-from slackwater.deploy import LocalCluster, machine
+from slackwater.deploy import machine
 from slackwater.deploy.scratch import scratch_folder
 from slackwater.protocol.views import Status, Totals
 
