@@ -32,6 +32,8 @@ class Run(Message):
     outline: bool = False  # payload and inputs are left out, until the worker sends Describe
     files: int = 0  # the newest uploaded file's version when it was submitted
     sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
+    user: int = 0  # whose task it is, for sharing memory
+    weight: float = 1.0
 
 
 class Recall(Message):
@@ -66,6 +68,7 @@ class Done(Message):
     data: bytes | None = None  # the result itself, if it is tiny
     scratch: int = 0  # the grant that it took, if the first was too small
     writes_inputs: bool = False
+    meaning: int = 0  # see Serialized.meaning
 
 
 class Erred(Message):
