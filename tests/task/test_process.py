@@ -4,11 +4,10 @@ import subprocess
 import sys
 import traceback
 import warnings
-import zipfile
 
 import numpy as np
 import pytest
-from task.fake_worker import CARRIED, Died, FakeWorker, step
+from task.fake_worker import CARRIED, Died, step
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import Cause
@@ -69,16 +68,6 @@ def test_a_missing_module_is_named(worker):
     error = worker.run(lambda: __import__("not_installed"))
     assert isinstance(error, ModuleNotFoundError)
     assert "not_installed" in worker.end.failure.text
-
-
-def test_uploaded_files_can_be_imported(tmp_path):
-    (tmp_path / "files").mkdir()
-    (tmp_path / "files/loose.py").write_text("x = 1")
-    with zipfile.ZipFile(tmp_path / "files/bundle.zip", "w") as archive:
-        archive.writestr("zipped.py", "x = 2")
-    worker = FakeWorker(tmp_path)
-    assert worker.run(lambda: __import__("loose").x + __import__("zipped").x) == 3
-    worker.close()
 
 
 def test_stop_signals_are_ignored_but_children_obey_them(worker):

@@ -70,6 +70,7 @@ class WorkerSettings:
     spill_at: float = _setting(0.88, "share of usable memory past which results are spilled")
     pause_at: float = _setting(0.95, "share of usable memory past which a stuck worker pauses")
     drain_timeout: float = _setting(60.0, "most seconds to spend draining after SIGTERM")
+    preload: str = _setting("", "comma-separated modules or scripts that set a worker up")
 
     def __post_init__(self) -> None:
         _check_numbers(self)

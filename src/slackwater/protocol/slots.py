@@ -24,6 +24,22 @@ class Placed(Record):
     on_disk: bool = False  # `offset` is in the spill file, from which it must be copied
 
 
+class Identity(Record):
+    name: str = ""
+    address: str = ""
+    slots: int = 1
+    memory_limit: int = 0
+
+
+class Context(Record):
+    """What a process must have in place. Uploaded files are paths within their folder."""
+
+    identity: Identity
+    code: tuple[str, ...] = ()  # the uploaded files to import from
+    plugins: tuple[str, ...] = ()  # preloads, and uploaded files that end in PLUGIN_SUFFIX
+    repeats: tuple[bytes, ...] = ()  # see Unforkable
+
+
 class Execute(Message):
     key: int
     payload: bytes
@@ -31,7 +47,8 @@ class Execute(Message):
     allowance: int
     output_offset: int  # arena space set aside for the result
     output_size: int  # 0 if there is none
-    code: tuple[str, ...] = ()  # the uploaded files that it sees, within their folder
+    context: Context | None = None  # unless it is the last task's
+    sets_up: bool = False  # task processes will be forked from this one afterwards
 
 
 class Granted(Message):
@@ -45,6 +62,24 @@ class Granted(Message):
 
 class Shrink(Message):
     """Between tasks: drop every cache, give memory back, and answer with Idle."""
+
+
+class Prepare(Message):
+    """Has a parent set up or tear down plugins, and answer with Idle."""
+
+    context: Context
+
+
+class Fork(Message):
+    """Between tasks. The new process connects to `address`, and sends its id and then Idle."""
+
+    address: bytes
+
+
+class Unforkable(Message):
+    """Comes just before the end of set-up after which a fork of this process could hang."""
+
+    repeat: bytes = b""  # the call that was made, for task processes to make for themselves
 
 
 class Usage(Record):
@@ -95,8 +130,9 @@ class Raised(Message):
     tainted: bool = False
 
 
-ToSlot = Execute | Granted | Shrink
-FromSlot = Idle | NeedMemory | NeedInputs | NeedOutput | Result | Raised | Output
+ToSlot = Execute | Granted | Shrink | Prepare | Fork
+FromSlot = Idle | NeedMemory | NeedInputs | NeedOutput | Result | Raised | Output | Unforkable
 
+PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
 INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED
 DISK_FAILED_EXIT = 75  # how a task process ends when the spill file refuses its result

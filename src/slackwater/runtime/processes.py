@@ -1,51 +1,58 @@
-"""Starts and ends task processes."""
+"""Starts, forks and ends task processes."""
 
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import os
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Container
+from dataclasses import dataclass
+from functools import partial
 
 from msgspec.msgpack import Decoder
 
 from slackwater.net.channel import Channel, wrap
-from slackwater.protocol.slots import FromSlot, ToSlot
+from slackwater.protocol.slots import Execute, Fork, FromSlot, Raised, Result, ToSlot
 from slackwater.runtime.measures import command_line, process_tree
+from slackwater.system.kinship import adopt_orphans
 from slackwater.system.linux import pidfd_open
 
 CLEAN_UP_SECONDS = 0.3  # for what a dead task process leaves in its group
 _FROM_SLOT: Decoder[FromSlot] = Decoder(FromSlot)
+_CREDENTIALS = struct.Struct("iII")  # SO_PEERCRED: process, user, group
 
 
-def _signal(target: int, number: int) -> bool:
-    """False if there is nobody left to take it."""
-    try:
-        os.kill(target, number)
-    except (ProcessLookupError, PermissionError):
-        return False
-    return True
+@dataclass(frozen=True, slots=True)
+class Command:
+    """How to start a task process that has no parent."""
+
+    arguments: list[str]
+    arena: int
+    environment: dict[str, str]
 
 
-async def _end_group(group: int) -> None:
-    deadline = time.monotonic() + CLEAN_UP_SECONDS
-    while _signal(-group, 0) and time.monotonic() < deadline:
-        await asyncio.sleep(0.01)
-    _signal(-group, signal.SIGKILL)
+@dataclass(frozen=True, slots=True)
+class _Started:
+    pid: int
+    link: socket.socket
+    wait: Callable[[], int]  # for its exit code
 
 
 class TaskProcess:
-    """Starts once its predecessor's memory is gone. After `kill`, it reports nothing."""
+    """Reports nothing until its predecessor's memory is gone, and nothing after `kill`.
+
+    Orders are carried out in the order given, and may be given before the process is up.
+    """
 
     def __init__(
         self,
-        arguments: list[str],
-        arena: int,
-        environment: dict[str, str],
+        origin: Command | TaskProcess,
         predecessor: TaskProcess | None,
         said: Callable[[FromSlot], None],
         died: Callable[[int], None],
@@ -53,14 +60,23 @@ class TaskProcess:
         self.pid = 0
         self.has_spoken = False
         self._killed = False
+        self._in_task = False
         self._channel: Channel | None = None
+        self._held: list[ToSlot] = []
         self._said = said
         self._died = died
-        self.life = asyncio.create_task(self._live(arguments, arena, environment, predecessor))
+        if isinstance(origin, TaskProcess):
+            starting = origin._fork()
+        else:
+            starting = self._execute(origin, predecessor)
+        self.life = asyncio.create_task(self._live(starting, predecessor))
 
     def tell(self, message: ToSlot) -> None:
-        assert self._channel is not None
-        self._channel.send(message)
+        if self._channel is None or (self._in_task and isinstance(message, Fork)):
+            self._held.append(message)
+        else:
+            self._in_task |= isinstance(message, Execute)
+            self._channel.send(message)
 
     def send_signal(self, number: int) -> None:
         if self.pid:
@@ -79,36 +95,67 @@ class TaskProcess:
                 if pid == self.pid or b".resource_tracker " not in command_line(pid):
                     _signal(pid, signal.SIGKILL)
 
+    def _send_held(self) -> None:
+        held, self._held = self._held, []
+        for message in held:
+            self.tell(message)
+
     def _hear(self, message: FromSlot) -> None:
         self.has_spoken = True
+        if isinstance(message, Result | Raised):
+            self._in_task = False
+            if self._held:
+                self._send_held()
         if not self._killed:
             self._said(message)
 
-    async def _live(
-        self,
-        arguments: list[str],
-        arena: int,
-        environment: dict[str, str],
-        predecessor: TaskProcess | None,
-    ) -> None:
+    async def _execute(self, command: Command, predecessor: TaskProcess | None) -> _Started | None:
         if predecessor is not None:
             await predecessor.life
-            del predecessor
         if self._killed:
-            return
+            return None
         ours, theirs = socket.socketpair()
         with theirs:
             child = subprocess.Popen(
-                [sys.executable, "-m", "slackwater.task", str(theirs.fileno()), *arguments],
+                [sys.executable, "-m", "slackwater.task", str(theirs.fileno()), *command.arguments],
                 stdin=subprocess.DEVNULL,
-                pass_fds=(theirs.fileno(), arena),
-                env=environment,
+                pass_fds=(theirs.fileno(), command.arena),
+                env=command.environment,
                 process_group=0,
             )
-        self.pid = child.pid
-        self._channel = channel = await wrap(ours)
+        return _Started(child.pid, ours, child.wait)
+
+    def _fork(self) -> Awaitable[_Started | None]:
+        """Orders a fork now. The outcome is None if this process ends before it has made one."""
+        adopt_orphans()
+        listener = socket.socket(socket.AF_UNIX)
+        listener.setblocking(False)
+        listener.bind("")  # to a name that the kernel picks, outside the file system
+        listener.listen()
+        self.tell(Fork(listener.getsockname()))
+        return _meet_fork(listener, self.life)
+
+    async def _live(
+        self, starting: Awaitable[_Started | None], predecessor: TaskProcess | None
+    ) -> None:
+        started = await starting
+        if started is not None:
+            self.pid, handle = started.pid, pidfd_open(started.pid)
+            if self._killed:
+                self._end_tree()
+        if predecessor is not None:
+            await predecessor.life
+            del predecessor
+        code = -signal.SIGKILL if started is None else await self._attend(started, handle)
+        if not self._killed:
+            self._died(code)
+
+    async def _attend(self, started: _Started, handle: int) -> int:
+        """Passes on what the process says until it has ended, and returns its exit code."""
+        self._channel = channel = await wrap(started.link)
+        self._send_held()
         # Its own children may keep the link open, so its end is watched apart from the link.
-        loop, handle, exited = asyncio.get_running_loop(), pidfd_open(child.pid), asyncio.Event()
+        loop, exited = asyncio.get_running_loop(), asyncio.Event()
         loop.add_reader(handle, exited.set)
         pumping = asyncio.create_task(channel.pump(_FROM_SLOT, self._hear))
         exiting = asyncio.create_task(exited.wait())
@@ -120,8 +167,61 @@ class TaskProcess:
         os.close(handle)
         channel.abort()
         self.pid = 0
-        code = child.wait()
-        await _end_group(child.pid)
+        code = started.wait()
+        await _end_group(started.pid)
         await pumping
-        if not self._killed:
-            self._died(code)
+        return code
+
+
+def reap_orphans(known: Container[int]) -> None:
+    """A worker that adopts forks also adopts what their tasks leave behind."""
+    with contextlib.suppress(ChildProcessError):
+        while ended := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+            if ended.si_pid in known:
+                return
+            os.waitpid(ended.si_pid, 0)
+
+
+async def _meet_fork(listener: socket.socket, parent: asyncio.Task[None]) -> _Started | None:
+    loop = asyncio.get_running_loop()
+    with listener:
+        while True:
+            accepting = asyncio.ensure_future(loop.sock_accept(listener))
+            await asyncio.wait([accepting, parent], return_when=asyncio.FIRST_COMPLETED)
+            if accepting.cancel():
+                await asyncio.wait([accepting])
+                return None
+            link = accepting.result()[0]
+            peer = link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+            if _CREDENTIALS.unpack(peer)[1] == os.geteuid():
+                break
+            link.close()
+    with contextlib.suppress(OSError):
+        if pid := int.from_bytes(await loop.sock_recv(link, 4), "little"):
+            os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)  # it is still ours
+            return _Started(pid, link, partial(_exit_code, pid))
+    link.close()
+    return None
+
+
+def _exit_code(pid: int) -> int:
+    return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+
+
+def _signal(target: int, number: int) -> bool:
+    """False if there is nobody left to take it."""
+    try:
+        os.kill(target, number)
+    except (ProcessLookupError, PermissionError):
+        return False
+    return True
+
+
+async def _end_group(group: int) -> None:
+    deadline = time.monotonic() + CLEAN_UP_SECONDS
+    while _signal(-group, 0) and time.monotonic() < deadline:
+        await asyncio.sleep(0.01)
+        with contextlib.suppress(ChildProcessError):
+            while os.waitpid(-group, os.WNOHANG)[0]:
+                pass
+    _signal(-group, signal.SIGKILL)

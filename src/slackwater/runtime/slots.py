@@ -7,19 +7,22 @@ import logging
 import os
 import shutil
 import signal
+import time
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 from slackwater.config.limits import MIB
 from slackwater.config.settings import WorkerSettings
+from slackwater.core.worker import events
 from slackwater.core.worker import slot_effects as effects
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.protocol.base import Output
-from slackwater.protocol.slots import INTERRUPT_SIGNAL, FromSlot, Raised, Result, Usage
+from slackwater.protocol.slots import INTERRUPT_SIGNAL, FromSlot, Raised, Result, Unforkable, Usage
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
-from slackwater.runtime.processes import TaskProcess
+from slackwater.runtime.processes import Command, TaskProcess, reap_orphans
 from slackwater.runtime.spill import SpillFile
 from slackwater.runtime.watchdog import CLOSE_WATCH_SECONDS, Watchdog
 from slackwater.task.environment import task_environment
@@ -53,7 +56,8 @@ class SlotDriver:
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
         self._watchdog = Watchdog(settings.memory_limit)
         self._processes: dict[int, TaskProcess] = {}
-        self._watching = self._closed = False
+        self._lives: set[TaskProcess] = set()  # those too that were killed and are not yet gone
+        self._watching = self._closed = self._has_forked = False
         self._measured_heap = 0
         shutil.rmtree(self._files, ignore_errors=True)
         self._measure()
@@ -63,10 +67,12 @@ class SlotDriver:
         for process in self._processes.values():
             process.kill()
         shutil.rmtree(self._files, ignore_errors=True)
-        await asyncio.gather(*(p.life for p in self._processes.values()), return_exceptions=True)
+        await asyncio.gather(*(p.life for p in self._lives), return_exceptions=True)
 
     def tick(self) -> None:
         """Measures the node."""
+        if self._has_forked:
+            reap_orphans([process.pid for process in self._lives])
         machine = self._machine
         overhead = self._measure()
         held = self._inspect() + overhead - self._watchdog.slack + machine.ledger.heap
@@ -79,7 +85,7 @@ class SlotDriver:
     def perform(self, effect: effects.SlotEffect) -> None:
         match effect:
             case effects.Tell():
-                slot = self._machine.slots.all[effect.slot]
+                slot = self._machine.slots.at(effect.slot)
                 if slot.output is not None and slot.output.offset >= 0:
                     self._arena.claim(slot.output.offset, slot.output.size)
                 self._processes[effect.slot].tell(effect.message)
@@ -87,7 +93,9 @@ class SlotDriver:
                     self._watching = True
                     self._loop.call_soon(self._watch_closely)
             case effects.Respawn():
-                self._respawn(effect.slot)
+                self._respawn(effect.slot, effect.parent)
+            case effects.End():
+                self._end(effect.slot)
             case effects.Interrupt():
                 self._processes[effect.slot].send_signal(INTERRUPT_SIGNAL)
             case effects.Install():
@@ -95,9 +103,13 @@ class SlotDriver:
             case effects.Uninstall():
                 shutil.rmtree(self._files / effect.folder, ignore_errors=True)
 
+    def _report(self, event: Any) -> None:
+        self._machine.handle(event, time.monotonic())
+
     def _measure(self) -> int:
         self._measured_heap = self._machine.ledger.heap
-        self._machine.measured(overhead := self._watchdog.overhead(self._measured_heap))
+        overhead = self._watchdog.overhead(self._measured_heap)
+        self._report(events.Measured(overhead))
         return overhead
 
     def _inspect(self) -> int:
@@ -107,7 +119,7 @@ class SlotDriver:
             if pid := self._processes[slot.index].pid:
                 total += (held := self._watchdog.held(slot, pid))
                 if slot.retired is None and self._watchdog.has_overrun(slot, held):
-                    self._machine.slot_died(slot.index, -signal.SIGKILL, overran=True)
+                    self._report(events.SlotDied(slot.index, -signal.SIGKILL, overran=True))
         return total
 
     def _watch_closely(self) -> None:
@@ -120,7 +132,7 @@ class SlotDriver:
     def _slot_said(self, index: int, message: FromSlot) -> None:
         if isinstance(message, Output) and self._congested():
             return
-        slot = self._machine.slots.all[index]
+        slot = self._machine.slots.at(index)
         ended = slot.unguarded and isinstance(message, Result | Raised)
         if ended and self._watchdog.has_leftovers(self._processes[index].pid):
             assert isinstance(message, Result | Raised)
@@ -128,13 +140,16 @@ class SlotDriver:
         if isinstance(message, Result) and (output := slot.output) and output.offset >= 0:
             ends = (output.offset + whole_pages(size) for size in (message.size, output.size))
             self._arena.separate(*ends)  # from the space that the result did not need
-        self._machine.slot_said(index, message)
+        if isinstance(message, Unforkable):
+            self._report(effects.Spoilt(index, message.repeat))
+        else:
+            self._report(events.SlotSaid(index, message))
         self._step()
 
     def _slot_died(self, index: int, code: int) -> None:
-        if not self._processes[index].has_spoken and code >= 0:
+        if not (self._processes[index].has_spoken or self._has_forked) and code >= 0:
             raise StartError(f"a task process could not start (exit code {code})")
-        self._machine.slot_died(index, code)
+        self._report(events.SlotDied(index, code))
         self._step()
 
     def _install(self, file: effects.Install) -> None:
@@ -144,21 +159,43 @@ class SlotDriver:
         except (OSError, ValueError) as error:
             log.error("can't store the uploaded file %r: %s", file.name, error)
 
-    def _respawn(self, index: int) -> None:
+    def _respawn(self, index: int, parent: int | None) -> None:
         if predecessor := self._processes.get(index):
-            if predecessor.pid:
-                shutil.rmtree(self._files / str(predecessor.pid), ignore_errors=True)
-            predecessor.kill()
+            self._kill(predecessor)
         if self._closed:
             return
-        arena, pid = self._arena, os.getpid()
-        spill_path = f"/proc/{pid}/fd/{self._spill.descriptor}"
+        self._has_forked |= parent is not None
         self._processes[index] = process = TaskProcess(
-            [str(arena.descriptor), str(arena.span), spill_path, str(self._files), str(pid)],
-            arena.descriptor,
-            task_environment(os.environ, self._settings.memory_limit),
+            self._command() if parent is None else self._processes[parent],
             predecessor,
             partial(self._slot_said, index),
             partial(self._slot_died, index),
         )
+        self._lives.add(process)
+        process.life.add_done_callback(lambda _: self._lives.discard(process))
         process.life.add_done_callback(lambda life: life.cancelled() or life.result())
+
+    def _command(self) -> Command:
+        arena, pid = self._arena, os.getpid()
+        spill_path = f"/proc/{pid}/fd/{self._spill.descriptor}"
+        return Command(
+            [str(arena.descriptor), str(arena.span), spill_path, str(self._files), str(pid)],
+            arena.descriptor,
+            task_environment(os.environ, self._settings.memory_limit),
+        )
+
+    def _end(self, index: int) -> None:
+        def gone(_: object) -> None:
+            del self._processes[index]
+            if not self._closed:
+                self._report(effects.Ended(index))
+                self._step()
+
+        if process := self._processes.get(index):
+            self._kill(process)
+            process.life.add_done_callback(gone)
+
+    def _kill(self, process: TaskProcess) -> None:
+        if process.pid:
+            shutil.rmtree(self._files / str(process.pid), ignore_errors=True)
+        process.kill()

@@ -2,29 +2,13 @@
 
 from __future__ import annotations
 
-import contextlib
 import os
 import resource
-import signal
 import sys
 
-from slackwater.task import libc
+from slackwater.system.kinship import adopt_orphans, die_with_parent
 from slackwater.task.slot import Slot
-
-_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
-
-
-def _leave_stopping_to_the_worker() -> None:
-    """Uses handlers, not SIG_IGN, so that a task can still terminate its own children."""
-
-    def restore() -> None:
-        for number in _STOP_SIGNALS:
-            signal.signal(number, signal.SIG_DFL)
-
-    for number in _STOP_SIGNALS:
-        signal.signal(number, lambda *_: None)
-        signal.siginterrupt(number, False)
-    os.register_at_fork(after_in_child=restore)
+from slackwater.task.stopping import leave_stopping_to_the_worker, obey_stop_signals
 
 
 def _keep_from_children(*descriptors: int) -> None:
@@ -40,23 +24,15 @@ def _keep_from_children(*descriptors: int) -> None:
     os.register_at_fork(after_in_child=replace)
 
 
-def _add_uploads_to_path(folder: str) -> None:
-    folder = os.path.abspath(folder)
-    archives = []
-    with contextlib.suppress(FileNotFoundError):
-        archives = [name for name in os.listdir(folder) if name.endswith((".zip", ".egg", ".whl"))]
-    sys.path[:0] = [folder, *(os.path.join(folder, name) for name in sorted(archives))]
-
-
 def main(link: str, arena: str, arena_bytes: str, spill_path: str, files: str, worker: str) -> None:
-    _leave_stopping_to_the_worker()
-    libc.die_with_parent()
+    leave_stopping_to_the_worker()
+    os.register_at_fork(after_in_child=obey_stop_signals)
+    die_with_parent()
     if os.getppid() != int(worker):
         return
-    libc.adopt_orphans()  # so that all that a task starts stays in the watchdog's sight
+    adopt_orphans()  # so that all that a task starts stays in the watchdog's sight
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     _keep_from_children(int(link), int(arena))
-    _add_uploads_to_path(files)
     del sys.argv[1:]  # user code that parses its arguments should find none
     Slot(int(link), int(arena), int(arena_bytes), spill_path, files).serve()
 

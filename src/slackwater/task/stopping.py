@@ -1,4 +1,4 @@
-"""Lets a cancelled task unwind, so that its `finally` and `with` blocks run."""
+"""How tasks are stopped: only by the worker, and so that their `finally` and `with` blocks run."""
 
 from __future__ import annotations
 
@@ -9,7 +9,9 @@ from types import FrameType
 from slackwater import program
 from slackwater.protocol.slots import INTERRUPT_SIGNAL
 
-_OURS = os.path.dirname(__file__)
+_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+# An exception in these could leave half a message on the link.
+_DELICATE = tuple(os.path.join(os.path.dirname(__file__), name) for name in ("link.", "console."))
 
 
 class TaskCancelled(BaseException):
@@ -27,8 +29,20 @@ class Stopper:
         signal.signal(INTERRUPT_SIGNAL, self._interrupt)
 
     def _interrupt(self, number: int, frame: FrameType | None) -> None:
-        while frame and not self.stopped and not frame.f_code.co_filename.startswith(_OURS):
+        while frame and not self.stopped and not frame.f_code.co_filename.startswith(_DELICATE):
             if frame.f_code is program.Step.run.__code__:
                 self.stopped = True
                 raise TaskCancelled
             frame = frame.f_back
+
+
+def leave_stopping_to_the_worker() -> None:
+    """Uses handlers, not SIG_IGN, so that a task can still terminate its own children."""
+    for number in _STOP_SIGNALS:
+        signal.signal(number, lambda *_: None)
+        signal.siginterrupt(number, False)
+
+
+def obey_stop_signals() -> None:
+    for number in _STOP_SIGNALS:
+        signal.signal(number, signal.SIG_DFL)

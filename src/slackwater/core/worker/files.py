@@ -9,6 +9,7 @@ from functools import lru_cache
 from xxhash import xxh3_128
 
 from slackwater.core.worker.slot_effects import Install, SlotEffect, Uninstall
+from slackwater.protocol.slots import PLUGIN_SUFFIX
 from slackwater.protocol.tasks import File
 
 Code = tuple[str, ...]  # uploaded files, as paths within the worker's folder for them
@@ -25,9 +26,12 @@ class Files:
     """A task sees the files that were there when it was submitted.
 
     Of each name it sees the newest that its own client uploaded, or else the newest of all.
+    Plugins come as files too, and the newest of each name applies to every task.
     """
 
     def __init__(self, emit: Callable[[SlotEffect], None]) -> None:
+        self.plugins: tuple[str, ...] = ()  # in the order that they were registered
+        self._plugins: dict[str, tuple[int, str]] = {}  # the version and path for each name
         self._emit = emit
         self._versions: dict[tuple[int, str], _Version] = {}
         self._installed: set[str] = set()
@@ -37,11 +41,18 @@ class Files:
         digest = xxh3_128(file.name.encode() + b"/")
         digest.update(file.content)
         name, folder = file.name.rpartition("/")[2], digest.hexdigest()
-        self._versions[file.version, name] = _Version(name, file.session, folder)
-        self.code.cache_clear()
+        if not name.endswith(PLUGIN_SUFFIX):
+            self._versions[file.version, name] = _Version(name, file.session, folder)
+            self.code.cache_clear()
+        elif file.version >= self._plugins.get(name, (0,))[0]:
+            self._plugins[name] = file.version, f"{folder}/{name}" if file.content else ""
+            self.plugins = tuple(path for _, path in sorted(self._plugins.values()) if path)
         if folder not in self._installed:
             self._installed.add(folder)
             self._emit(Install(folder, name, file.content))
+
+    def newest_code(self) -> Code:
+        return self.code(max(self._versions, default=(0,))[0], -1)
 
     def forget(self, version: int) -> None:
         self._versions = {at: each for at, each in self._versions.items() if at[0] != version}
@@ -55,7 +66,7 @@ class Files:
     def remove_unused(self, running: set[str]) -> None:
         """Deletes forgotten files, but for those in the code of running tasks."""
         kept = {each.folder for each in self._versions.values()}
-        kept.update(path.partition("/")[0] for path in running)
+        kept.update(path.partition("/")[0] for path in (*running, *self.plugins))
         for folder in sorted(self._installed - kept):
             self._emit(Uninstall(folder))
         self._installed &= kept

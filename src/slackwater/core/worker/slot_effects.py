@@ -1,4 +1,4 @@
-"""What a worker's state machine asks of its task processes."""
+"""What a worker's state machine asks of its task processes, and what only Slots hears back."""
 
 from __future__ import annotations
 
@@ -14,6 +14,13 @@ class Tell(Struct, gc=False):
 
 class Respawn(Struct, gc=False):
     """Kill the slot's process tree, if any, and start another. Report Idle when it is up."""
+
+    slot: int
+    parent: int | None = None  # to fork, once it has carried out its earlier orders
+
+
+class End(Struct, gc=False):
+    """Kill a parent for good. Report Ended when it is gone."""
 
     slot: int
 
@@ -36,4 +43,16 @@ class Uninstall(Struct, gc=False):
     folder: str
 
 
-SlotEffect = Tell | Respawn | Interrupt | Install | Uninstall
+class Ended(Struct, gc=False):
+    slot: int
+
+
+class Spoilt(Struct, gc=False):
+    """A parent has said that it is Unforkable."""
+
+    slot: int
+    repeat: bytes
+
+
+SlotEvent = Ended | Spoilt
+SlotEffect = Tell | Respawn | End | Interrupt | Install | Uninstall

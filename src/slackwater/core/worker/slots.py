@@ -7,18 +7,29 @@ from enum import Enum
 from typing import Any
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.core.worker.effects import Copy, Respawn, Tell
+from slackwater.config.settings import WorkerSettings
+from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
-from slackwater.core.worker.files import Code, Files
+from slackwater.core.worker.files import Files
 from slackwater.core.worker.ledger import Ledger
-from slackwater.core.worker.slot_effects import Interrupt
+from slackwater.core.worker.parents import Parents
+from slackwater.core.worker.setup import SetUp
+from slackwater.core.worker.slot_effects import (
+    End,
+    Ended,
+    Interrupt,
+    Respawn,
+    SlotEvent,
+    Spoilt,
+    Tell,
+)
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import Failure, session_of
-from slackwater.protocol.tasks import File, ForgetFile
-from slackwater.protocol.workers import Input, Run
+from slackwater.protocol.tasks import File, ForgetFile, Input, Run
 
 FRESH_PROCESS = 18 * MIB  # reserved while a task process starts
+FRESH_FORK = 4 * MIB  # the pages that a fork copies as it starts
 ALWAYS_SHARED = 4 * MIB  # larger inputs are mapped, not copied, until a task writes to one
 SHARED_IF_HOT = 256 * KIB
 REST_SECONDS = 10.0  # an idle process then gives its caches back
@@ -63,6 +74,7 @@ class Phase(Enum):
     STARTING = "starting"
     IDLE = "idle"
     SHRINKING = "shrinking"
+    PREPARING = "preparing"  # a parent, with an order that ends in Idle
     RUNNING = "running"
 
 
@@ -85,8 +97,14 @@ class Slot:
     need: process.NeedMemory | process.NeedInputs | process.NeedOutput | None = None
     unguarded: bool = False  # this task can take memory that no kernel limit sees
     retired: Retired | None = None
-    code: Code = ()  # the uploaded files that its latest task saw
+    context: process.Context | None = None  # the latest that its process was given
     interrupted: Job | None = None
+    origin: Slot | None = None  # the parent that its process was forked from
+    origins: list[Slot] = field(default_factory=list)  # and those of its retired processes too
+
+    @property
+    def is_idle(self) -> bool:
+        return self.phase is Phase.IDLE
 
 
 @dataclass(slots=True)
@@ -102,8 +120,10 @@ class Slots:
 
     def __init__(self, count: int, ledger: Ledger, store: Store, effects: list[Any]) -> None:
         self.all = [Slot(index) for index in range(count)]
-        self.parents: list[Slot] = []  # they run no tasks, and fork those that do
         self.files = Files(effects.append)
+        self._parents = Parents(self, count)
+        self.parents = self._parents.living  # they run no tasks, and fork those that do
+        self._setup = SetUp(self._parents, self.files, self._replace_all)
         self._ledger = ledger
         self._store = store
         self._effects = effects
@@ -115,11 +135,13 @@ class Slots:
         return self.all + self.parents if self.parents else self.all
 
     def at(self, index: int) -> Slot:
-        return self.all[index]
+        return self.all[index] if index < len(self.all) else self._parents.by_index[index]
 
     def idle_for(self, job: Job) -> Slot | None:
         """A process that can start this task now. Without one, later tasks may still go."""
-        return self.idle()
+        if job.run.sets_up:
+            return self._setup.idle_base()
+        return None if self._catch_up() else self.idle()
 
     def drop_unused_parent(self) -> bool:
         """Frees a live object that no running task uses. False if there is none."""
@@ -130,19 +152,32 @@ class Slots:
         slot.interrupted = slot.job
         self._effects.append(Interrupt(slot.index))
 
-    def handle(self, message: File | ForgetFile) -> None:
-        if isinstance(message, File):
-            self.files.add(message)
-        else:
-            self.files.forget(message.version)
-            self.files.remove_unused({path for slot in self.all if slot.job for path in slot.code})
+    def handle(self, event: File | ForgetFile | SlotEvent) -> None:
+        match event:
+            case File():
+                self.files.add(event)
+            case ForgetFile():
+                self.files.forget(event.version)
+                running = (slot.context for slot in self.everyone if slot.job)
+                self.files.remove_unused({path for each in running if each for path in each.code})
+            case Ended():
+                self._release_retired(self.at(event.slot))
+                self._parents.has_died(self.at(event.slot))
+            case Spoilt():
+                self._setup.spoilt(event.repeat)
 
-    def connected(self) -> None:
+    def connected(self, settings: WorkerSettings | None = None, address: str = "") -> None:
         self.files.forget_all()
+        if settings is None:
+            return
+        name = settings.name or address
+        self._setup.identity = process.Identity(name, address, len(self.all), settings.memory_limit)
+        self._setup.preloads = tuple(filter(None, map(str.strip, settings.preload.split(","))))
 
     def tick(self, blocked: bool, paused: bool) -> None:
         """`blocked` says that a task is waiting for memory."""
-        for slot in self.all:
+        self._catch_up()
+        for slot in self.everyone:
             if slot.interrupted is not None and slot.interrupted is slot.job:
                 self.interrupt(slot)
             if slot.phase is not Phase.IDLE:
@@ -162,7 +197,7 @@ class Slots:
 
     def is_bloated(self, slot: Slot) -> bool:
         most = min(BLOATED, self._ledger.usable // (8 * len(self.all)))
-        return slot.allowance - slot.fresh_size > most
+        return slot.index < len(self.all) and slot.allowance - slot.fresh_size > most
 
     def allow(self, slot: Slot, allowance: int) -> None:
         self._ledger.allowances += allowance - slot.allowance
@@ -171,18 +206,74 @@ class Slots:
 
     def tell(self, slot: Slot, message: process.ToSlot) -> None:
         if isinstance(message, process.Execute) and slot.job is not None:
-            newest = getattr(slot.job.run, "files", 0)
-            slot.code = message.code = self.files.code(newest, session_of(message.key))
+            code = self.files.code(slot.job.run.files, session_of(message.key))
+            if (context := self._setup.context(slot, code)) != slot.context:
+                slot.context = message.context = context
+            if slot is self._setup.base:
+                message.sets_up = True
+                self._setup.began()
         self._effects.append(Tell(slot.index, message))
 
     def respawn(self, slot: Slot) -> None:
+        """Replaces a task process. A parent is given up instead."""
+        if slot.index < len(self.all):
+            self._start(slot, self._setup.template)
+        else:
+            self._setup.lost(slot)
+            self._parents.end(slot)
+
+    def create(self, index: int, origin: Slot | None) -> Slot:
+        """Only for Parents, as are `end` and `release`."""
+        parent = Slot(index, fresh_size=FRESH_FORK if origin else FRESH_PROCESS)
+        self._start(parent, origin)
+        return parent
+
+    def end(self, parent: Slot) -> None:
+        self._retire(parent)
+        self._effects.append(End(parent.index))
+
+    def release(self, parent: Slot) -> None:
+        self.allow(parent, 0)
+
+    def _start(self, slot: Slot, origin: Slot | None) -> None:
+        self._retire(slot)
+        slot.origin = origin
+        slot.origins += filter(None, [origin])
+        self.allow(slot, max(slot.allowance, slot.fresh_size))
+        self._effects.append(Respawn(slot.index, origin.index if origin else None))
+
+    def _retire(self, slot: Slot) -> None:
         slot.retired = slot.retired or Retired([], [])
         slot.retired.pinned += slot.pinned
         slot.retired.outputs += filter(None, [slot.output])
-        slot.pinned, slot.output, slot.job, slot.need = [], None, None, None
+        slot.pinned, slot.output, slot.job, slot.need, slot.context = [], None, None, None, None
         slot.phase, slot.outdated, slot.unguarded, slot.standing = Phase.STARTING, False, False, 0
-        self.allow(slot, max(slot.allowance, slot.fresh_size))
-        self._effects.append(Respawn(slot.index))
+
+    def _release_retired(self, slot: Slot) -> None:
+        assert slot.retired is not None
+        for copy in slot.retired.pinned:
+            self._store.unpin(copy)
+        for output in slot.retired.outputs:
+            self._free(output)
+        slot.retired = None
+
+    def _replace_all(self) -> None:
+        for slot in self.all:
+            slot.outdated = True
+            if slot.job is None:
+                self.respawn(slot)
+
+    def _catch_up(self) -> bool:
+        """True while tasks must wait for plugins."""
+        setup = self._setup
+        if not setup.is_behind:
+            return False
+        if base := setup.idle_base():
+            base.phase, base.started = Phase.PREPARING, self._store.now
+            base.context = setup.context(base, self.files.newest_code())
+            self.tell(base, process.Prepare(base.context))
+            setup.began()
+        return True
 
     def shrink(self, slot: Slot) -> None:
         slot.phase = Phase.SHRINKING
@@ -192,11 +283,10 @@ class Slots:
         """A process has started or shrunk."""
         if slot.retired is not None:
             slot.fresh_size = usage.resident
-            for copy in slot.retired.pinned:
-                self._store.unpin(copy)
-            for output in slot.retired.outputs:
-                self._free(output)
-            slot.retired = None
+            self._release_retired(slot)
+            if slot.origins:
+                slot.origins = [slot.origin] if slot.origin else []
+                self._parents.release_unshared()
         self.vacate(slot, usage)
         slot.shrunk, slot.standing = True, 0
 
@@ -208,6 +298,8 @@ class Slots:
         self.allow(slot, usage.resident)
         if slot.outdated:
             self.respawn(slot)
+        elif slot.index >= len(self.all):
+            self._setup.rested(slot)
 
     def pin(self, slot: Slot, job: Job, inputs: list[Input], crowded: bool) -> list[process.Placed]:
         placed = []

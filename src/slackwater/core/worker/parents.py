@@ -1,0 +1,49 @@
+"""The processes that task processes are forked from, and how long each stays charged."""
+
+from __future__ import annotations
+
+from itertools import count
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from slackwater.core.worker.slots import Slot, Slots
+
+
+class Parents:
+    """Every parent has a Slot, with an index above those of the slots that run tasks.
+
+    A fork is charged only for its own pages. So a parent that has ended keeps its allowance
+    until every process that shares pages with it has ended too.
+    """
+
+    def __init__(self, slots: Slots, first_index: int) -> None:
+        self.living: list[Slot] = []
+        self.by_index: dict[int, Slot] = {}  # the living, and the dead that are still charged
+        self._slots = slots
+        self._indices = count(first_index)
+        self._dead: list[Slot] = []
+
+    def start(self, origin: Slot | None) -> Slot:
+        """Forks `origin` once it has carried out its earlier orders, or starts a new Python."""
+        parent = self._slots.create(next(self._indices), origin)
+        self.living.append(parent)
+        self.by_index[parent.index] = parent
+        return parent
+
+    def end(self, parent: Slot | None) -> None:
+        if parent in self.living:
+            self.living.remove(parent)
+            self._slots.end(parent)
+
+    def has_died(self, parent: Slot) -> None:
+        self._dead.append(parent)
+        self.release_unshared()
+
+    def release_unshared(self) -> None:
+        for parent in reversed(self._dead[:]):
+            others = (*self._slots.all, *self.by_index.values())
+            if not any(parent in each.origins for each in others):
+                self._dead.remove(parent)
+                del self.by_index[parent.index]
+                self._slots.release(parent)
+                return self.release_unshared()

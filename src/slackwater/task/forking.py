@@ -1,0 +1,170 @@
+"""Forks a parent into a new process of the worker's, and says when that would not work."""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import gc
+import os
+import pickle
+import queue
+import socket
+import stat
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from slackwater.system.kinship import adopt_orphans, die_with_parent
+
+# Each library's functions to read and to restore the state of its global random generator.
+_GENERATORS = {
+    "random": ("getstate", "setstate"),
+    "numpy.random": ("get_state", "set_state"),
+    "torch": ("get_rng_state", "set_rng_state"),
+}
+_OMP_PAUSE_HARD = 2
+
+
+def fork(address: bytes, link: int, arena: int) -> bool:
+    """True in the new process, whose `link` is then its own connection to the worker.
+
+    It is forked twice, so that the worker adopts it and learns how it ends.
+    """
+    worker = os.getppid()
+    with socket.socket(socket.AF_UNIX) as new_link:
+        try:
+            new_link.connect(address)
+        except OSError:  # it is no longer wanted
+            return False
+        gc.freeze()  # a collection writes to every object, which would copy their pages
+        adopt_orphans(False)
+        spare = os.dup(arena)  # any fork loses the arena, so that a task's children can't write
+        try:
+            between = os.fork()
+        except OSError:  # the worker sees the new link close
+            between = -1
+        if between:
+            if between > 0:
+                os.waitpid(between, 0)
+            os.close(spare)
+            adopt_orphans()
+            return False
+        try:
+            between = os.getpid()
+            if os.fork():
+                os._exit(0)
+            while os.getppid() == between:
+                time.sleep(0.0001)
+            die_with_parent()
+            if os.getppid() != worker:
+                os._exit(0)
+            os.setpgid(0, 0)
+            adopt_orphans()
+            os.dup2(spare, arena, inheritable=False)
+            os.close(spare)
+            os.dup2(new_link.fileno(), link, inheritable=False)
+            os.write(link, os.getpid().to_bytes(4, "little"))
+        except OSError:
+            os._exit(1)
+    _forget_pool_threads()
+    return True
+
+
+def prepare_libraries() -> None:
+    """GNU OpenMP hangs in a fork of a process that has used it, unless its threads are ended."""
+    with open("/proc/self/maps", errors="surrogateescape") as maps:
+        paths = {line[line.index("/") : -1] for line in maps if "/libgomp" in line}
+    for path in paths:
+        with contextlib.suppress(OSError, AttributeError):
+            ctypes.CDLL(path, os.RTLD_NOLOAD).omp_pause_resource_all(_OMP_PAUSE_HARD)
+
+
+def foreign_pool() -> str:
+    """The name of a native thread that a fork would wait for in vain, or "".
+
+    The pools that don't survive a fork (Rust's, gRPC's, XLA's) all name their threads. Those
+    that do (OpenBLAS's, Arrow's) leave them unnamed, but for jemalloc's.
+    """
+    python = {thread.native_id for thread in threading.enumerate()}
+    harmless = (Path("/proc/self/comm").read_text().strip(), "jemalloc_bg_thd")
+    for thread in Path("/proc/self/task").iterdir():
+        with contextlib.suppress(OSError):
+            name = (thread / "comm").read_text().strip()
+            if int(thread.name) not in python and name not in harmless:
+                return name
+    return ""
+
+
+def connections() -> set[int]:
+    """The descriptors of open streams to servers. Processes that shared one would garble it."""
+    found = set()
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+                with socket.socket(fileno=os.dup(descriptor)) as peer:
+                    if peer.type == socket.SOCK_STREAM and peer.getpeername():
+                        found.add(descriptor)
+    return found
+
+
+def disconnect(descriptors: set[int]) -> None:
+    """Makes connections look closed by their servers, in this process only."""
+    ours, theirs = socket.socketpair()
+    theirs.close()
+    with ours:
+        for descriptor in descriptors:
+            os.dup2(ours.fileno(), descriptor, inheritable=False)
+
+
+class Seeds:
+    """Forks must not draw the same random numbers. A seed from set-up goes to the first only."""
+
+    def __init__(self) -> None:
+        self._before: dict[str, bytes] = {}
+        self._kept: dict[str, Any] = {}
+
+    def before_set_up(self) -> None:
+        self._before = {name: _comparable(state) for name, state in _states().items()}
+
+    def after_set_up(self) -> None:
+        states = _states().items()
+        self._kept = {n: state for n, state in states if _comparable(state) != self._before.get(n)}
+
+    def after_fork(self, in_child: bool) -> None:
+        if not in_child:
+            self._kept = {}
+            return
+        for name in _GENERATORS.keys() & sys.modules.keys():
+            if name in self._kept:
+                getattr(sys.modules[name], _GENERATORS[name][1])(self._kept[name])
+            else:
+                sys.modules[name].seed()
+
+
+def _states() -> dict[str, Any]:
+    loaded = _GENERATORS.keys() & sys.modules.keys()
+    return {name: getattr(sys.modules[name], _GENERATORS[name][0])() for name in loaded}
+
+
+def _comparable(state: Any) -> bytes:
+    return pickle.dumps(state.tolist() if hasattr(state, "tolist") else state)
+
+
+def _forget_pool_threads() -> None:
+    """An inherited ThreadPoolExecutor would count on threads that a fork doesn't have."""
+    module: Any = sys.modules.get("concurrent.futures.thread")
+    if module and module._threads_queues:
+        module._threads_queues.clear()
+        gc.unfreeze()
+        for pool in gc.get_referrers(*_with_subclasses(module.ThreadPoolExecutor)):
+            if issubclass(type(pool), module.ThreadPoolExecutor):
+                pool._threads, pool._work_queue = set(), queue.SimpleQueue()
+                pool._idle_semaphore = threading.Semaphore(0)
+        gc.freeze()
+
+
+def _with_subclasses(kind: type) -> list[type]:
+    children: list[type] = kind.__subclasses__()
+    return [kind, *(each for child in children for each in _with_subclasses(child))]

@@ -1,0 +1,73 @@
+"""A task imports the versions of uploaded files that it was submitted with."""
+
+import zipfile
+
+import pytest
+
+from slackwater.core.worker.files import Files
+from slackwater.core.worker.slot_effects import Uninstall
+from slackwater.protocol.slots import Context, Identity
+from slackwater.protocol.tasks import File
+
+ANN, BOB, CAROL = 1, 2, 3
+
+
+def test_a_task_sees_its_own_clients_version_or_else_the_newest():
+    effects = []
+    files = Files(effects.append)
+    files.add(File("a.py", b"ann", 1, ANN))
+    files.add(File("a.py", b"bob", 2, BOB))
+    ann, bob = ((f"{each.folder}/a.py",) for each in effects)
+    assert [files.code(2, who) for who in (ANN, BOB, CAROL)] == [ann, bob, bob]
+    assert [files.code(newest, CAROL) for newest in (0, 1)] == [(), ann]
+    files.forget(1)
+    files.remove_unused(running=set(ann))
+    assert len(effects) == 2
+    files.remove_unused(running=set())
+    assert effects[2:] == [Uninstall(effects[0].folder)]
+
+
+@pytest.fixture
+def run_with(worker):
+    texts = {"1/rates.py": "x = 1", "2/rates.py": "x = 2", "3/other.py": "", "4/data": "beside"}
+    for path, text in texts.items():
+        (worker.files / path).parent.mkdir()
+        (worker.files / path).write_text(text)
+    with zipfile.ZipFile(worker.files / "4/bundle.zip", "w") as archive:
+        archive.writestr("zipped/__init__.py", "from rates import x")
+    send = worker.send
+
+    def run_with(function, *code):
+        def send_with_code(message):
+            if hasattr(message, "context"):
+                message.context = Context(Identity(), code)
+            send(message)
+
+        worker.send = send_with_code
+        return worker.run(function)
+
+    return run_with
+
+
+def test_modules_that_import_a_changed_one_change_with_it(run_with):
+    def rate():
+        return __import__("zipped").x
+
+    assert [run_with(rate, f"{n}/rates.py", "4/bundle.zip") for n in (1, 2, 1)] == [1, 2, 1]
+    assert isinstance(run_with(rate), ModuleNotFoundError)
+
+
+def test_a_module_stays_imported_and_finds_later_files_beside_it(run_with):
+    def count():
+        import rates
+
+        rates.x += 1
+        return rates.x
+
+    def read():
+        with open(__import__("rates").__file__.replace("rates.py", "data")) as file:
+            return file.read()
+
+    assert run_with(count, "1/rates.py") == 2
+    assert run_with(count, "1/rates.py", "3/other.py") == 3
+    assert run_with(read, "1/rates.py", "4/data") == "beside"
