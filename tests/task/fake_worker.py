@@ -76,7 +76,7 @@ class FakeWorker:
         self.process = subprocess.Popen(
             [sys.executable, "-m", "slackwater.task", *map(str, arguments)],
             pass_fds=arguments[:2],
-            env=task_environment(os.environ, 256 * MIB),
+            env=task_environment({**os.environ, "PYTHONPATH": str(self.files)}, 256 * MIB),
         )
         theirs.close()
         self.usage = self.receive().usage
