@@ -11,6 +11,7 @@ from slackwater.protocol.workers import Input, Recall, Run
 MOST_UNRESERVED = 256 * KIB  # of a worker's memory, for each task in its queue
 MOST_INLINE_BYTES = 16 * MIB  # of tiny inputs that travel with one task
 INLINE_BOOKKEEPING, STORED_BOOKKEEPING = 400, 1024  # bytes of heap for each input
+FEW_SIBLINGS = 2  # a model and its successor, say
 LEAST_FORECAST = 64 * KIB
 FILLED = 0.8  # of today's room, since the tasks that take those results will need some too
 COPIES = 3  # of a message's bytes at once: decoded, encoded for the task process, and unsent
@@ -58,13 +59,15 @@ def _inputs(task: Task) -> tuple[list[Input] | None, int]:
             inline += dep.size
             bookkeeping += INLINE_BOOKKEEPING
         else:
-            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot))
+            single = dep.holds > 0 and dep.group.live <= FEW_SIBLINGS
+            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, None, single))
             bookkeeping += STORED_BOOKKEEPING
     return inputs, bookkeeping + COPIES * (inline + len(task.payload))
 
 
 def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
     group = task.group
+    user = group.session.principal
     return Run(
         task.key,
         task.options.priority if task.options else 0,
@@ -76,4 +79,6 @@ def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
         group.writes_inputs,
         last_use(task.result),
         urgent,
+        user=user.number,
+        weight=user.weight,
     )
