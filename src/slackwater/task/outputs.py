@@ -75,13 +75,13 @@ class SpillFile:
         view = window[placed.offset - self._window_at :][: placed.size]
         if _is_intact(view, placed):
             return view
-        descriptor = os.open(self._path, os.O_RDONLY | os.O_DIRECT)
+        descriptor, start = os.open(self._path, os.O_RDONLY | os.O_DIRECT), placed.offset & -PAGE
         try:
-            os.preadv(descriptor, [window], placed.offset)
+            os.preadv(descriptor, [window], start)
         except OSError:
             _leave_damage_to_the_worker()
         os.close(descriptor)
-        self._window_at, view = placed.offset, window[: placed.size]
+        self._window_at, view = start, window[placed.offset - start :][: placed.size]
         if not _is_intact(view, placed):
             _leave_damage_to_the_worker()
         return view

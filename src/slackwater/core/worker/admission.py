@@ -50,7 +50,7 @@ class Admission:
     def advance(self, depth: int | None = None) -> None:
         """Answers running tasks, then works on the first `depth` queued ones (default: all)."""
         self.blocked = False
-        asking = [slot for slot in self._slots.all if slot.need is not None]
+        asking = [slot for slot in self._slots.everyone if slot.need is not None]
         # Results go first: storing one ends a task, which frees memory for the rest.
         asking.sort(key=lambda slot: (not isinstance(slot.need, process.NeedOutput), slot.started))
         for slot in asking:
@@ -62,8 +62,9 @@ class Admission:
 
     def _advance_queue(self, depth: int) -> bool:
         """One pass over the queue. True if it took a task off it."""
-        store, slot = self._store, self._slots.idle()
+        store = self._store
         for place, job in enumerate(islice(self.queue, depth)):
+            slot = self._slots.idle_for(job)
             claimant = slot if place == 0 else None
             if job.run.outline:
                 return claimant is not None and self._make_room_for_run(job, claimant)

@@ -50,7 +50,7 @@ class Tasks:
             self.recall(message)
 
     def slot_said(self, index: int, message: process.FromSlot) -> None:
-        slot = self._slots.all[index]
+        slot = self._slots.at(index)
         match message:
             case process.Result():
                 self.finish(slot, message)
