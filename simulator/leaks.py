@@ -66,5 +66,5 @@ def leaks(world: World) -> Iterator[str]:
         if worker.alive:
             yield from _leftovers(worker.name, worker, _WORKER)
     for shelf, name in world.journal.shelves:
-        if shelf not in (Shelf.WORKERS, Shelf.FILE):
+        if shelf in (Shelf.SESSION, Shelf.BATCH, Shelf.FACTS, Shelf.DATASET):
             yield f"journal: {Shelf(shelf).name} {name}"

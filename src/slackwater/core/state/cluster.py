@@ -8,9 +8,9 @@ from heapq import nlargest
 from itertools import islice
 
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.users import Users
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.records import Job, Result, Session, Task, Worker
+from slackwater.core.state.users import Users
 from slackwater.protocol.clients import ToClient
 from slackwater.protocol.views import Totals
 from slackwater.protocol.workers import ToWorker

@@ -8,8 +8,8 @@ from typing import Final, Protocol
 
 from msgspec import Struct
 
-from slackwater.core.scheduler.users import User
 from slackwater.core.state.keymap import KeyMap
+from slackwater.core.state.users import User
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
 from slackwater.protocol.views import GroupReport
@@ -103,6 +103,7 @@ class Batch:
 
     key: int
     live: int = 0
+    files: int = 0  # the version of the uploaded files that its tasks run with
     keys: Sequence[int] = ()  # of its tasks
     facts: list[tuple[int, int, int | Failure]] = field(default_factory=list)  # not yet written
 
