@@ -46,7 +46,8 @@ def every_kind(rows, seed):
 
 
 def exchanged(sources, meta, ignore_index, teams):
-    cut = [frames.cut(source, "to", meta, ignore_index) for source in sources]
+    index = frames.DROPPED if ignore_index else frames.KEPT
+    cut = [frames.cut(source, "to", meta, index) for source in sources]
     made = [steps.divide(rows, at, OUTPUTS, teams).tobytes() for at, rows in enumerate(cut)]
     for output in range(OUTPUTS):
         met, number = made, output
@@ -56,7 +57,7 @@ def exchanged(sources, meta, ignore_index, teams):
             met = [steps.regroup(each, -(-OUTPUTS // teams)).tobytes() for each in sections]
         section = steps.section(met[::-1], number)
         assert blocks.are_intact(memoryview(section))
-        yield steps.join(frames.join, section, "to", meta, ignore_index, output)
+        yield steps.join(frames.join, section, "to", meta, index, output)
 
 
 def check(sources, ignore_index, teams):
@@ -92,13 +93,13 @@ def test_sources_whose_dtypes_differ_are_joined_as_pandas_would():
 
 def test_only_data_is_sent():
     frame = pd.DataFrame({"x": np.arange(100_000), "to": np.arange(100_000) % OUTPUTS})
-    block = steps.divide(frames.cut(frame, "to", frame[:0], True), 1, OUTPUTS)
+    block = steps.divide(frames.cut(frame, "to", frame[:0], frames.DROPPED), 1, OUTPUTS)
     assert block.size < 801_000
 
 
 def test_a_changed_byte_is_noticed():
     frame = pd.DataFrame({"x": range(50), "to": 0})
-    block = steps.divide(frames.cut(frame, "to", frame[:0], True), 0, 1).tobytes()
+    block = steps.divide(frames.cut(frame, "to", frame[:0], frames.DROPPED), 0, 1).tobytes()
     section = steps.section([block], 0)
     for at in range(len(section)):
         damaged = bytearray(section)

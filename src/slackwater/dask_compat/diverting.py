@@ -27,5 +27,11 @@ def divert_class(kind: Any, route: Callable[..., Any]) -> None:
     kind.__new__ = staticmethod(new)
 
 
+def by_name(original: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[str, Any]:
+    """A call's arguments as keywords."""
+    names = original.__code__.co_varnames[: original.__code__.co_argcount]
+    return dict(**dict(zip(names[: len(args)], args, strict=True)), **kwargs)
+
+
 def _call_route(*args: Any, _route: Callable[..., Any], **kwargs: Any) -> Any:
     return _route(*args, **kwargs)

@@ -9,14 +9,14 @@ from typing import Any
 
 Change = Callable[[Any], None]
 
-_changes: dict[str, Change] = {}
+_changes: dict[str, list[Change]] = {}
 
 
 def after_import(name: str, change: Change) -> None:
-    """Calls `change(module)` now or when the module is imported. Only the first call counts."""
-    if name in _changes:
+    """Calls `change(module)` now or when the module is imported. Each is made only once."""
+    if change in (changes := _changes.setdefault(name, [])):
         return
-    _changes[name] = change
+    changes.append(change)
     if (module := sys.modules.get(name)) is not None:
         change(module)
     elif _Finder not in sys.meta_path:
@@ -32,7 +32,8 @@ class _Finder:
 
             def execute_and_change(module: Any) -> None:
                 execute(module)
-                _changes[name](module)
+                for change in _changes[name]:
+                    change(module)
 
             spec.loader.exec_module = execute_and_change
         return spec  # type: ignore[no-any-return]

@@ -19,6 +19,7 @@ import pandas as pd
 from slackwater.exchange.rows import Column, Fixed, Objects, Rows, Text, chunks, chunks_of
 from slackwater.serialization import deserialize, serialize
 
+KEPT, DROPPED = -1, 0  # what becomes of the index
 PICKLED = b"pickled"  # as a layout
 _MASKED = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
 
@@ -34,43 +35,35 @@ class Form:
     frame: Any
     levels: Any
 
-    def is_like(self, other: Form) -> bool:
-        mine, theirs = self.frame, other.frame
-        return bool(
-            mine.columns.identical(theirs.columns)
-            and mine.columns.dtype == theirs.columns.dtype
-            and _same_dtypes(mine, theirs)
-            and (self.levels is None or mine.index.names == theirs.index.names)
-            and (self.levels is None or _same_dtypes(self.levels, other.levels))
-        )
+
+def cut(
+    frame: Any, by: str, meta: Any, index: int, piece: int = 0, only: list[int] | None = None
+) -> Rows:
+    """The column `by` has each row's output. It is not sent, since the join can tell it.
+
+    `index` is KEPT, DROPPED, or a number of pieces. This source is then part of `piece`, and the
+    rows of each piece of an output are numbered from 0. Only rows for the outputs `only` are sent.
+    """
+    if only is not None:
+        frame = frame[frame[by].isin(only)]
+    return _cut(frame, np.asarray(frame[by]), by, meta, index, piece)
 
 
-def cut(frame: Any, by: str, meta: Any, ignore_index: bool) -> Rows:
-    """The column `by` has each row's output. It is not sent, since the join can tell it."""
-    labels = np.asarray(frame[by])
-    try:
-        form = _form(frame, ignore_index)
-        arrays = [column.array for name, column in frame.items() if name != by]
-        if not ignore_index:
-            arrays += [level.array for level in _levels(frame.index)]
-        columns = [column for array in arrays for column in _flatten(array)]
-    except _NotFlat:
-        return _cut_by_pandas(frame, labels)
-    try:
-        expected = form.is_like(_form(meta, ignore_index))
-    except _NotFlat:
-        expected = False
-    layout = b"" if expected else pickle.dumps((form.frame, form.levels), 5)
-    return Rows(len(frame), columns, labels, layout)
+def cut_by_digit(
+    frame: Any, by: str, meta: Any, index: int, piece: int, modulus: int, step: int, base: int
+) -> Rows:
+    """For one stage of several. The column `by` is sent."""
+    labels = np.asarray(frame[by], np.intp) % modulus // step % base
+    return _cut(frame, labels, None, meta, index, piece)
 
 
-def join(runs: list[Rows], by: str, meta: Any, ignore_index: bool, output: int) -> Any:
-    frames = []
+def join(runs: list[Rows], by: str | None, meta: Any, index: int, output: int) -> Any:
+    frames, meta = [], _with_pieces(meta, index, 0)
     for run in runs:
         if run.layout == PICKLED:
             frames += [deserialize(chunk, copy=True) for chunk in chunks_of([run])]
-        else:
-            form = Form(*pickle.loads(run.layout)) if run.layout else _form(meta, ignore_index)
+        elif run.count or not frames:
+            form = Form(*pickle.loads(run.layout)) if run.layout else _form(meta, index)
             frames.append(_rebuild(run, form, by, output))
     filled = [frame for frame in frames if len(frame)] or frames[:1] or [meta]
     whole = filled[0]
@@ -78,16 +71,66 @@ def join(runs: list[Rows], by: str, meta: Any, ignore_index: bool, output: int) 
         from dask.dataframe.dispatch import concat
 
         whole = concat(filled, uniform=True)
-    return whole.reset_index(drop=True) if ignore_index else whole
+    if index != KEPT:
+        whole.index = pd.RangeIndex(len(whole)) if index == DROPPED else _numbered(whole.index)
+    return whole
 
 
-def _form(frame: Any, ignore_index: bool) -> Form:
+def _cut(frame: Any, labels: Any, by: str | None, meta: Any, index: int, piece: int) -> Rows:
+    frame, meta = _with_pieces(frame, index, piece), _with_pieces(meta, index, 0)
+    try:
+        if not _is_plain(frame):
+            raise _NotFlat
+        arrays = [column.array for name, column in frame.items() if by is None or name != by]
+        if index != DROPPED:
+            arrays += [level.array for level in _levels(frame.index)]
+        columns = [column for array in arrays for column in _flatten(array)]
+    except _NotFlat:
+        return _cut_by_pandas(frame, labels)
+    layout = b""
+    if not _is_like(frame, meta, index):
+        form = _form(frame, index)
+        layout = pickle.dumps((form.frame, form.levels), 5)
+    return Rows(len(frame), columns, labels, layout)
+
+
+def _with_pieces(frame: Any, index: int, piece: int) -> Any:
+    """Where rows will be numbered by piece, their piece travels as their index."""
+    if index in (KEPT, DROPPED):
+        return frame
+    return frame.set_axis(pd.Index(np.full(len(frame), piece, np.min_scalar_type(index))))
+
+
+def _numbered(pieces: Any) -> Any:
+    starts = np.flatnonzero(np.diff(np.asarray(pieces), prepend=np.array([-1])))
+    if len(starts) <= 1:
+        return pd.RangeIndex(len(pieces))
+    lengths = np.diff(starts, append=len(pieces))
+    return pd.Index(np.arange(len(pieces)) - np.repeat(starts, lengths))
+
+
+def _is_plain(frame: Any) -> bool:
     plain = type(frame) is pd.DataFrame and frame.flags.allows_duplicate_labels
-    if not plain or frame.attrs or isinstance(frame.columns, pd.MultiIndex):
-        raise _NotFlat
-    empty = frame.take([])
-    if ignore_index:
-        return Form(empty.reset_index(drop=True), None)
+    return plain and not frame.attrs and not isinstance(frame.columns, pd.MultiIndex)
+
+
+def _is_like(frame: Any, meta: Any, index: int) -> bool:
+    if not (_is_plain(meta) and frame.columns.identical(meta.columns)):
+        return False
+    if frame.columns.dtype != meta.columns.dtype or not _same_dtypes(frame.dtypes, meta.dtypes):
+        return False
+    return index == DROPPED or (
+        frame.index.names == meta.index.names
+        and isinstance(frame.index, pd.MultiIndex) == isinstance(meta.index, pd.MultiIndex)
+        and _same_dtypes(*([each.dtype for each in _levels(f.index[:0])] for f in (frame, meta)))
+    )
+
+
+def _form(frame: Any, index: int) -> Form:
+    empty = frame.take([]) if len(frame) else frame.copy(deep=False)
+    if index == DROPPED:
+        empty.index = pd.RangeIndex(0)
+        return Form(empty, None)
     levels = pd.DataFrame(dict(enumerate(map(_as_series, _levels(empty.index)))))
     if isinstance(empty.index, pd.MultiIndex):
         empty.index = empty.index.remove_unused_levels()
@@ -103,7 +146,7 @@ def _levels(index: Any) -> list[Any]:
 
 
 def _same_dtypes(one: Any, other: Any) -> bool:
-    return one.shape == other.shape and all(map(_same_dtype, one.dtypes, other.dtypes))
+    return len(one) == len(other) and all(map(_same_dtype, one, other))
 
 
 def _same_dtype(one: Any, other: Any) -> bool:
@@ -199,14 +242,15 @@ def _unflatten_arrow(column: Any, missing: Any, empty: Any, count: int) -> Any:
     return empty.dtype.__from_arrow__(pa.chunked_array([values]))
 
 
-def _rebuild(run: Rows, form: Form, by: str, output: int) -> Any:
+def _rebuild(run: Rows, form: Form, by: str | None, output: int) -> Any:
     columns, count, series = iter(run.columns), run.count, {}
 
     def unflattened(empty: Any) -> Any:
         return _unflatten(columns, empty.array, count)
 
     for place, (name, empty) in enumerate(form.frame.items()):
-        values = np.full(count, output, empty.dtype) if name == by else unflattened(empty)
+        is_sent = by is None or name != by
+        values = unflattened(empty) if is_sent else np.full(count, output, empty.dtype)
         # Left to itself, pandas would look through objects for strings or dates.
         is_object = isinstance(values, np.ndarray) and values.dtype.hasobject
         series[place] = pd.Series(values, dtype=object, copy=False) if is_object else values

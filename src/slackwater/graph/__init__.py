@@ -4,6 +4,7 @@ A graph passes through `columns`, `topology` (numbering), `hazards`, `fusion`, `
 `ordering` and `encoding`, in that order, driven by `compiler`. Single calls need only the last.
 """
 
+from slackwater.dask_compat import exchanges as _exchanges
 from slackwater.dask_compat.rechunking import take_over_planning
 from slackwater.graph.batch import Batch, GraphError, Handle
 from slackwater.graph.calls import compile_calls, compile_literals
@@ -21,4 +22,5 @@ __all__ = [
     "compile_literals",
 ]
 
+_exchanges.install()
 take_over_planning()  # which changes nothing until DASK_CONFIG applies

@@ -67,10 +67,10 @@ def compile_graph(
         gathering = Gathering(graph, keys) if gather and is_collection else None
         keys = keys if gathering is None else gathering.keys
         known = {} if known is None else known
-        topology, teams = Topology(ensure_dict(graph), keys, {}, known), {}
+        topology, teams = Topology(ensure_dict(graph), keys, known), {}
         if of_kind(topology, Meeting):
             plan = Plan(topology, survey)
-            topology, teams = Topology(plan.graph, keys, {}, known), plan.teams
+            topology, teams = Topology(plan.graph, keys, known), plan.teams
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
         name, layout = group_of(namesake), Layout(topology, teams)
         return Compiled(name, topology, keys, choices, kinds, reserve, gathering, layout)

@@ -90,7 +90,6 @@ class Reader:
     """Finds what nodes refer to, in argument order, never in hash order."""
 
     def __init__(self, is_notable: Callable[[Any], bool]) -> None:
-        self.handles: dict[Hashable, Any] = {}
         self.notable = False  # set on meeting a function or argument that `is_notable`
         self._is_notable = is_notable
         self._layouts: dict[tuple[int, Hashable, int], tuple[Layout, Task]] = {}

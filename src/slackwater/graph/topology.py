@@ -26,7 +26,6 @@ class Topology:
         self,
         graph: Mapping[Hashable, Any],
         wanted: Sequence[Hashable],
-        persisted: Mapping[Hashable, Handle],
         known: Mapping[Hashable, Handle],
     ) -> None:
         self.keys = list(graph)
@@ -48,7 +47,7 @@ class Topology:
         self.live = self._reachable(edges)
         edges = edges.where(self.live[edges.owners])
         self.uses = edges.uses()
-        self._find_absent(edges, {**self.reader.handles, **persisted}, known)
+        self._find_absent(edges, known)
         self._note_users_of_notable_data(edges)
 
         for number in self.outputs.tolist():
@@ -92,7 +91,7 @@ class Topology:
         node = self.nodes[number]
         if not isinstance(node, GraphNode):
             node = modernise(node, graph)
-            if not isinstance(node, GraphNode | TaskRef) or isinstance(node, Handle):
+            if not isinstance(node, GraphNode | TaskRef):
                 node = DataNode(self.keys[number], node)
             self.nodes[number] = node
         found: list[Hashable] = []
@@ -143,14 +142,12 @@ class Topology:
                 stack += needed[starts[number] : starts[number + 1]]
         return np.frombuffer(seen, dtype=np.bool_)
 
-    def _find_absent(
-        self, edges: Edges, seen: Mapping[Hashable, Handle], known: Mapping[Hashable, Handle]
-    ) -> None:
+    def _find_absent(self, edges: Edges, known: Mapping[Hashable, Handle]) -> None:
         for number in self._absent:
             if not self.live[number]:
                 continue
             key = self.keys[number]
-            if (handle := seen.get(key) or known.get(key)) is None:
+            if (handle := known.get(key)) is None:
                 users = edges.owners[edges.needed == number]
                 reason = f"{self.keys[users[0]]!r} needs" if len(users) else "was asked for"
                 raise MissingKey(f"the graph has no key {key!r}, which {reason}")

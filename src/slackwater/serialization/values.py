@@ -84,8 +84,8 @@ def serialize(value: Any) -> Serialized:
     if kind is str and len(value) >= _LONG_TEXT and value.isascii():
         return _assemble(0, _pickled_in_place(value), [])
     if _is_array(kind) and value.nbytes > _IN_BAND_BYTES and value.flags.c_contiguous:
-        code = _dtype_code(value.dtype)
-        if code is not None and not canonical.is_padded(value.dtype):
+        code = dtype_code(value.dtype)
+        if code is not None:
             head = _array_head(kind, code, value.shape)
             return Serialized([head, _bytes_of(value)], len(head) + value.nbytes)
     chunks: list[Any] = []
@@ -198,9 +198,10 @@ def _bytes_of(array: Any) -> memoryview:
     return memoryview(array.ravel().view("B"))
 
 
-def _dtype_code(dtype: Any) -> str | None:
-    """A short string that says all there is to say about a dtype, if one does."""
+def dtype_code(dtype: Any) -> str | None:
+    """A short string that says all there is to say about a dtype without padding, if one does."""
     plain = dtype.kind in "biufcmMSU" and type(dtype).__module__ == "numpy.dtypes"
+    plain = plain and dtype.itemsize and not canonical.is_padded(dtype)
     return dtype.str if plain and dtype.metadata is None and dtype.names is None else None
 
 
@@ -268,7 +269,7 @@ class _Output:
             # Pickle marks read-only buffers as such, so it is shown a writable stand-in.
             data = pickle.PickleBuffer(_WRITABLE)
             self.arrays[id(data)] = _bytes_of(dense)
-        dtype = _dtype_code(array.dtype) or array.dtype
+        dtype = dtype_code(array.dtype) or array.dtype
         return type(array), (array.shape, dtype, data, 0, strides)
 
 

@@ -1,0 +1,180 @@
+"""A dataframe's shuffles as exchanges: under merges, sorts, `set_index` and wide group-bys.
+
+Expressions keep their names, since Dask seeds its sampling of divisions with them. Only the graph
+that is made from them changes.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Hashable
+from typing import Any
+
+from dask._expr import Expr
+from dask.task_spec import Alias, DataNode, Task, TaskRef
+
+from slackwater.dask_compat.diverting import by_name, divert
+from slackwater.dask_compat.exchanges.stages import MAX_BRANCH, count_stages
+from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.exchange.declaring import declare
+
+Layer = dict[Hashable, Any]
+
+_NO_INDEX = "rows-"  # before the name of an expression whose partitions lack their real index
+
+
+def install(package: Any) -> None:
+    divert(Expr.__dask_graph__, _graph)
+    divert(package._shuffle.Shuffle._lower, _lower("method"))
+    divert(package._merge.Merge._lower, _lower("shuffle_method"))
+    divert(package._collection.FrameBase.shuffle, _shuffle)
+
+
+def _is_p2p(method: str | None) -> bool:
+    from dask.utils import get_default_shuffle_method
+
+    return is_on() and (method or get_default_shuffle_method()) == "p2p"
+
+
+def _lower(parameter: str) -> Any:
+    def route(original: Any, expr: Any) -> Any:
+        if _is_p2p(expr.operand(parameter)):
+            expr = expr.substitute_parameters({parameter: "tasks"})
+        return original(expr)
+
+    return route
+
+
+def _shuffle(original: Any, *args: Any, **kwargs: Any) -> Any:
+    """For "p2p", Dask would import `distributed` here, to refuse what that can't move."""
+    given = by_name(original, args, kwargs)
+    if _is_p2p(given.get("shuffle_method")):
+        given["shuffle_method"] = "tasks"
+    return original(**given)
+
+
+def _graph(original: Any, top: Any) -> Any:
+    from dask.dataframe.dask_expr._shuffle import P2PShuffle, SimpleShuffle
+
+    from slackwater.dask_compat.exchanges.indexes import with_unused_index
+
+    if not is_on():
+        return original(top)
+    exprs = list(top.walk())
+    shuffles = {
+        e._name for e in exprs if isinstance(e, SimpleShuffle) and type(e) is not P2PShuffle
+    }
+    if not shuffles:
+        return original(top)
+    # Another graph may be merged with this one, so what has other contents needs other keys.
+    bare = with_unused_index(
+        exprs, {e._name for e in exprs if e._name in shuffles and _is_direct(e)}
+    )
+    graph: Layer = {}
+    for expr in exprs:
+        name = expr._name
+        if name in shuffles:
+            layer = _direct(expr, name in bare) if _is_direct(expr) else _staged(expr)
+        elif type(expr).__name__ == "_ExprSequence":  # its layer is its operands' again
+            continue
+        else:
+            layer = expr._layer()
+        if name not in shuffles and any(each._name in bare for each in expr.dependencies()):
+            layer = dict(_on_bare(key, task, bare) for key, task in layer.items())
+        graph.update(layer)
+    return graph
+
+
+def _on_bare(key: Any, task: Any, bare: set[str]) -> tuple[Hashable, Any]:
+    def renamed(key: Any) -> Any:
+        return (_NO_INDEX + key[0], *key[1:]) if key[0] in bare else key
+
+    key = renamed(key)
+    return key, task.substitute({each: renamed(each) for each in task.dependencies}, key=key)
+
+
+def _stages(shuffle: Any) -> tuple[int, int]:
+    sources = shuffle.frame.npartitions
+    max_branch = (shuffle.options or {}).get("max_branch") or MAX_BRANCH
+    few = min(len(shuffle._partitions), sources) <= max_branch
+    if few or type(shuffle).__name__ != "TaskShuffle":
+        return 1, sources
+    return count_stages(sources, max_branch)
+
+
+def _is_direct(shuffle: Any) -> bool:
+    """Unless its categories are known, an output has those of all that its rows met on the way."""
+    from dask.dataframe.utils import UNKNOWN_CATEGORIES
+
+    meta = shuffle.frame._meta
+    dtypes = [*meta.dtypes, *getattr(meta.index, "dtypes", [meta.index.dtype])]
+    categories = (dtype.categories for dtype in dtypes if dtype.name == "category")
+    unknown = any(len(each) == 0 or UNKNOWN_CATEGORIES in each for each in categories)
+    return not unknown or _stages(shuffle)[0] == 1
+
+
+def _ignores_index(shuffle: Any) -> bool:
+    """The "disk" method keeps the index even when told to ignore it."""
+    return bool(shuffle.ignore_index) and type(shuffle).__name__ != "DiskShuffle"
+
+
+def _direct(shuffle: Any, is_bare: bool) -> Layer:
+    from slackwater.exchange import frames
+
+    name = _NO_INDEX * is_bare + shuffle._name
+    sources, count = shuffle.frame.npartitions, shuffle.npartitions_out
+    meta, by = shuffle.frame._meta, shuffle.partitioning_index
+    stages, splits = _stages(shuffle)
+    # Told to ignore the index, Dask numbers the rows of each piece of its last stage from 0.
+    index, together = frames.KEPT, splits ** (stages - 1)
+    if is_bare or _ignores_index(shuffle):
+        index = frames.DROPPED if is_bare or (stages > 1 and count != sources) else splits
+    wanted = [int(each) for each in shuffle._partitions]
+    only = wanted if len(set(wanted)) < count else None
+    cuts = [
+        Task(None, frames.cut, TaskRef(key), by, meta, index, source // together, only)
+        for source, key in enumerate(shuffle.frame.__dask_keys__())
+    ]
+    joins: dict[int, tuple[Any, ...]] = {}
+    repeated: Layer = {}
+    for place, output in enumerate(wanted):
+        if output in joins:
+            repeated[name, place] = Alias((name, place), joins[output][0])
+        else:
+            joins[output] = (name, place), frames.join, by, meta, index, output
+    return declare(name, cuts, joins, count) | repeated
+
+
+def _staged(shuffle: Any) -> Layer:
+    """Dask's own stages, each as small exchanges."""
+    from slackwater.exchange import frames
+
+    name, meta, by = shuffle._name, shuffle.frame._meta, shuffle.partitioning_index
+    sources, count = shuffle.frame.npartitions, shuffle.npartitions_out
+    stages, splits = _stages(shuffle)
+    index = splits if _ignores_index(shuffle) else frames.KEPT
+    layer: Layer = {(empty := f"empty-{name}"): DataNode(empty, meta)}
+    keys: list[Any] = [*shuffle.frame.__dask_keys__(), *[empty] * (splits**stages - sources)]
+
+    def exchange(label: str, inputs: list[Any], outputs: list[Any], *digit: int) -> None:
+        cuts = [
+            Task(None, frames.cut_by_digit, TaskRef(key), by, meta, index, piece, *digit)
+            for piece, key in enumerate(inputs)
+        ]
+        joins = {at: (key, frames.join, None, meta, index, at) for at, key in enumerate(outputs)}
+        layer.update(declare(f"{name}-{label}", cuts, joins, len(outputs)))
+
+    for stage in range(stages):
+        made, step = [(f"stage-{name}", stage, at) for at in range(len(keys))], splits**stage
+        for first in range(len(keys)):
+            if first // step % splits == 0:
+                group = slice(first, first + step * splits, step)
+                exchange(f"{stage}-{first}", keys[group], made[group], sources, step, splits)
+        keys = made
+    if count != sources:
+        made = [(f"stage-{name}", stages, at) for at in range(count)]
+        for first in range(min(sources, count)):
+            exchange(str(first), [keys[first]], made[first::sources], count, sources, count)
+        keys = made
+    for place, output in enumerate(shuffle._partitions):
+        layer[name, place] = Alias((name, place), keys[output])
+    return layer

@@ -1,0 +1,56 @@
+"""How a collection declares an exchange in a Dask graph.
+
+A declared exchange is a `Meeting` of every source's rows, and a `Section` of it for each output.
+Dask's own schedulers can run that as it is.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from dask.task_spec import Task, TaskRef
+
+from slackwater.exchange import steps
+
+
+class _Unfused(Task):
+    __slots__ = ()
+
+    @property
+    def block_fusion(self) -> bool:
+        return True
+
+
+class Meeting(_Unfused):
+    """Its arguments are the number of sections, and then the sources."""
+
+    __slots__ = ()
+
+
+class Section(_Unfused):
+    """Its arguments are a meeting and a section's number."""
+
+    __slots__ = ()
+
+
+def declare(
+    name: str, cuts: Sequence[Any], joins: Mapping[int, tuple[Any, ...]], count: int
+) -> dict[Any, Any]:
+    """The nodes of an exchange with `count` outputs, of which `joins` has those that are wanted.
+
+    Each of `cuts` is a task that gives a source's `Rows`. Each of `joins` is an output's key, a
+    function that makes the output from a list of `Rows`, and that function's further arguments.
+    """
+    keys = [(f"divide-{name}", source) for source in range(len(cuts))]
+    layer: dict[Any, Any] = {
+        key: Task(key, cut.func, *cut.args, **cut.kwargs)
+        for key, cut in zip(keys, cuts, strict=True)
+    }
+    meeting = f"exchange-{name}", 0
+    layer[meeting] = Meeting(meeting, steps.meet, count, *map(TaskRef, keys))
+    for output, (key, function, *arguments) in joins.items():
+        section = f"section-{name}", output
+        layer[section] = Section(section, steps.section, TaskRef(meeting), output)
+        layer[key] = Task(key, steps.join, function, TaskRef(section), *arguments)
+    return layer
