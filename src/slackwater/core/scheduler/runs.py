@@ -79,6 +79,7 @@ def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
         group.writes_inputs,
         last_use(task.result),
         urgent,
+        files=task.batch.files,
         user=user.number,
         weight=user.weight,
     )
