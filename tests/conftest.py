@@ -10,7 +10,7 @@ sys.path[:0] = [str(TESTS), str(TESTS.parent)]
 
 @pytest.fixture(scope="session")
 def cluster():
-    from slackwater.deploy import LocalCluster
+    from slackwater import LocalCluster
 
     with LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="384MiB") as cluster:
         yield cluster
