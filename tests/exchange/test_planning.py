@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from dask.task_spec import Task, TaskRef
 
+from slackwater.exchange.declaring import declare
 from slackwater.exchange.rows import chunks, chunks_of
 from slackwater.graph import compile_graph, exchanges
 
@@ -20,7 +21,7 @@ def join(runs):
 def exchange(name, sources, outputs):
     cuts = [Task(None, cut, source, outputs) for source in range(sources)]
     joins = {output: ((name, output), join) for output in range(outputs)}
-    return exchanges.declare(name, cuts, joins, outputs), [key for key, _ in joins.values()]
+    return declare(name, cuts, joins, outputs), [key for key, _ in joins.values()]
 
 
 def specs(graph, keys, cluster=(1, 1)):

@@ -15,12 +15,13 @@ from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.dask_compat.private import HLGExpr
+from slackwater.exchange.declaring import Meeting
 from slackwater.graph import hazards
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
 from slackwater.graph.encoding import EncodedStep, Encoder, Resolve, Scope, unpicklable
-from slackwater.graph.exchanges import Layout, Meeting, Plan, Survey, of_kind
+from slackwater.graph.exchanges import Layout, Plan, Survey, of_kind
 from slackwater.graph.expressions import Annotations, first_output, materialise
 from slackwater.graph.fusion import fuse
 from slackwater.graph.gathering import Gathering

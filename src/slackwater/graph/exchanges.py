@@ -1,8 +1,7 @@
-"""Exchanges in a Dask graph: how a collection declares one, and how it is planned for a cluster.
+"""Plans a graph's declared exchanges for a cluster.
 
-A declared exchange is a `Meeting` of every source's rows, and a `Section` of it for each output.
-Dask's own schedulers can run that as it is. On the cluster a meeting and its sections are one task
-with several results, so the scheduler's records grow with sources plus outputs.
+There a meeting and its sections are one task with several results, so the scheduler's records grow
+with sources plus outputs.
 """
 
 from __future__ import annotations
@@ -16,6 +15,7 @@ import numpy as np
 from dask.task_spec import Alias, GraphNode, Task, TaskRef
 
 from slackwater.exchange import steps
+from slackwater.exchange.declaring import Meeting, Section
 from slackwater.graph.edges import Numbers
 from slackwater.graph.topology import Topology
 
@@ -29,48 +29,6 @@ FEW = 32  # with no more sources or outputs than this, a second hop can't make f
 REGROUPED = 2  # sources' worth of bytes in a block of the second hop
 MOST_STRETCH = 6  # of the best number of teams, to give each machine one
 MOST_INLINED = 4  # tasks between a section and a task that takes two exchanges' outputs
-
-
-class _Unfused(Task):
-    __slots__ = ()
-
-    @property
-    def block_fusion(self) -> bool:
-        return True
-
-
-class Meeting(_Unfused):
-    """Its arguments are the number of sections, and then the sources."""
-
-    __slots__ = ()
-
-
-class Section(_Unfused):
-    """Its arguments are a meeting and a section's number."""
-
-    __slots__ = ()
-
-
-def declare(
-    name: str, cuts: Sequence[Any], joins: Mapping[int, tuple[Any, ...]], count: int
-) -> dict[Hashable, Any]:
-    """The nodes of an exchange with `count` outputs, of which `joins` has those that are wanted.
-
-    Each of `cuts` is a task that gives a source's `Rows`. Each of `joins` is an output's key, a
-    function that makes the output from a list of `Rows`, and that function's further arguments.
-    """
-    keys = [(f"divide-{name}", source) for source in range(len(cuts))]
-    layer: dict[Hashable, Any] = {
-        key: Task(key, cut.func, *cut.args, **cut.kwargs)
-        for key, cut in zip(keys, cuts, strict=True)
-    }
-    meeting = f"exchange-{name}", 0
-    layer[meeting] = Meeting(meeting, steps.meet, count, *map(TaskRef, keys))
-    for output, (key, function, *arguments) in joins.items():
-        section = f"section-{name}", output
-        layer[section] = Section(section, steps.section, TaskRef(meeting), output)
-        layer[key] = Task(key, steps.join, function, TaskRef(section), *arguments)
-    return layer
 
 
 def count_teams(sources: int, outputs: int, survey: Survey) -> int:
