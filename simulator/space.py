@@ -5,7 +5,8 @@ from __future__ import annotations
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 
-from slackwater.core.worker.extents import whole_pages
+from slackwater.config.limits import PAGE
+from slackwater.core.worker.extents import MOST_PACKED, whole_pages
 
 
 @dataclass(slots=True, eq=False)
@@ -32,11 +33,19 @@ class Space:
         return found is not None and found.key == key and found.checksum == checksum
 
     def write(self, offset: int, content: Content) -> Content:
-        end = offset + whole_pages(content.size)
+        end = offset + (content.size if content.size <= MOST_PACKED else whole_pages(content.size))
         self._offsets.insert(self._destroy(offset, end), offset)
         self.contents[offset] = content
-        self._mark(offset, end, resident=True)
+        self._mark(offset & -PAGE, whole_pages(end), resident=True)
         return content
+
+    def clear_pages(self, offset: int, size: int) -> None:
+        """A direct write replaces whole pages, whatever else was on them."""
+        self._destroy(offset & -PAGE, whole_pages(offset + size))
+
+    def watch(self, disturbed: set[int]) -> None:
+        """The file has passed to another worker."""
+        self._disturbed = disturbed
 
     def punch(self, offset: int, size: int) -> None:
         self._destroy(offset, offset + size)

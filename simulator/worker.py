@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -18,6 +19,7 @@ from simulator.work import checksum_of, key_of
 from slackwater.config.limits import MIB, STALL_SECONDS
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events, slot_effects
+from slackwater.core.worker.disk import NO_LIMIT
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.protocol import workers as link
@@ -29,6 +31,7 @@ if TYPE_CHECKING:
 PROCESS_BYTES = 15 * MIB
 OVERHEAD = PROCESS_BYTES + MIB  # far less slack than a real worker has, so that errors show
 HASH_RATE = 10e9
+KEEPS_FOLDER = 0.7  # of restarts; the rest are on a new machine
 WOBBLE = 2 * MIB  # by which its measure of that varies
 
 
@@ -48,7 +51,11 @@ class Worker(Peer):
         self.blocked = 0  # how many faults keep others from reading from it
         self.retired = False
         self._process = world.random.getrandbits(62)
+        self.catalogue: dict[int, Copy] = {}
         self.after(0.0, self._tick)
+        former = world.workers.get(settings.name)
+        if former is not None and former.catalogue and world.random.random() < KEEPS_FOLDER:
+            self._inherit(former)
 
     def report(self, event: events.Event) -> None:
         self.machine.handle(event, self.clock.now)
@@ -58,6 +65,8 @@ class Worker(Peer):
         ready = self.machine.ready(self.clock.now)
         if ready.greeting is not None:
             self._send_greeting(list(ready.greeting))
+        for write in (each for each in ready.effects if isinstance(each, effects.Write)):
+            self.spill_file.clear_pages(write.copy.disk, write.copy.size)
         for effect in ready.effects:
             self._carry_out(effect)
         if ready.messages:
@@ -106,6 +115,16 @@ class Worker(Peer):
         self.after(self.world.pace.worker_tick, self._tick)
         self.report(events.Tick())
 
+    def _inherit(self, former: Worker) -> None:
+        """Starts in an earlier worker's folder, whose catalogue has lost some rows."""
+        self.spill_file, random = former.spill_file, self.world.random
+        self.spill_file.watch(self.watch.disturbed)
+        self.catalogue = {at: row for at, row in former.catalogue.items() if random.random() < 0.9}
+        found = [replace(row) for row in reversed(self.catalogue.values())]
+        self.report(events.Found(found, NO_LIMIT))
+        held = self.machine.store.copies.values()
+        self.watch.said([link.Fetched(copy.key, copy.number, copy.checksum) for copy in held])
+
     def _send_greeting(self, pages: list[link.Inventory | link.Register]) -> None:
         *earlier, hello = pages
         assert self.socket is not None and isinstance(hello, link.Register)
@@ -145,6 +164,14 @@ class Worker(Peer):
                 (self.spill_file if on_disk else self.arena).punch(offset, size)
             case effects.Fill(offset, data):
                 self.arena.write(offset, Content(key_of(data), checksum_of(data), len(data)))
+            case effects.Move(source, offset, _):
+                self.arena.write(offset, dataclasses.replace(self.arena.contents[source]))
+            case effects.Catalogue(copy, disk, scheduler):
+                self.catalogue[disk] = Copy(
+                    copy.key, copy.size, copy.checksum, copy.basis, disk=disk, recorded_by=scheduler
+                )
+            case effects.Uncatalogue(disk):
+                self.catalogue.pop(disk, None)
             case effects.Write(copy):
                 content = self.spill_file.write(copy.disk, Content(copy.key, 0, copy.size))
                 seconds = self.host.disk.carry(copy.size)

@@ -18,7 +18,7 @@ def test_more_tiny_results_than_the_heap_takes_are_spilled_and_summed():
     worker = world.add_worker("a", memory_limit=96 * MIB)
 
     def program(client):
-        parts = [client.task("part", size=INLINE_BYTES, seconds=0.001) for _ in range(22_000)]
+        parts = [client.task("part", size=INLINE_BYTES, seconds=0.001) for _ in range(38_000)]
         sums = [client.task("sum", parts[at::100]) for at in range(100)]
         client.submit(parts + sums, want=parts + sums)
         yield from client.collect(sums)

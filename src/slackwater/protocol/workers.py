@@ -123,10 +123,11 @@ class Vouched(Message):
 
 
 class Spilled(Message):
-    """These keys left memory, and `loaded` came back."""
+    """These keys left memory, `loaded` came back, and `written` were written to disk."""
 
     keys: list[int]
     loaded: list[int]
+    written: list[int] = []
 
 
 class Damaged(Message):

@@ -1,7 +1,6 @@
 """A worker's spill file. Direct I/O keeps spilled results out of the page cache.
 
-The file has no format of its own: it means nothing without the worker that wrote it, so
-whatever an earlier worker left in the folder is discarded at the start.
+The file is raw bytes. A catalogue beside it says which results they are.
 """
 
 from __future__ import annotations
@@ -13,28 +12,31 @@ import errno
 import fcntl
 import mmap
 import os
+import threading
 import time
 from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from itertools import pairwise
 from pathlib import Path
 
 import xxhash
 
 from slackwater.config.limits import KIB, MIB, PAGE
+from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import DISK_FULL, Check, Copy
-from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, packed_size, whole_pages
 from slackwater.deploy.machine import is_in_memory
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.catalogue import Catalogue
 from slackwater.runtime.rates import Rate
 
-PIECE_BYTES = 8 * MIB
-BATCH_COPIES = 256
-BATCH_BYTES = MIB
-BOUNCE_BYTES = 512 * KIB
-BOUNCE_BUFFERS = 3  # peers served from disk at once
+PIECE_BYTES = 8 * MIB  # in one call; a read is checksummed piece by piece, while that is in cache
+BATCH_BYTES = MIB  # for less, the hand-over to a thread costs more than the disk
+BUFFER_BYTES = 2 * RUN_BYTES  # for bytes that don't go straight between the arena and the disk
+LONGEST_GAP = 32 * KIB  # between small copies that one read fetches; a second read costs more
+SLOTS_A_THREAD = 4  # each further writer, reader and peer served from disk takes this many slots
+MOST_THREADS = 8
 _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, which `os` does not offer
 
 
@@ -43,7 +45,7 @@ class Damaged(OSError):
 
 
 def _claim(folder: Path) -> tuple[Path, int]:
-    """Opens the first spill file that no live worker has locked, emptied."""
+    """Opens the first spill file that no live worker has locked."""
     number = 0
     while True:
         path = folder / f"spill-{number}"
@@ -54,113 +56,186 @@ def _claim(folder: Path) -> tuple[Path, int]:
             os.close(descriptor)
             number += 1
         else:
-            os.ftruncate(descriptor, 0)
             return path, descriptor
 
 
-def batches(copies: list[Copy]) -> Iterator[list[Copy]]:
-    """Groups small copies: for each alone, the hand-over to a thread costs more than the disk."""
+def _new_buffer() -> memoryview:
+    return memoryview(mmap.mmap(-1, BUFFER_BYTES, mmap.MAP_PRIVATE))
+
+
+def _is_whole(data: memoryview, copy: Copy) -> bool:
+    return as_checksum(xxhash.xxh3_64(data).intdigest()) == copy.checksum
+
+
+def batches(copies: list[Copy], writing: bool) -> Iterator[list[Copy]]:
+    """Groups copies for one thread each: large ones, or small ones that lie together on disk.
+
+    Copies that share a page are never parted for writing.
+    """
     batch: list[Copy] = []
     size = 0
     for copy in copies:
-        if batch and (len(batch) == BATCH_COPIES or size + copy.size > BATCH_BYTES):
+        if copy.size > MOST_PACKED:
+            if batch and size + copy.size > BATCH_BYTES:
+                yield batch
+                batch, size = [], 0
+            batch.append(copy)
+            size += copy.size
+    if batch:
+        yield batch
+    batch, end = [], 0
+    for copy in sorted((c for c in copies if c.size <= MOST_PACKED), key=lambda each: each.disk):
+        far = copy.disk > (whole_pages(end) if writing else end + LONGEST_GAP)
+        may_part = not writing or not copy.disk % PAGE
+        if batch and (far or (may_part and copy.disk - batch[0].disk >= RUN_BYTES)):
             yield batch
-            batch, size = [], 0
+            batch = []
         batch.append(copy)
-        size += copy.size
+        end = copy.disk + packed_size(copy.size)
     if batch:
         yield batch
 
 
 class SpillFile:
-    def __init__(self, folder: str, arena: Arena) -> None:
-        place = Path(folder).expanduser().absolute()
+    """Moves bytes between the arena and the disk, on threads. A punch comes before later writes."""
+
+    def __init__(self, settings: WorkerSettings, arena: Arena) -> None:
+        place = Path(settings.spill_dir).expanduser().absolute()
         try:
             place.mkdir(mode=0o700, parents=True, exist_ok=True)
             if is_in_memory(place):
                 raise StartError(f"the spill folder {place} is on tmpfs, which is memory, not disk")
             self.path, self.descriptor = _claim(place)
+            self.catalogue = Catalogue(self.path.with_name(f"catalogue-of-{self.path.name}"))
         except OSError as error:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None
         self.rate = Rate()
         self._arena = arena
-        # One writer a worker bounds the writers to a disk, and keeps punches in order with writes.
-        self._writer = ThreadPoolExecutor(1, "spill-writer")
-        self._readers = ThreadPoolExecutor(2, "spill-reader")
+        threads = min(1 + settings.slots // SLOTS_A_THREAD, MOST_THREADS)
+        self._writers = ThreadPoolExecutor(threads, "spill-writer")
+        self._readers = ThreadPoolExecutor(threads + 1, "spill-reader")
+        self._puncher = ThreadPoolExecutor(1, "spill-puncher")
+        self._punching: Future[int] | None = None
+        self._writing = 0
         # Checks have threads of their own, and one in memory never waits for the disk.
         self._checkers = [ThreadPoolExecutor(1, "checker") for _ in range(2)]
-        self._check_buffer = memoryview(mmap.mmap(-1, BOUNCE_BYTES, mmap.MAP_PRIVATE))
-        self._bounces: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
-        for _ in range(BOUNCE_BUFFERS):
-            self._bounces.put_nowait(memoryview(mmap.mmap(-1, BOUNCE_BYTES, mmap.MAP_PRIVATE)))
+        self._local = threading.local()
+        self._stream_buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
+        for _ in range(threads + 2):
+            self._stream_buffers.put_nowait(_new_buffer())
         self._fallocate = ctypes.CDLL(None).fallocate64
         self._fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
-
-    def write(self, copies: list[Copy]) -> Future[list[str]]:
-        """Takes one of `batches`. Gives each copy's error, or ""."""
-        return self._writer.submit(self._write_all, copies)
-
-    def read(self, copies: list[Copy]) -> Future[list[bool]]:
-        """Takes one of `batches`. Gives whether each copy is intact."""
-        return self._readers.submit(lambda: list(map(self._read, copies)))
-
-    def check(self, check: Check) -> Future[tuple[bool, bool]]:
-        """Gives whether the bytes in memory, and those on disk, are intact."""
-        return self._checkers[check.disk >= 0].submit(self._check, check)
 
     @property
     def free_space(self) -> int:
         space = os.fstatvfs(self.descriptor)
         return space.f_bavail * space.f_frsize
 
-    def punch(self, offset: int, size: int) -> Future[int]:
-        return self._writer.submit(self._fallocate, self.descriptor, _PUNCH_HOLE, offset, size)
+    def find_leftovers(self) -> tuple[list[Copy], int]:
+        """What an earlier worker left here, newest first, and the size of the file."""
+        size = os.fstat(self.descriptor).st_size
+        try:
+            copies = self.catalogue.load()
+            if not copies:
+                os.ftruncate(self.descriptor, size := 0)
+        except OSError as error:
+            raise StartError(f"the spill file {self.path} can't be used: {error}") from None
+        return copies, size
+
+    def write(self, copies: list[Copy]) -> Future[list[str]]:
+        """Takes one of `batches`. Gives each copy's error, or ""."""
+        return self._writers.submit(self._write_all, copies, self._punching)
+
+    def read(self, copies: list[Copy]) -> Future[list[bool]]:
+        """Takes one of `batches`. Gives whether each copy is intact."""
+        return self._readers.submit(self._read_all, copies)
+
+    def check(self, check: Check) -> Future[tuple[bool, bool]]:
+        """Gives whether the bytes in memory, and those on disk, are intact."""
+        return self._checkers[check.disk >= 0].submit(self._check, check)
+
+    def punch(self, offset: int, size: int) -> None:
+        hole = self.descriptor, _PUNCH_HOLE, offset, size
+        self._punching = self._puncher.submit(self._fallocate, *hole)
+
+    def finish_punching(self) -> None:
+        """Must come before another process is told to write to the file."""
+        if self._punching is not None:
+            self._punching.result()
 
     async def stream(self, copy: Copy) -> AsyncGenerator[memoryview, None]:
         """Yields a spilled copy piece by piece. Raises Damaged, at the latest before the last."""
-        bounce, digest = await self._bounces.get(), xxhash.xxh3_64()
+        buffer, digest = await self._stream_buffers.get(), xxhash.xxh3_64()
         try:
-            for start in range(0, copy.size, BOUNCE_BYTES):
-                size = min(BOUNCE_BYTES, copy.size - start)
-                reading = self._readers.submit(self._read_piece, bounce, copy.disk + start, size)
+            for start in range(0, copy.size, BUFFER_BYTES):
+                size = min(BUFFER_BYTES, copy.size - start)
+                reading = self._readers.submit(self._read_piece, buffer, copy.disk + start, size)
                 digest.update(piece := await asyncio.wrap_future(reading))
                 if start + size == copy.size and as_checksum(digest.intdigest()) != copy.checksum:
                     raise Damaged("a spilled result failed its checksum")
                 yield piece
         finally:
-            self._bounces.put_nowait(bounce)
+            self._stream_buffers.put_nowait(buffer)
 
-    def remove(self) -> None:
-        with contextlib.suppress(OSError):
-            self.path.unlink()
-
-    def _write_all(self, copies: list[Copy]) -> list[str]:
-        """Neighbours on disk go in one call, and again one by one if that falls short."""
-        if len(copies) > 1 and all(
-            first.disk + whole_pages(first.size) == second.disk
-            for first, second in pairwise(copies)
-        ):
-            views = [self._arena.view(each.offset, whole_pages(each.size)) for each in copies]
+    def close(self, keep: bool) -> None:
+        """With `keep`, the file stays for the next worker if it holds anything."""
+        keep = keep and bool(self.catalogue)
+        self._writers.shutdown(wait=False, cancel_futures=True)
+        self.catalogue.close(keep)
+        if not keep:
             with contextlib.suppress(OSError):
-                if os.pwritev(self.descriptor, views, copies[0].disk) == sum(map(len, views)):
-                    return [""] * len(copies)
-        return [self._write(each.offset, each.disk, whole_pages(each.size)) for each in copies]
+                self.path.unlink()
 
-    def _write(self, offset: int, position: int, size: int) -> str:
+    def _buffer(self) -> memoryview:
+        """This thread's own."""
+        if not hasattr(self._local, "buffer"):
+            self._local.buffer = _new_buffer()
+        buffer: memoryview = self._local.buffer
+        return buffer
+
+    def _write_all(self, copies: list[Copy], punching: Future[int] | None) -> list[str]:
+        if punching is not None:
+            punching.result()
+        view = self._arena.view
+        if copies[0].size > MOST_PACKED:
+            return [self._write(view(c.offset, whole_pages(c.size)), c.disk) for c in copies]
+        buffer, start = self._buffer(), copies[0].disk
+        for copy in copies:
+            buffer[copy.disk - start :][: copy.size] = view(copy.offset, copy.size)
+        size = whole_pages(copies[-1].disk + copies[-1].size - start)
+        return [self._write(buffer[:size], start)] * len(copies)
+
+    def _write(self, data: memoryview, position: int) -> str:
         began, done = time.monotonic(), 0
+        self._writing += 1
         try:
-            while done < size:
-                piece = self._arena.view(offset + done, min(size - done, PIECE_BYTES))
-                written = os.pwrite(self.descriptor, piece, position + done)
+            while done < len(data):
+                written = os.pwrite(self.descriptor, data[done:][:PIECE_BYTES], position + done)
                 if written < PAGE:
                     return DISK_FULL
                 done += written & -PAGE
+            self.rate.add(done, (time.monotonic() - began) / self._writing)  # they share the disk
         except OSError as error:
-            if error.errno in (errno.ENOSPC, errno.EDQUOT):
-                return DISK_FULL
-            return f"the spill disk failed: {error.strerror}"
-        self.rate.add(size, time.monotonic() - began)
+            full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            return DISK_FULL if full else f"the spill disk failed: {error.strerror}"
+        finally:
+            self._writing -= 1
         return ""
+
+    def _read_all(self, copies: list[Copy]) -> list[bool]:
+        if copies[0].size > MOST_PACKED:
+            return list(map(self._read, copies))
+        start, size = copies[0].disk, copies[-1].disk + copies[-1].size - copies[0].disk
+        try:
+            data = self._read_piece(self._buffer(), start, size)
+        except Damaged:
+            return [self._read_all([copy])[0] for copy in copies] if len(copies) > 1 else [False]
+        intact = []
+        for copy in copies:
+            target = self._arena.view(copy.offset, copy.size)
+            target[:] = data[copy.disk - start :][: copy.size]
+            intact.append(_is_whole(target, copy))
+        return intact
 
     def _read(self, copy: Copy) -> bool:
         digest = xxhash.xxh3_64()
@@ -174,25 +249,25 @@ class SpillFile:
         return as_checksum(digest.intdigest()) == copy.checksum
 
     def _check(self, check: Check) -> tuple[bool, bool]:
-        copy, in_memory, digest = check.copy, True, xxhash.xxh3_64()
-        if check.offset >= 0:
-            view = self._arena.view(check.offset, copy.size)
-            in_memory = as_checksum(xxhash.xxh3_64(view).intdigest()) == copy.checksum
+        copy, digest = check.copy, xxhash.xxh3_64()
+        in_memory = check.offset < 0 or _is_whole(self._arena.view(check.offset, copy.size), copy)
         if check.disk < 0:
             return in_memory, True
         try:
-            for start in range(0, copy.size, BOUNCE_BYTES):
-                size = min(BOUNCE_BYTES, copy.size - start)
-                digest.update(self._read_piece(self._check_buffer, check.disk + start, size))
+            for start in range(0, copy.size, BUFFER_BYTES):
+                size = min(BUFFER_BYTES, copy.size - start)
+                digest.update(self._read_piece(self._buffer(), check.disk + start, size))
         except Damaged:
             return in_memory, False
         return in_memory, as_checksum(digest.intdigest()) == copy.checksum
 
     def _read_piece(self, target: memoryview, position: int, size: int) -> memoryview:
+        """Reads the whole pages around a range, and gives the range."""
+        lead = position % PAGE
         try:
-            read = os.preadv(self.descriptor, [target[: whole_pages(size)]], position)
+            read = os.preadv(self.descriptor, [target[: whole_pages(lead + size)]], position - lead)
         except OSError as error:
             raise Damaged(f"a spilled result can't be read: {error}") from None
-        if read < size:
+        if read < lead + size:
             raise Damaged("the spill file is truncated")
-        return target[:size]
+        return target[lead : lead + size]

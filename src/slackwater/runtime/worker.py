@@ -23,6 +23,7 @@ from slackwater.config.limits import MIB, MIN_MEMORY_LIMIT
 from slackwater.config.settings import WorkerSettings
 from slackwater.config.versions import versions
 from slackwater.core.worker import effects, events
+from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.slots import FRESH_PROCESS
 from slackwater.net import links
@@ -77,7 +78,7 @@ class Worker:
         self._loop = asyncio.get_running_loop()
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         self._arena = arena = Arena(settings.memory_limit)
-        self._spill = spill = SpillFile(settings.spill_dir, arena)
+        self._spill = spill = SpillFile(settings, arena)
         self._machine = machine = WorkerMachine(settings, overhead=0)
         self._slots = SlotDriver(machine, arena, spill, settings, self._step, self._is_congested)
         self._sections = sections = Sections(
@@ -89,11 +90,13 @@ class Worker:
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
         self._silent_ticks = 0
+        self._keeps_results = True
+        self._report(events.Found(*spill.find_leftovers()))
 
     async def run(self) -> None:
         settings, loop = self._settings, self._loop
         stop_on_error(self._stopped)
-        loop.add_signal_handler(signal.SIGINT, self._stop)
+        loop.add_signal_handler(signal.SIGINT, self._interrupt)
         loop.add_signal_handler(signal.SIGTERM, self._act_on, events.Terminated())
         try:
             self._listener = await listen_or_refuse(
@@ -110,8 +113,12 @@ class Worker:
                 with contextlib.suppress(asyncio.CancelledError):
                     await duties
         finally:
-            self._spill.remove()
+            self._spill.close(self._keeps_results)
             await self._slots.close()
+
+    def _interrupt(self) -> None:
+        self._keeps_results = False
+        self._stop()
 
     def _stop(self) -> None:
         if not self._stopped.done():
@@ -222,10 +229,10 @@ class Worker:
                     self._sections.before_write(effect.copy)
                     writes.append(effect.copy)
                 case effects.Read():
-                    arena.warm(effect.copy.offset, effect.copy.size)
+                    self._prepare(effect.copy)
                     reads.append(effect.copy)
                 case effects.Fetch():
-                    arena.warm(effect.copy.offset, effect.copy.size)
+                    self._prepare(effect.copy)
                     self._peers.fetch(effect.copy, effect.address)
                 case effects.Send():
                     self._peers.lent(effect)
@@ -238,21 +245,33 @@ class Worker:
                     if not any(each and each.offset == effect.offset for each in outputs):
                         arena.warm(effect.offset, effect.size)  # while it waits for a source
                 case effects.Fill():
-                    arena.claim(effect.offset, len(effect.data))
                     arena.view(effect.offset, len(effect.data))[:] = effect.data
+                case effects.Move():
+                    moved = arena.view(effect.source, effect.size)
+                    arena.view(effect.offset, effect.size)[:] = moved
+                case effects.Catalogue():
+                    spill.catalogue.add(effect.copy, effect.disk, effect.scheduler)
+                case effects.Uncatalogue():
+                    spill.catalogue.remove(effect.disk)
                 case effects.Exit():
                     self._stop()
                 case effects.Gather():
-                    arena.warm(effect.copy.offset, effect.copy.size)
+                    self._prepare(effect.copy)
                     self._gathering.start(effect)
                 case MeasureSections():
                     self._sections.measure(effect)
                 case _:
                     self._slots.perform(effect)
-        for batch in batches(writes):
+        spill.catalogue.flush()
+        for batch in batches(writes, writing=True) if writes else ():
             self._when_done(spill.write(batch), partial(map, events.Written, batch))
-        for batch in batches(reads):
+        for batch in batches(reads, writing=False) if reads else ():
             self._when_done(spill.read(batch), partial(map, events.Loaded, batch))
+
+    def _prepare(self, copy: effects.Copy) -> None:
+        """Readies a copy's space to be filled. A packed one shares pages that are in use."""
+        if copy.size > MOST_PACKED:
+            self._arena.warm(copy.offset, copy.size)
 
     def _when_done(
         self, work: Future[Any], events_of: Callable[[Any], Iterable[events.Event]]

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from slackwater.core.worker.effects import Busy
-from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
 from slackwater.protocol import workers as link
@@ -38,7 +38,7 @@ class Acquiring:
 
     def _settle(self, acquire: link.Acquire, deadline: float, tasks_wait: bool) -> bool:
         """Starts or declines one. False if it must wait."""
-        store, size = self._store, whole_pages(acquire.size) + COPY_BOOKKEEPING
+        store, size = self._store, footprint(acquire.size) + COPY_BOOKKEEPING
         ledger, copy = store.ledger, store.copies.get(acquire.key)
         if copy is not None and copy.checksum == acquire.checksum:
             if copy.busy >= Busy.LOCATING:

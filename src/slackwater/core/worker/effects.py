@@ -40,7 +40,7 @@ class Copy(Struct, gc=False, eq=False):
     hot: bool = False
     elsewhere: bool = False  # another worker may hold it too
     asked_for: bool = False  # by the scheduler, not by a task
-    lives: int = 0  # times that eviction will pass it over
+    reprieves: int = 0  # times that eviction will pass it over
     next_use: int = 0
     touched: float = 0.0
     assembled: bool = False  # from an exchange's blocks; never recorded, served or spilled
@@ -69,10 +69,33 @@ class Fill(Struct, gc=False):
     data: bytes
 
 
+class Move(Struct, gc=False):
+    """Copy a small result within the arena."""
+
+    source: int
+    offset: int
+    size: int
+
+
 class Write(Struct, gc=False):
-    """Arena to spill file. Report with Written."""
+    """Arena to spill file. Report with Written.
+
+    Small copies that share a page on disk are all in one Ready, and must be written together.
+    """
 
     copy: Copy
+
+
+class Catalogue(Struct, gc=False):
+    """Note that a copy is whole on disk, for a worker that later starts in the same folder."""
+
+    copy: Copy
+    disk: int
+    scheduler: int  # the instance that has it on record
+
+
+class Uncatalogue(Struct, gc=False):
+    disk: int
 
 
 class Read(Struct, gc=False):
@@ -115,8 +138,8 @@ class Send(Struct, gc=False):
 
 
 class Exit(Struct, gc=False):
-    """The worker has been retired."""
+    """The worker has handed over or written out all that it could, and ends."""
 
 
-CopyEffect = Punch | Warm | Fill | Write | Read | Check | Fetch | Gather | Send
-Effect = CopyEffect | SlotEffect | MeasureSections | Exit
+CopyEffect = Punch | Warm | Fill | Move | Write | Read | Check | Fetch | Gather | Send
+Effect = CopyEffect | Catalogue | Uncatalogue | SlotEffect | MeasureSections | Exit

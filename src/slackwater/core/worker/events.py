@@ -5,9 +5,17 @@ from __future__ import annotations
 from msgspec import Struct
 
 from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.slot_effects import SlotEvent
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.slots import FromSlot
 from slackwater.protocol.workers import ToWorker
+
+
+class Found(Struct, gc=False):
+    """What an earlier worker left in the spill file, newest first. It comes before all else."""
+
+    copies: list[Copy]
+    file_size: int
 
 
 class Connected(Struct, gc=False):
@@ -114,7 +122,7 @@ class SlotDied(Struct, gc=False):
     overran: bool = False
 
 
-LinkEvent = Connected | Disconnected | Terminated | ToWorker
+LinkEvent = Found | Connected | Disconnected | Terminated | ToWorker
 ClockEvent = Tick | Heartbeat | Rates | Measured
 CopyEvent = Written | Loaded | Checked | Received | Requested | Sent | FoundDamaged | ReadBack
-Event = LinkEvent | ClockEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied
+Event = LinkEvent | ClockEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | SlotEvent

@@ -16,7 +16,11 @@ from heapq import heapify, heappop, heappush
 from slackwater.core.worker.effects import Copy
 from slackwater.protocol.base import COUNTER_BITS, KEY_MASK
 
-PATIENCE_SECONDS = 30.0  # with a result that no task is known to want
+# A result that no task is known to want, and that has lain unused for this long, is taken to be
+# abandoned. That is longer than the pause between the rounds of an iterative job.
+ABANDONED_SECONDS = 30.0
+MOST_REPRIEVES = 3  # of a hot result that came back after an eviction; more would starve others
+REMEMBERED = 1_024  # evicted hot keys, and sessions that keep nothing here
 
 
 def _distance(copy: Copy) -> int:
@@ -60,18 +64,41 @@ class _Share:
         return None
 
     def seems_abandoned(self, copy: Copy, now: float) -> bool:
-        return not copy.next_use and now - copy.touched > max(PATIENCE_SECONDS, 2 * self.gap)
+        return not copy.next_use and now - copy.touched > max(ABANDONED_SECONDS, 2 * self.gap)
 
 
 class Eviction:
-    """Takes from the session that keeps the most here."""
+    """Orders unused results. Takes from the user who keeps the most here for their weight, and
+    from that user's session that keeps the most."""
 
     def __init__(self) -> None:
         self._shares: dict[int, _Share] = {}
+        self._owners: dict[int, tuple[int, float]] = {}  # each session's user, and their weight
+        self._evictions: dict[int, int] = {}  # of each hot key
         self._now = 0.0
 
     def __iter__(self) -> Iterator[Copy]:
         return (copy for share in self._shares.values() for copy in share.copies.values())
+
+    def owned(self, key: int, user: int, weight: float) -> None:
+        """Says whose a key's session is. Until then, a session counts as a user of its own."""
+        owners, session = self._owners, key >> COUNTER_BITS
+        if session not in owners and len(owners) > len(self._shares) + REMEMBERED:
+            self._owners = {each: owners[each] for each in self._shares if each in owners}
+        self._owners[session] = user, weight
+
+    def forget_owners(self) -> None:
+        self._owners.clear()
+
+    def evicted(self, copy: Copy) -> None:
+        if copy.hot:
+            self._evictions[copy.key] = self._evictions.pop(copy.key, 0) + 1
+            if len(self._evictions) > REMEMBERED:
+                del self._evictions[next(iter(self._evictions))]
+
+    def reprieve(self, copy: Copy) -> None:
+        """A hot result is passed over once for each time that it has had to come back."""
+        copy.reprieves = min(self._evictions.get(copy.key, 0), MOST_REPRIEVES)
 
     def add(self, copy: Copy) -> None:
         if (share := self._shares.get(owner := copy.key >> COUNTER_BITS)) is None:
@@ -103,8 +130,8 @@ class Eviction:
         if (share := self._largest_share()) is None:
             return None
         copies = share.copies
-        while (victim := next(iter(copies.values()))).lives:
-            victim.lives -= 1
+        while (victim := next(iter(copies.values()))).reprieves:
+            victim.reprieves -= 1
             copies.move_to_end(victim.key)
         if victim.hot or victim.touched < share.horizon:  # others have been used twice since
             return victim
@@ -116,4 +143,13 @@ class Eviction:
         return max([victim, *(each for each in others if each and not each.hot)], key=_distance)
 
     def _largest_share(self) -> _Share | None:
-        return max(self._shares.values(), key=lambda each: each.size, default=None)
+        if len(self._shares) < 2:
+            return next(iter(self._shares.values()), None)
+        kept: dict[int, float] = {}
+        largest: dict[int, _Share] = {}
+        for session, share in self._shares.items():
+            user, weight = self._owners.get(session) or (~session, 1.0)
+            kept[user] = kept.get(user, 0.0) + share.size / weight
+            if share.size > largest.setdefault(user, share).size:
+                largest[user] = share
+        return largest[max(kept, key=kept.__getitem__)]

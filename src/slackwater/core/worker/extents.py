@@ -1,14 +1,35 @@
-"""Page-aligned space in a sparse file: the shared-memory arena, or the spill file."""
+"""Space in a sparse file: the shared-memory arena, or the spill file."""
 
 from __future__ import annotations
 
 from bisect import bisect_left, insort
+from itertools import product
 
-from slackwater.config.limits import PAGE
+from slackwater.config.limits import KIB, PAGE
+
+MOST_PACKED = 4 * PAGE  # a larger result wastes at most a fifth of its pages
+PACK_ALIGNMENT = 64  # of the buffers inside a stored value
+RUN_BYTES = max(256 * KIB, 4 * MOST_PACKED)  # packed end to end, and written to disk in one call
 
 
 def whole_pages(size: int) -> int:
     return (size + PAGE - 1) & -PAGE
+
+
+def packed_size(size: int) -> int:
+    return (size + PACK_ALIGNMENT - 1) & -PACK_ALIGNMENT
+
+
+def footprint(size: int) -> int:
+    """What a result takes in the arena, with its share of what is left at the end of a run."""
+    if size > MOST_PACKED:
+        return whole_pages(size)
+    return packed_size(size + size * PAGE // (RUN_BYTES - MOST_PACKED))
+
+
+def pages_of(start: int, size: int) -> range:
+    """Where each page starts that a range touches."""
+    return range(start & -PAGE, start + size, PAGE)
 
 
 class _Gaps:
@@ -55,13 +76,20 @@ class _Gaps:
 
 
 class Extents:
-    """Freed space stays "warm", still backed by pages, because reusing it is ten times faster."""
+    """Hands out whole pages, or packs small ranges into shared ones. `used` counts pages.
+
+    Freed space stays "warm", still backed by pages, because reusing it is ten times faster.
+    A shared page is freed with the last range on it, so nothing ever has to be moved.
+    """
 
     def __init__(self, span: int) -> None:
         self.used = 0
         self._warm = _Gaps()
         self._cold = _Gaps()
         self._cold.add(0, span)
+        self._sharers: dict[int, int] = {}  # how many packed ranges touch each page
+        self._cursor = self._run_end = 0  # of the run that is being packed
+        self._run_from = self._cold
 
     @property
     def warm(self) -> int:
@@ -69,17 +97,56 @@ class Extents:
 
     def allocate(self, size: int) -> int | None:
         size = whole_pages(size)
-        start = self._warm.take(size)
-        if start is None:
+        if (start := self._warm.take(size)) is None:
             start = self._cold.take(size)
         if start is not None:
             self.used += size
         return start
 
+    def pack(self, size: int) -> int | None:
+        """Like `allocate`, but a small range goes right after the last one."""
+        if size > MOST_PACKED:
+            return self.allocate(size)
+        if self._cursor + size > self._run_end:
+            self.end_run()
+            for length, gaps in product((RUN_BYTES, whole_pages(size)), (self._warm, self._cold)):
+                if (run := gaps.take(length)) is not None:
+                    break
+            else:
+                return None
+            self._cursor, self._run_end, self._run_from = run, run + length, gaps
+        start = self._cursor
+        self._cursor += packed_size(size)
+        self._share(start, size)
+        return start
+
+    def end_run(self) -> None:
+        """The next packed range will start on a page of its own."""
+        if rest := self._run_end - whole_pages(self._cursor):
+            self._run_from.add(self._run_end - rest, rest)
+        self._cursor = self._run_end = 0
+
     def free(self, start: int, size: int) -> None:
-        if size := whole_pages(size):
+        if size and start & -PAGE in self._sharers:
+            self._unshare(start, size)
+        elif size := whole_pages(size):
             self.used -= size
             self._warm.add(start, size)
+
+    def restore(self, ranges: list[tuple[int, int]]) -> None:
+        """Takes these starts and sizes, in order and apart, while nothing else is taken."""
+        if not ranges:
+            return
+        self._cold.take(whole_pages(sum(ranges[-1])))
+        end = 0
+        for start, size in ranges:
+            if (start & -PAGE) > end:
+                self._warm.add(end, (start & -PAGE) - end)
+            end = whole_pages(start + size)
+            if size > MOST_PACKED:
+                self.used += end - start
+            else:
+                self._share(start, size)
 
     def cool(self, size: int) -> list[tuple[int, int]]:
         """Gives up this much warm space, scraps first. The caller punches out the ranges."""
@@ -90,3 +157,20 @@ class Extents:
             ranges.append((start, taken))
             size -= taken
         return ranges
+
+    def _share(self, start: int, size: int) -> None:
+        for page in pages_of(start, size):
+            sharers = self._sharers[page] = self._sharers.get(page, 0) + 1
+            self.used += PAGE * (sharers == 1)
+
+    def _unshare(self, start: int, size: int) -> None:
+        for page in pages_of(start, size):
+            self._sharers[page] -= 1
+            if not self._sharers[page]:
+                del self._sharers[page]
+                self.used -= PAGE
+                self._warm.add(page, PAGE)
+                if page < self._cursor < page + PAGE:
+                    self._cursor = page + PAGE
+        if not self._sharers:
+            self.end_run()

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
-from itertools import islice
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -13,22 +12,23 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import events
 from slackwater.core.worker.acquiring import Acquiring
 from slackwater.core.worker.assembling import Assembling
+from slackwater.core.worker.departure import Departure
 from slackwater.core.worker.effects import Copy, Effect, Exit, Send
+from slackwater.core.worker.enrolment import Enrolment
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.pausing import Pausing
+from slackwater.core.worker.slot_effects import Ended, Spoilt
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.core.worker.vouching import Vouching
 from slackwater.core.worker.waits import Waits
 from slackwater.protocol import workers as link
-from slackwater.protocol.base import superseded
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.slots import FromSlot
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import File, ForgetFile, Recall, Run
 
-INVENTORY_PAGE = 8_192  # copies; a page is 300 KiB, and the greeting's only use of memory
 QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
 
 
@@ -65,14 +65,11 @@ class WorkerMachine:
         self._vouching = Vouching(store, effects, outbox)
         self._assembling = Assembling(store, effects, outbox)
         self._waits = Waits(self.slots.all, self.admission, store, health)
-        self._stamps = Stamps()
-        self._schedulers: list[int] = []  # the instances that it has worked for, in order
-        self._recorders: list[int] = []  # those that recorded what it holds, the latest last
+        self._enrolment = Enrolment(settings, store, effects)
+        self._departure = Departure(store, settings.drain_timeout)
         self._connecting: events.Connected | None = None
-        self._disk_free = 1 << 50
         self._heartbeat = heartbeat
         self._reported_at = 0.0
-        self._exit_by = float("inf")
 
     def handle(self, event: events.Event, now: float) -> None:
         """The commonest events come first."""
@@ -81,7 +78,10 @@ class WorkerMachine:
         match event:
             case events.SlotSaid():
                 self._tasks.slot_said(event.slot, event.message)
-            case Run() | Recall():
+            case Run():
+                store.eviction.owned(event.key, event.user, event.weight)
+                self._tasks.handle(event)
+            case Recall():
                 self._tasks.handle(event)
             case link.Free():
                 for key, number in event.copies:
@@ -99,7 +99,7 @@ class WorkerMachine:
                     store.damaged_on_disk(event.copy)
                 store.returned(event.copy)
             case events.Written():
-                store.written(event.copy, event.error)
+                store.spilling.written(event.copy, event.error)
             case events.Loaded():
                 store.loaded(event.copy, event.intact)
             case link.Acquire():
@@ -126,8 +126,13 @@ class WorkerMachine:
             self.store.refuse_incoming()  # a Locate made while disconnected was never heard
             self._outbox.clear()
             self.store.connected = True
-            self.slots.connected()
-            greeting, self._connecting = self._greeting(self._connecting), None
+            self.slots.connected(self.settings, self._connecting.address)
+            running = [key for key, job in self.jobs.items() if not job.abandoned]
+            recent = list(reversed(self._tasks.recent))
+            greeting = self._enrolment.greeting(self._connecting, running, self._measure(), recent)
+            self._connecting = None
+        elif self._outbox and self.store.residence.written:
+            self._report_residence()  # while the scheduler still knows whose results they are
         if self._outbox and now - self._reported_at > self._heartbeat / 2:
             self._report_health()  # a frame costs the scheduler more than a message does
         may_linger = len(self.admission.queue) > 2 * self.settings.slots and not self.health.paused
@@ -151,19 +156,19 @@ class WorkerMachine:
                 self.ledger.settle()
             case events.Rates():
                 self.health.disk_rate, self.health.network_rate = event.disk, event.network
-                self._disk_free = event.disk_free
+                self.store.disk.free_space = event.disk_free
             case events.FoundDamaged():
-                self.store.check_failed(event.copy)
+                self.store.damaged_on_disk(event.copy)
             case events.SlotDied():
-                self._tasks.died(self.slots.all[event.slot], event.code, event.overran)
-            case File() | ForgetFile():
+                self._tasks.died(self.slots.at(event.slot), event.code, event.overran)
+            case File() | ForgetFile() | Ended() | Spoilt():
                 self.slots.handle(event)
             case events.Connected():
                 self._connecting = event
             case link.WorkerWelcome():
-                self._welcomed(event)
+                self._enrolment.welcomed(event)
             case Stamps():
-                self._stamps.merge(event)
+                self._enrolment.stamps.merge(event)
             case events.Disconnected():
                 self.store.connected = False
                 self._vouching.forget_questions()
@@ -171,10 +176,12 @@ class WorkerMachine:
                 self._hand_back()
             case events.Terminated():
                 self.health.draining = True
-                self._exit_by = min(self._exit_by, self.store.now + self.settings.drain_timeout)
+                self._departure.begin(released=False)
                 self._report_health()
             case link.Stop():
-                self._effects.append(Exit())
+                self._departure.begin(released=True)
+            case events.Found():
+                self._vouching.unchecked = self._enrolment.restore(event.copies, event.file_size)
 
     def _advance(self) -> None:
         pausing = self._pausing
@@ -187,60 +194,30 @@ class WorkerMachine:
         pausing.update(bool(self.jobs), self.admission.blocked)
         if depth is not None and pausing.queue_depth != depth:
             self.admission.advance(pausing.queue_depth)
-        self._vouching.flush()
+        self._vouching.advance()
         self._waits.update()
+        if self._departure.begun and self._departure.advance(bool(self.jobs)):
+            self._effects.append(Exit())
+        self.store.disk.end_run()  # a page on disk is written only once
         self.ledger.settle()
-        if self.health.draining and not (self.store.connected or self.store.copies or self.jobs):
-            self._effects.append(Exit())  # with anything to hand over, it waits for the scheduler
 
     def _tick(self) -> None:
         store, now = self.store, self.store.now
-        store.expire_offers()
-        store.expire_unclaimed()
-        store.report_residence()
+        store.spilling.expire_offers()
+        for copy in store.unclaimed.expired(now):
+            store.delete(copy)
+        self._report_residence()
         stuck = self.health.stalled or bool(self.health.paused and not store.leaving)
         self._tasks.tick(stuck)
         self.slots.tick(self.admission.blocked, stuck)
         # Punching holds up reads of the same file, and peers may still be fetching from it.
         quiet = not self.jobs and all(now - slot.started > QUIET_SECONDS for slot in self.slots.all)
         if store.disk.warm > store.disk.used and (quiet or store.disk_error):
-            store.trim_disk()
+            store.disk.trim()
         if store.disk_error and not self.jobs and self._pausing.excess_to_spill <= 0:
-            store.disk_error = ""  # no write is coming that could clear it
+            store.disk.error = ""  # no write is coming that could clear it
         if now - self._reported_at > 0.9 * self._heartbeat:
             self._report_health()
-        if now >= self._exit_by:
-            self._effects.append(Exit())
-
-    def _greeting(self, link_up: events.Connected) -> Iterator[link.Inventory | link.Register]:
-        inventory, settings = self.store.inventory(), self.settings
-        page = list(islice(inventory, INVENTORY_PAGE))
-        while following := list(islice(inventory, INVENTORY_PAGE)):
-            yield link.Inventory(page)
-            page = following
-        yield link.Register(
-            settings.name or link_up.address,
-            link_up.address,
-            link_up.process,
-            settings.slots,
-            settings.memory_limit,
-            link_up.versions,
-            superseded(self._schedulers),
-            page,
-            [key for key, job in self.jobs.items() if not job.abandoned],
-            self._measure(),
-            list(reversed(self._tasks.recent)),
-            self._stamps,
-            self._recorders,
-        )
-
-    def _welcomed(self, welcome: link.WorkerWelcome) -> None:
-        if welcome.instance not in self._schedulers:
-            self._schedulers.append(welcome.instance)
-        if self._recorders and (len(self._recorders) > 1 or welcome.strangers):
-            self.store.change_scheduler(self._recorders[-1], welcome.strangers)
-        strangers = [each for each in self._recorders if each in welcome.strangers]
-        self._recorders = [*strangers, welcome.instance]
 
     def _measure(self) -> link.Health:
         ledger, store, health = self.ledger, self.store, self.health
@@ -249,12 +226,16 @@ class WorkerMachine:
         health.overhead, health.task_memory = ledger.overhead, ledger.allowances
         health.on_disk, health.unclaimed = store.disk.used, store.unclaimed.size
         health.spilled, health.read_back = store.spilled, store.read_back
-        health.disk_room = store.disk_room(self._disk_free)
+        health.disk_room = store.disk.room + (0 if store.disk.error else store.unclaimed.size)
         return replace(health, slot_time=replace(health.slot_time))
 
     def _report_health(self) -> None:
         self._reported_at = self.store.now
         self._outbox.append(self._measure())
+
+    def _report_residence(self) -> None:
+        if report := self.store.residence.take(self.store.copies):
+            self._outbox.append(report)
 
     def _pause_changed(self) -> None:
         self._report_health()

@@ -4,9 +4,14 @@ from __future__ import annotations
 
 from collections import defaultdict
 
+from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Busy, Check, Copy, Effect
 from slackwater.core.worker.store import Store
 from slackwater.protocol import workers as link
+
+# What is checked at once, unasked. A real question waits behind that.
+IDLE_CHECK_BYTES = 8 * MIB
+IDLE_CHECKS = 64
 
 
 class Vouching:
@@ -24,6 +29,7 @@ class Vouching:
         self._checking: dict[Copy, list[int]] = {}  # the rounds that its check will answer
         self._next: defaultdict[Copy, list[int]] = defaultdict(list)
         self._answers: dict[int, link.Vouched] = {}
+        self.unchecked: list[Copy] = []  # found on disk at the start, and checked in idle time
 
     def ask(self, vouch: link.Vouch) -> None:
         for key in vouch.keys:
@@ -46,7 +52,15 @@ class Vouching:
             self._check(copy, rounds)
         self._store.returned(copy, used=False)
 
-    def flush(self) -> None:
+    def advance(self) -> None:
+        store = self._store
+        idle = store.connected and not (self._checking or store.leaving or store.spilling.reading)
+        size = 0
+        while self.unchecked and idle and size < IDLE_CHECK_BYTES:
+            copy = self.unchecked.pop()
+            if copy.number and copy.offset < 0:  # or it has gone, or been read and so checked
+                self._check(copy, [])
+                size += max(copy.size, IDLE_CHECK_BYTES // IDLE_CHECKS)
         if self._answers:
             self._outbox.extend(self._answers.values())
             self._answers.clear()

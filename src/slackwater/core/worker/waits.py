@@ -44,7 +44,7 @@ class Waits:
                 self._disk = waiting
             else:
                 self._memory = waiting
-        elif store.reading:
+        elif store.spilling.reading:
             self._disk = waiting
         elif store.fetching:
             self._copies = waiting

@@ -1,0 +1,95 @@
+"""What a worker tells each scheduler that it meets, and what it remembers of earlier ones."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from itertools import islice
+
+from slackwater.config.settings import WorkerSettings
+from slackwater.core.worker.effects import Copy, Effect, Punch, Uncatalogue
+from slackwater.core.worker.events import Connected
+from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.holdings import COPY_BOOKKEEPING
+from slackwater.core.worker.store import Store
+from slackwater.protocol import workers as link
+from slackwater.protocol.base import superseded
+from slackwater.protocol.stamps import Stamps
+from slackwater.protocol.tasks import Made
+
+INVENTORY_PAGE = 8_192  # copies; a page is 300 KiB, and only one is held at a time
+MOST_RECORDERS = 16
+
+
+class Enrolment:
+    """Offers everything that the worker holds on each new link, what it found on disk included."""
+
+    def __init__(self, settings: WorkerSettings, store: Store, effects: list[Effect]) -> None:
+        self.stamps = Stamps()
+        self._settings = settings
+        self._store = store
+        self._effects = effects
+        self._schedulers: list[int] = []  # the instances that it has worked for, in order
+        self._recorders: list[int] = []  # those that recorded what it holds, the latest last
+
+    def restore(self, found: list[Copy], file_size: int) -> list[Copy]:
+        """Takes what an earlier worker left in the spill file, newest first. Returns those taken.
+
+        The catalogue may be behind the file, so copies can overlap, and a key can come twice.
+        """
+        store, ranges, end = self._store, [], 0
+        newest = {copy.key: copy for copy in reversed(found)}
+        most = store.ledger.usable // 2 // COPY_BOOKKEEPING  # the cap may be smaller than it was
+        taken: list[Copy] = []
+        for copy in sorted(found, key=lambda each: each.disk):
+            fits = end <= copy.disk <= store.disk.limit - copy.size and len(taken) < most
+            if fits and newest[copy.key] is copy:
+                store.insert(copy)
+                store.number(copy)
+                taken.append(copy)
+                ranges.append((copy.disk, copy.size))
+                end = copy.disk + copy.size
+            else:
+                self._effects.append(Uncatalogue(copy.disk))
+        store.disk.restore(ranges)
+        if (rest := file_size - whole_pages(end)) > 0:
+            self._effects.append(Punch(whole_pages(end), rest, on_disk=True))
+        self._recorders = sorted({copy.recorded_by for copy in taken} - {0})[-MOST_RECORDERS:]
+        return taken
+
+    def greeting(
+        self, link_up: Connected, running: list[int], health: link.Health, recent: list[Made]
+    ) -> Iterator[link.Inventory | link.Register]:
+        inventory, settings = self._store.inventory(), self._settings
+        page = list(islice(inventory, INVENTORY_PAGE))
+        while following := list(islice(inventory, INVENTORY_PAGE)):
+            yield link.Inventory(page)
+            page = following
+        yield link.Register(
+            settings.name or link_up.address,
+            link_up.address,
+            link_up.process,
+            settings.slots,
+            settings.memory_limit,
+            link_up.versions,
+            superseded(self._schedulers),
+            page,
+            running,
+            health,
+            recent,
+            self.stamps,
+            self._recorders,
+        )
+
+    def welcomed(self, welcome: link.WorkerWelcome) -> None:
+        """From here on, freeing a copy that a stranger recorded only makes it unclaimed."""
+        store, strangers = self._store, welcome.strangers
+        if welcome.instance not in self._schedulers:
+            self._schedulers.append(welcome.instance)
+            store.eviction.forget_owners()  # it numbers its users afresh
+        if strangers or self._recorders != [store.scheduler]:
+            for copy in store.copies.values():
+                recorder = copy.recorded_by or store.scheduler
+                copy.recorded_by = recorder if recorder in strangers else 0
+        store.scheduler = welcome.instance
+        earlier = [each for each in self._recorders if each in strangers]
+        self._recorders = [*earlier[: MOST_RECORDERS - 1], welcome.instance]

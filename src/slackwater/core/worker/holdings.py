@@ -1,0 +1,146 @@
+"""The copies that a worker has, from when their space is reserved until it is freed."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+from slackwater.core.worker.disk import Disk
+from slackwater.core.worker.effects import Busy, Copy, Effect, Uncatalogue
+from slackwater.core.worker.eviction import Eviction
+from slackwater.core.worker.extents import footprint
+from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.residence import Residence
+from slackwater.core.worker.unclaimed import Unclaimed
+from slackwater.protocol import workers as link
+
+COPY_BOOKKEEPING = 512  # bytes of heap for each copy: its record, and its entries in the tables
+
+
+def heap_of(copy: Copy) -> int:
+    return COPY_BOOKKEEPING + len(copy.data or b"")
+
+
+class Holdings:
+    """Decides how long a copy lives.
+
+    A copy that is on the scheduler's record (it has a `number`) is deleted only when it is
+    damaged or replaced. One that is not goes as soon as no task here uses it, unless it is
+    unclaimed. Either way its space is freed only once nothing reads or writes there.
+    """
+
+    def __init__(
+        self, ledger: Ledger, disk: Disk, effects: list[Effect], outbox: list[link.FromWorker]
+    ) -> None:
+        self.copies: dict[int, Copy] = {}
+        self.uses: dict[int, int] = {}  # by tasks that are queued or running here
+        self.eviction = Eviction()  # the copies on record that could leave memory now
+        self.unclaimed = Unclaimed()
+        self.residence = Residence()
+        self.offers: dict[Copy, float] = {}  # with the time by which each must be answered
+        self.now = 0.0
+        self.connected = False
+        self.scheduler = 0  # the instance that it last worked for
+        self.losses = 0  # rises whenever a task's input leaves memory
+        self.leaving = 0  # bytes being written out or offered
+        self.fetching = 0  # copies
+        self._ledger = ledger
+        self._heap = ledger.for_heap()
+        self._disk = disk
+        self._effects = effects
+        self._outbox = outbox
+        self._last_number = 0
+
+    def insert(self, copy: Copy) -> None:
+        if (old := self.copies.get(copy.key)) is not None:
+            self.delete(old)
+        self.copies[copy.key] = copy
+        self._heap.record(self._heap.size + heap_of(copy))
+
+    def number(self, copy: Copy) -> None:
+        """Names a copy as it goes on record. No two have the same number."""
+        self.unclaimed.discard(copy)
+        self._last_number = copy.number = self._last_number + 1
+
+    def drop_data(self, copy: Copy) -> None:
+        """A tiny copy's bytes have moved from the heap to the arena."""
+        self._heap.shrink(len(copy.data or b""))
+        copy.data = None
+
+    def rest(self, copy: Copy, used: bool = True) -> None:
+        """Puts a copy where it belongs once something has finished with it."""
+        if copy.disk_damaged and not copy.pins:
+            self.free_disk(copy)
+        if copy.busy is Busy.LOCATING and not copy.asked_for and copy.key not in self.uses:
+            self.delete(copy)
+        elif copy.pins or copy.busy:
+            return
+        elif self.copies.get(copy.key) is not copy:
+            self._release(copy)
+        elif copy.key in self.uses:
+            return
+        elif not copy.number:
+            if copy in self.unclaimed:
+                self.unclaimed.add(copy, self.now)
+            else:
+                self.delete(copy)
+        elif copy.offset >= 0:
+            if used:
+                copy.touched = self.now
+            self.eviction.add(copy)
+
+    def delete(self, copy: Copy) -> None:
+        """Takes a copy out of the index. Its space follows when nothing is using it."""
+        copy.number = 0
+        if self.copies.get(copy.key) is copy:
+            del self.copies[copy.key]
+            self.eviction.discard(copy)
+            self.unclaimed.discard(copy)
+            self._heap.shrink(heap_of(copy))
+            self.losses += copy.key in self.uses
+            if copy.busy >= Busy.LOCATING:
+                self._outbox.append(link.Declined(copy.key))
+        if copy.busy is Busy.OFFERED:
+            self.end_offer(copy)
+        elif copy.busy is Busy.LOCATING:
+            self.fetching -= 1
+            copy.busy = Busy.NO
+        if not copy.pins and not copy.busy:
+            self._release(copy)
+
+    def delete_unclaimed(self, size: int, takes: Callable[[Copy], int]) -> bool:
+        """Deletes the oldest, up to this much of what `takes` measures. False if it found none."""
+        victims = []
+        for copy in self.unclaimed:
+            if size <= 0:
+                break
+            if (taken := takes(copy)) and not (copy.pins or copy.busy):
+                victims.append(copy)
+                size -= taken
+        for copy in victims:
+            self.delete(copy)
+        return bool(victims)
+
+    def end_offer(self, copy: Copy) -> None:
+        del self.offers[copy]
+        self.leaving -= footprint(copy.size)
+        copy.busy = Busy.NO
+
+    def unload(self, copy: Copy) -> None:
+        """Frees the memory of a copy that is on disk."""
+        self._ledger.arena.free(copy.offset, copy.size)
+        copy.offset, copy.ready = -1, False
+        self.losses += copy.key in self.uses
+        self.residence.moved(copy)
+        self.eviction.evicted(copy)
+
+    def free_disk(self, copy: Copy) -> None:
+        if copy.disk >= 0:
+            self._effects.append(Uncatalogue(copy.disk))
+            self._disk.free(copy.disk, copy.size)
+        copy.disk, copy.disk_damaged = -1, False
+
+    def _release(self, copy: Copy) -> None:
+        if copy.offset >= 0:
+            self._ledger.arena.free(copy.offset, copy.size)
+        self.free_disk(copy)
+        copy.offset, copy.ready = -1, False

@@ -1,0 +1,209 @@
+"""Makes room in memory: by letting go of what is on disk, by offering, or by writing."""
+
+from __future__ import annotations
+
+from collections.abc import Container
+
+from slackwater.config.limits import KIB
+from slackwater.core.worker.disk import Disk
+from slackwater.core.worker.effects import DISK_FULL, Busy, Catalogue, Copy, Effect, Write
+from slackwater.core.worker.extents import MOST_PACKED, footprint
+from slackwater.core.worker.holdings import Holdings, heap_of
+from slackwater.core.worker.ledger import Ledger
+from slackwater.protocol import workers as link
+
+OFFER_SECONDS = 0.5  # for the scheduler's answer; most copies could have been written by then
+LEAST_OFFERED = 256 * KIB  # a smaller replica is cheaper to spill than to ask about
+LEAST_WRITTEN = 4 * MOST_PACKED  # small copies leave together, or each would take a page on disk
+# A write can't be called back, so those that no task waits for stop at this fraction of the cap.
+IDLE_WRITE_SHARE = 64
+
+
+def _disk_of(copy: Copy) -> int:
+    return footprint(copy.size) if copy.disk >= 0 else 0
+
+
+class Spilling:
+    """Never removes the bytes of a copy that is on record: they are in memory, on disk or both."""
+
+    def __init__(
+        self,
+        ledger: Ledger,
+        disk: Disk,
+        holdings: Holdings,
+        effects: list[Effect],
+        outbox: list[link.FromWorker],
+    ) -> None:
+        self.spilled = 0  # bytes written
+        self.reading = 0  # copies that tasks are waiting for, which writes would hold up
+        self.ahead: set[int] = set()  # keys that are being written, but will stay in memory
+        self._ledger = ledger
+        self._disk = disk
+        self._held = holdings
+        self._effects = effects
+        self._outbox = outbox
+        self._owed = 0.0  # bytes to write ahead of need
+
+    def evict(self, size: int, wanted: Container[int] | None = None, idly: bool = False) -> bool:
+        """Starts freeing this much, counting what is already leaving. False if it can't.
+
+        With `wanted`, inputs of queued tasks may go too, except those keys. `idly` means that
+        no task waits for the memory, so only a disk with time to spare is written to.
+        """
+        ledger, held = self._ledger, self._held
+        target = ledger.available + size
+        while held.unclaimed and ledger.available + held.leaving < target:
+            if (stray := held.unclaimed.take_from_arena()) is None:
+                break
+            if not self.push_out(stray):
+                held.delete(stray)
+        while ledger.available < target:
+            victim = held.eviction.choose(held.now)
+            if victim is None or victim.disk < 0 or victim.hot:
+                if ledger.available + held.leaving >= target:
+                    self.ahead.clear()  # counted on, so they may not stay after all
+                    break
+                if idly and victim and not (self._is_spare(victim) or self._disk_has_time()):
+                    return False
+            if victim is None and held.delete_unclaimed(target - ledger.available, heap_of):
+                continue
+            if (victim := victim or self._queued_input(wanted)) is None:
+                return False
+            if self.push_out(victim):
+                if victim.busy is Busy.WRITING and victim.size <= MOST_PACKED:
+                    self._write_more_small()
+            elif spare := next(filter(self._is_spare, held.eviction), None):
+                self.push_out(spare)
+            else:
+                return False
+        return True
+
+    def write_ahead(self, size: float) -> None:
+        """Schedules this many bytes for writing, which stay in memory until it is needed.
+
+        The disk then works from the start of a phase. If it keeps up, the parts on it are evenly
+        spread, and so keep it evenly busy when they are read back.
+        """
+        self._owed += size
+        self._keep_writing()
+
+    def stop_writing_ahead(self) -> None:
+        self._owed = 0.0
+
+    def push_out(self, copy: Copy) -> bool:
+        """Starts moving a copy out of memory. False if the disk won't take it."""
+        held = self._held
+        if copy.assembled:
+            held.delete(copy)
+        elif copy.disk >= 0:
+            held.eviction.discard(copy)
+            held.unload(copy)
+        elif self._is_spare(copy):
+            self._begin(copy, Busy.OFFERED)
+            held.offers[copy] = held.now + OFFER_SECONDS
+            self._outbox.append(link.Offer(copy.key, copy.number))
+        else:
+            needed = bool(copy.number) or copy.key in held.uses
+            if (start := self.reserve_disk(copy.size, packed=True, needed=needed)) is None:
+                return False
+            copy.disk = start
+            self._begin(copy, Busy.WRITING)
+            self._effects.append(Write(copy))
+            self._owed = max(self._owed - copy.size, 0.0)
+        return True
+
+    def written(self, copy: Copy, error: str) -> None:
+        held = self._held
+        held.leaving -= footprint(copy.size)
+        copy.busy = Busy.NO
+        stays = copy.pins or copy.key in held.uses or copy.key in self.ahead
+        self.ahead.discard(copy.key)
+        if error:
+            held.free_disk(copy)
+            # What is deleted stays allocated on the disk, so the next write there succeeds.
+            curable = error == DISK_FULL and copy not in held.unclaimed
+            if not (curable and held.delete_unclaimed(copy.size, _disk_of)):
+                self._disk.failed(error, held.now)
+        else:
+            self._disk.error = ""
+            self.is_on_disk(copy)
+            if not stays:
+                held.unload(copy)
+        held.rest(copy, used=False)
+        self._keep_writing()
+
+    def is_on_disk(self, copy: Copy) -> None:
+        """Records a write that has succeeded."""
+        self.spilled += copy.size
+        self._held.residence.written.append(copy.key)
+        self._effects.append(Catalogue(copy, copy.disk, copy.recorded_by or self._held.scheduler))
+
+    def reserve_disk(self, size: int, packed: bool, needed: bool = True) -> int | None:
+        """Only what is `needed` displaces unclaimed copies, or counts as the disk's failure."""
+        disk, held = self._disk, self._held
+        if disk.is_resting(held.now):
+            return None
+        while (start := disk.reserve(size, packed)) is None and needed:
+            if not held.delete_unclaimed(size, _disk_of):
+                disk.failed("the spill limit is reached", held.now)
+                break
+        return start
+
+    def keep(self, copy: Copy) -> None:
+        """An offer was turned down or not answered, so the copy is spilled instead."""
+        held = self._held
+        held.end_offer(copy)
+        copy.elsewhere = False
+        if copy.pins or copy.key in held.uses or not self.push_out(copy):
+            held.rest(copy)
+
+    def expire_offers(self) -> None:
+        held = self._held
+        for copy in [copy for copy, deadline in held.offers.items() if deadline <= held.now]:
+            self.keep(copy)
+
+    def _begin(self, copy: Copy, busy: Busy) -> None:
+        copy.busy = busy
+        self._held.eviction.discard(copy)
+        self._held.leaving += footprint(copy.size)
+
+    def _disk_has_time(self) -> bool:
+        return not self.reading and self._held.leaving < self._ledger.cap // IDLE_WRITE_SHARE
+
+    def _keep_writing(self) -> None:
+        if self._owed < LEAST_WRITTEN:
+            return
+        while self._owed > 0 and self._disk_has_time() and not self._disk.error:
+            if (copy := self._held.eviction.worth_writing()) is None:
+                self._owed = 0.0
+            elif copy.size > self._owed:
+                return
+            elif self.push_out(copy):
+                self.ahead.add(copy.key)
+
+    def _write_more_small(self) -> None:
+        held, size = self._held, 0
+        while size < LEAST_WRITTEN:
+            copy = held.eviction.worth_writing()
+            if copy is None or copy.size > MOST_PACKED or not self.push_out(copy):
+                return
+            size += copy.size
+
+    def _queued_input(self, wanted: Container[int] | None) -> Copy | None:
+        """The one that was asked for last, unless it would cost much more to get back."""
+        best, held = None, self._held
+        for key in reversed(held.uses) if wanted is not None else ():
+            copy = held.copies.get(key)
+            if copy is None or copy.offset < 0 or copy.pins or copy.busy or key in (wanted or ()):
+                continue
+            if not (copy.assembled or copy.hot):
+                return copy
+            if best is None or best.assembled > copy.assembled:
+                best = copy
+        return best
+
+    def _is_spare(self, copy: Copy) -> bool:
+        """Whether it may leave memory without a write."""
+        held = self._held
+        worth_asking = copy.elsewhere and copy.size >= LEAST_OFFERED and held.connected
+        return copy.disk >= 0 or (worth_asking and copy.number > 0 and copy.key not in held.uses)
