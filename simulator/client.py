@@ -15,6 +15,7 @@ from simulator.peer import Peer
 from simulator.transfers import Transfer
 from simulator.work import LEAST_SIZE, Habits, Task, checksum_of, tiny_bytes
 from slackwater.config.limits import MAX_BATCH_TASKS
+from slackwater.core.scheduler.questions import INTERNAL_ERROR
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import COUNTER_BITS, Cause, Failure, Ping, basis_of
 
@@ -214,8 +215,19 @@ class Client(Peer):
                     self.ended.update(dict.fromkeys(message.keys))
                 case link.Failed():
                     self.ended.update(dict.fromkeys(message.keys, message.failure))
+                case link.Refused():
+                    self._refused(message)
+                case link.Answer() if message.error.startswith(INTERNAL_ERROR):
+                    raise Violation(message.error)
                 case link.Collected() | link.Answer() if message.request in self._requests:
                     self._take_reply(message)
+
+    def _refused(self, refusal: link.Refused) -> None:
+        for change in self._unacknowledged:
+            if change.seq == refusal.seq:
+                keys = getattr(change, "want", []) if refusal.keys is None else refusal.keys
+                self.ended.update(dict.fromkeys(keys, refusal.failure))
+        self._send([link.Confirmed(refusal.seq)])
 
     def _take_reply(self, reply: link.Collected | link.Answer) -> None:
         earlier = self._replies.get(reply.request)

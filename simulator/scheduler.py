@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import deque
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
@@ -14,10 +14,10 @@ from simulator.network import Socket
 from simulator.promises import SchedulerWatch
 from simulator.transfers import Transfer
 from simulator.worker import Worker
-from slackwater.core.scheduler import records
-from slackwater.core.scheduler.history import Row
+from slackwater.core.scheduler import events, records
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.outcomes import MOST_SHUNS
+from slackwater.core.state.stored import Row
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Ping
 
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
 MOST_BUSY_TURNS = 100_000
 _FROM_WORKER = msgspec.msgpack.Decoder(list[workers.FromWorker])
 _FROM_CLIENT = msgspec.msgpack.Decoder(list[clients.FromClient])
+T = TypeVar("T")
 
 
 class Journal:
@@ -57,15 +58,20 @@ class Scheduler(Process):
         self.world = world
         self.host = world.host("scheduler")
         self.machine = SchedulerMachine(
-            world.settings, world.clock.now, world.journal.load(), world.policies()
+            world.settings, world.clock.now, world.journal.load(), world.policies(), standby=True
         )
-        if self.machine.cluster.tasks:
-            self.machine.membership.hints = list(world.journal.recent)
         self.watch = SchedulerWatch(self.machine.cluster)
-        self._instance = world.random.getrandbits(62)
-        self._peers: dict[Socket, records.Worker | records.Session | None] = {}
-        self._sockets: dict[records.Worker | records.Session, Socket] = {}
-        self._syncing = self._awake = False
+        instance = round(world.clock.now * 1e9) + world.random.getrandbits(62) % 1000
+        self._handle(events.Lead(instance, list(world.journal.recent)))
+        while not (ready := self.machine.ready(world.clock.now)).listening:
+            assert ready.write is not None  # starting up takes no time here
+            world.journal.commit(ready.write.rows)
+            self._handle(events.Written(ready.write.number))
+        self._peers: dict[Socket, records.Worker | None] = {}  # with the record of a worker
+        self._records: dict[Socket, records.Worker] = {}  # until the machine closes the link
+        self._writes: list[events.Write] = []  # not yet on disk
+        self._awake = False
+        self._alarm = False
         self._busy_turns = 0
         self.after(0.0, self._tick)
         self.after(0.0, self._beat)
@@ -85,7 +91,6 @@ class Scheduler(Process):
 
     def perform(self, action: Action, arguments: tuple[Any, ...]) -> None:
         """All that arrives in one turn is decided on, and answered, together."""
-        self.machine.cluster.now = self.clock.now
         if not self._awake:
             self._awake = True
             self.after(self.world.pace.turn, self._step)
@@ -94,130 +99,119 @@ class Scheduler(Process):
 
     def serve(self, transfer: Transfer) -> None:
         """Sends a literal or a tiny result, or relays one from a holder."""
-        task = self.machine.cluster.tasks.get(transfer.key)
-        if task is None or task.state != records.DONE or task.checksum != transfer.checksum:
-            transfer.sent(self, False)
-        elif task.literal or task.data is not None:
-            self._send(transfer, task.size)
-        elif task.holders:
-            holder = self.world.random.choice(list(task.holders))
-            done = partial(self._relayed, transfer, holder, task.size)
-            relay = Transfer(self.world, self, self.host, task.key, task.checksum, done)
-            relay.start(holder.address)
+        source = self._handle(events.FindSource(transfer.key, transfer.checksum))
+        if source is not None and (source.literal or source.data):
+            self._send(transfer, source.size)
+        elif source is not None and source.holders:
+            address = self.world.random.choice(source.holders)
+            done = partial(self._relayed, transfer, address, source.size)
+            Transfer(self.world, self, self.host, transfer.key, transfer.checksum, done).start(
+                address
+            )
         else:
             transfer.sent(self, False)
 
+    def _handle(self, event: events.Event[T]) -> T:
+        return self.machine.handle(event, self.clock.now)
+
     def _step(self) -> None:
-        machine, behind = self.machine, self.world.behind
-        machine.advance(behind=behind > 0 and self.world.random.random() < behind)
-        self.world.journal.recent.extend(machine.history.recent)
-        machine.history.recent.clear()
-        for peer, mail in machine.take_mail():
-            self._post(peer, mail)
-        if machine.history.awaited:
-            self._sync()
+        world = self.world
+        behind = world.behind > 0 and world.random.random() < world.behind
+        ready = self.machine.ready(self.clock.now, behind)
+        world.journal.recent.extend(ready.recent)
+        for socket, mail in ready.mail:
+            self._post(socket, mail)
+        for socket in ready.close:
+            self._drop(socket)
+            if record := self._records.pop(socket, None):
+                self.watch.left(record)
+        if ready.write is not None:
+            self._write(ready.write)
         self.watch.check_record()
-        self._awake = machine.busy
+        self._awake = ready.again_in == 0
         self._busy_turns = self._busy_turns + 1 if self._awake else 0
         if self._busy_turns > MOST_BUSY_TURNS:
             raise Violation("hang: the scheduler is busy for ever")
-        if self._awake:
-            self.after(self.world.pace.turn, self._step)
+        if ready.replaced:
+            self.crash()
+        elif self._awake:
+            self.after(world.pace.turn, self._step)
+        elif ready.again_in is not None and not self._alarm:
+            self._alarm = True
+            self.after(ready.again_in, setattr, self, "_alarm", False)
 
     def _send(self, transfer: Transfer, size: int) -> None:
         self.after(transfer.seconds(self.host, size), transfer.sent, self, True)
 
-    def _relayed(self, transfer: Transfer, holder: records.Worker, size: int, intact: bool) -> None:
+    def _relayed(self, transfer: Transfer, address: str, size: int, intact: bool) -> None:
         if intact:
             self._send(transfer, size)
-        else:
+            return
+        if holder := self.machine.cluster.addresses.get(address):
             keys = holder.held if holder.shunned else [transfer.key]
             self.watch.excused = {(holder, key) for key in keys}
             made = self.world.work.tasks[transfer.key]
             if made.options and made.options.workers and holder.times_shunned >= MOST_SHUNS:
                 made.excuse(Cause.LOST)
-            self.machine.outcomes.unreachable(holder, transfer.key)
-            transfer.sent(self, False)
+        self._handle(events.HolderUnreadable(address, transfer.key))
+        transfer.sent(self, False)
 
-    def _post(self, peer: records.Worker | records.Session, mail: list[Any]) -> None:
-        socket = self._sockets.get(peer)
-        if isinstance(peer, records.Worker):
-            if not peer.alive:
-                if socket is not None:
-                    self._drop(socket)
-                return
-            if mail and isinstance(mail[0], workers.Free):
-                self.watch.frees(peer, mail[0].copies)
-        if mail and socket is not None:
-            socket.send(mail)
+    def _post(self, socket: Socket, mail: list[Any]) -> None:
+        if record := self._records.get(socket):
+            for message in mail:
+                if isinstance(message, workers.Free):
+                    self.watch.frees(record, message.copies)
+        socket.send(mail)
 
     def _receive(self, socket: Socket, messages: list[Any]) -> None:
-        if isinstance(client := socket.peer.owner, Client):
-            client.heard()
-        if self._peers[socket] is None:
-            self._welcome(socket, messages.pop(0))
-        peer = self._peers[socket]
-        if isinstance(peer, records.Worker):
-            self.watch.hears(peer, messages)
-            self.machine.worker_said(peer, messages)
-        elif peer is not None:
-            self.machine.client_said(peer, messages)
-
-    def _welcome(self, socket: Socket, hello: workers.Register | clients.ClientHello) -> None:
-        machine, process = self.machine, socket.peer.owner
-        peer: records.Worker | records.Session
-        if isinstance(hello, workers.Register):
-            assert isinstance(process, Worker)
-            peer = machine.worker_joined(hello)
-            self.watch.joined(peer, process, hello)
-            socket.send([workers.WorkerWelcome(self._instance, b"")])
-        else:
-            known = machine.cluster.sessions.get(hello.session)
-            if known is not None and known in self._sockets:
-                self._ended(self._sockets[known])
-            peer = machine.client_joined(hello)
-            socket.send([clients.ClientWelcome(self._instance, peer.seq, [])])
-        self._peers[socket], self._sockets[peer] = peer, socket
+        process = socket.peer.owner
+        if isinstance(process, Client):
+            process.heard()
+            self._handle(events.ClientSpoke(socket, messages))
+            return
+        assert isinstance(process, Worker)
+        while self._peers[socket] is None and messages:
+            hello = messages.pop(0)
+            self._handle(events.WorkerSpoke(socket, [hello]))
+            if record := self.machine.links.workers.get(socket):
+                self._peers[socket] = self._records[socket] = record
+                self.watch.joined(record, process, hello)
+        if (record := self._peers[socket]) and messages:
+            self.watch.hears(record, messages)
+            self._handle(events.WorkerSpoke(socket, messages))
 
     def _ended(self, socket: Socket) -> None:
-        peer = self._peers[socket]
-        if isinstance(peer, records.Worker):
-            self.machine.worker_left(peer)
-        elif peer is not None:
-            self.machine.client_left(peer)
+        self._handle(events.Closed(socket))
         self._drop(socket)
 
     def _drop(self, socket: Socket) -> None:
         socket.close()
-        if (peer := self._peers.pop(socket)) is not None:
-            del self._sockets[peer]
-        if isinstance(peer, records.Worker) and not peer.alive:
-            self.watch.left(peer)
+        self._peers.pop(socket, None)
 
     def _tick(self) -> None:
         self.after(self.world.pace.scheduler_tick, self._tick)
-        self.machine.tick()
+        self._handle(events.Tick())
 
     def _beat(self) -> None:
         pace = self.world.pace
         self.after(pace.heartbeat, self._beat)
-        self._sync()
-        for socket, peer in list(self._peers.items()):
+        for socket, record in list(self._peers.items()):
             socket.silence += pace.heartbeat
-            if socket.silence > pace.silence and not isinstance(peer, records.Worker):
+            if socket.silence > pace.silence and record is None:
                 self._ended(socket)
-            elif peer is not None:
+            else:
                 socket.send([Ping()])
 
-    def _sync(self) -> None:
-        if not self._syncing:
-            self.machine.history.dead_literals.clear()
-            rows, acks = self.machine.history.take()
-            if rows:
-                self._syncing = True
-                self.after(self.world.journal.sync_seconds, self._synced, rows, acks)
+    def _write(self, write: events.Write) -> None:
+        self._writes.append(write)
+        if len(self._writes) == 1:
+            self.after(self.world.journal.sync_seconds, self._synced, 1)
 
-    def _synced(self, rows: list[Row], acks: list[Any]) -> None:
-        self._syncing = False
-        self.world.journal.commit(rows)
-        self.machine.durable(acks)
+    def _synced(self, count: int) -> None:
+        """Writes that queued during one sync share the next."""
+        done, self._writes = self._writes[:count], self._writes[count:]
+        for write in done:
+            self.world.journal.commit(write.rows)
+        self._handle(events.Written(done[-1].number))
+        if self._writes:
+            self.after(self.world.journal.sync_seconds, self._synced, len(self._writes))

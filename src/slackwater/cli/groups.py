@@ -15,7 +15,6 @@ from slackwater.cli.locate import scheduler_address, wait_for_token
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine
 from slackwater.deploy import nodes as node_group
-from slackwater.deploy.local import LocalCluster
 from slackwater.deploy.sources import load
 from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.tokens import TOKEN_VARIABLE
@@ -23,6 +22,8 @@ from slackwater.observe.text import size_text
 
 
 def up(options: argparse.Namespace) -> None:
+    from slackwater.client import LocalCluster  # it imports Dask, which `nodes` does not need
+
     scheduler = load(SchedulerSettings, vars(options), options.config, {"state_dir": os.devnull})
     worker = load(WorkerSettings, vars(options) | {"port": 0}, options.config)
     settings = asdict(worker) | asdict(scheduler)

@@ -15,11 +15,11 @@ from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, refuse, seconds
 from slackwater.client.futures import futures_of, usable
 from slackwater.client.link import Link
-from slackwater.client.ordering import keep_collections_in_order
 from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.config.versions import versions
+from slackwater.dask_compat.result_order import keep_collections_in_order
 from slackwater.net.links import parse_address
-from slackwater.observe.access import dashboard_link
+from slackwater.observe.access import link_with_key
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Cancel
 
@@ -51,6 +51,7 @@ class Connection:
 
         With neither, it uses SLACKWATER_ADDRESS, or else starts a LocalCluster with `kwargs`.
         Slots and memory are shared out by `name`, which is the login name by default.
+        A user's own token sets the name.
         """
         refuse("Client", kwargs, _CLIENT_ARGUMENTS)
         limit = seconds(timeout)
@@ -66,7 +67,7 @@ class Connection:
         self._callbacks = ThreadPoolExecutor(1, "slackwater-callbacks")
         with contextlib.ExitStack() as cleanup:
             if address is None:
-                from slackwater.deploy import LocalCluster
+                from slackwater.client.local_cluster import LocalCluster
 
                 address = cleanup.enter_context(LocalCluster(**kwargs))
             self.cluster = None if isinstance(address, str) else address
@@ -78,6 +79,7 @@ class Connection:
             cleanup.callback(self._callbacks.shutdown, wait=False)
             self.link = Link(address, token and token.strip(), self.name, self.timeout)
             cleanup.callback(self.link.close)
+            self.name = self.link.welcome.user or self.name
             if differences := version_differences(self.link.welcome.versions):
                 warnings.warn(differences, VersionMismatchWarning, stacklevel=2)
             self._close = weakref.finalize(self, _close_in, os.getpid(), cleanup.pop_all())
@@ -107,7 +109,8 @@ class Connection:
     @property
     def dashboard_link(self) -> str:
         host, _ = parse_address(self.link.address)
-        return dashboard_link(host, self.link.welcome.dashboard_port, self.link.token)
+        welcome = self.link.welcome
+        return link_with_key(host, welcome.dashboard_port, welcome.dashboard_key)
 
     def ask(self, verb: str, /, **arguments: Any) -> Any:
         """Puts a question or an operator's order to the scheduler, after all earlier work."""

@@ -8,20 +8,16 @@ from collections.abc import Iterator, MutableMapping
 from typing import Any
 
 import cloudpickle
-from dask._expr import SingletonExpr
 
 from slackwater.client.arguments import refuse
 from slackwater.client.connection import Connection
 from slackwater.client.errors import ClusterError
 from slackwater.client.futures import Future, usable
 from slackwater.client.session import UNNUMBERED
-from slackwater.protocol.clients import Publish, Unpublish
+from slackwater.dask_compat.private import SingletonExpr
+from slackwater.protocol.clients import Publish, Unpublish, name_taken
 
 _NO_DEFAULT: Any = object()
-
-
-def _taken(name: str) -> KeyError:
-    return KeyError(f"the dataset {name!r} already exists; pass override=True")
 
 
 class Sharing(Connection):
@@ -43,31 +39,34 @@ class Sharing(Connection):
             if not isinstance(label, str):
                 raise TypeError(f"a dataset's name must be a string, not {label!r}")
             if label in taken:
-                raise _taken(label)
+                raise KeyError(name_taken(label))
         for label, value in kwargs.items():
             pickler = _Pickler()
             description = pickler.describe(value)
             leases = {future.id: usable(future, session) for future in pickler.futures}
-            session.commit(Publish(UNNUMBERED, label, list(leases), description, override))
-            if not override and self._lost_race(label, description):
-                raise _taken(label)
+            try:
+                session.commit(Publish(UNNUMBERED, label, list(leases), description, override))
+            except ClusterError as error:
+                if str(error) == name_taken(label):  # another client took it just first
+                    raise KeyError(str(error)) from None
+                raise
 
-    def _lost_race(self, name: str, description: bytes) -> bool:
-        """Whether another client took the name just first, so that the scheduler kept theirs."""
-        try:
-            return bool(self.ask("dataset", name=name)[1] != description)
-        except ClusterError:
-            self.session.check()
-            return False  # it has been unpublished already
-
-    def get_dataset(self, name: str, default: Any = _NO_DEFAULT, **unsupported: Any) -> Any:
+    def get_dataset(
+        self,
+        name: str,
+        default: Any = _NO_DEFAULT,
+        *,
+        allow_older: bool = False,
+        **unsupported: Any,
+    ) -> Any:
+        """`allow_older` accepts a value that an old copy of the state folder has brought back."""
         refuse("get_dataset", unsupported)
         if name not in self.list_datasets():
             if default is _NO_DEFAULT:
                 raise KeyError(f"there is no dataset called {name!r}")
             return default
         session = self.session
-        _, description = session.ask("dataset", {"name": name})
+        _, description = session.ask("dataset", {"name": name, "allow_older": allow_older})
         file = io.BytesIO(description)
         outputs = pickle.load(file)
         futures: list[Future[Any]] = [

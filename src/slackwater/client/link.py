@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import msgspec
 import uvloop
 
-from slackwater.client.errors import SessionLost
+from slackwater.client.errors import ClusterError, SessionLost
 from slackwater.client.output import Printer
 from slackwater.client.session import Outgoing, Session
 from slackwater.client.transfers import Transfers
@@ -31,15 +31,21 @@ from slackwater.net.links import (
 from slackwater.net.tokens import find_token
 from slackwater.protocol.base import Output, Ping, Rejected, superseded
 from slackwater.protocol.clients import ClientHello, ClientWelcome, Goodbye, ToClient
+from slackwater.protocol.parts import Joiner, Part
 
 TICK_SECONDS = 1.0
 SILENT_TICKS = 10  # ticks, not seconds, so that this process's own stalls don't count
 RECONNECT_SECONDS = 600.0
 LONGEST_RETRY_SECONDS = 0.2
+UPLOAD_SECONDS = 60.0  # of failed tries while the control link works, before a call gives up
 TOKEN_FILE_SECONDS = 2.0  # a scheduler may listen a moment before it writes its token file
 
 T = TypeVar("T")
 _FRAMES = msgspec.msgpack.Decoder(list[ToClient])
+
+
+class _TurnedAway(PermissionError):
+    """The scheduler will never take this client."""
 
 
 class Link:
@@ -133,14 +139,14 @@ class Link:
                         + ("has a different token" if token else "needs a token")
                         + ": set SLACKWATER_TOKEN or pass token= to Client"
                     ) from None
-            except WrongVersion:
+            except (WrongVersion, _TurnedAway):
                 raise
             except OSError as error:
                 token_deadline = None
                 if self._loop.time() >= deadline:
                     raise (TimeoutError if first else SessionLost)(
                         f"no scheduler answered at {self.address} for {seconds:g} s "
-                        f"({error or 'timed out'})"
+                        f"({str(error) or 'timed out'})"
                     ) from None
             await asyncio.sleep(pause)
             pause = min(2 * pause, LONGEST_RETRY_SECONDS)
@@ -155,6 +161,8 @@ class Link:
                 frame: list[ToClient] = []
                 while not frame:
                     frame = [m for m in await channel.receive(_FRAMES) if not isinstance(m, Ping)]
+            if isinstance(frame[0], Rejected) and frame[0].final:
+                raise _TurnedAway(f"the scheduler refused this client: {frame[0].reason}")
             if not isinstance(frame[0], ClientWelcome):
                 reason = frame[0].reason if isinstance(frame[0], Rejected) else "it sent no welcome"
                 raise ConnectionRefusedError(f"it turned this client away: {reason}")
@@ -174,7 +182,7 @@ class Link:
         if not self.session.resume(welcome.seq):
             self._start_over(channel)
             return
-        self._channel = channel
+        self._channel, self._parts = channel, Joiner()
         if not self._connected.done():
             self._connected.set_result(None)
         watching = self._loop.create_task(self._watch(channel))
@@ -227,6 +235,9 @@ class Link:
         for message in frame:
             if isinstance(message, Output):
                 self.printer.show(message)
+            elif isinstance(message, Part):
+                if whole := self._parts.add(message):
+                    self._handle(_FRAMES.decode(whole))
             elif isinstance(message, Rejected):
                 raise SessionLost(f"the scheduler dropped this client: {message.reason}")
             else:
@@ -244,15 +255,23 @@ class Link:
                 self._uploading[id(item)] = self._loop.create_task(self._upload(item))
 
     async def _upload(self, item: Outgoing) -> None:
-        """Retries for as long as the control link lasts. A new one starts the upload again."""
+        """Retries while the control link lasts. A new one starts the upload again."""
+        deadline = None
         while not item.uploaded:
             try:
-                if refusal := await self.transfers.put(item.uploads):
-                    self.session.refuse(item, refusal)
-                item.uploaded = True
-            except OSError:
+                refusal = await self.transfers.put(item.uploads)
+            except OSError as error:
                 if self._uploading.get(id(item)) is not asyncio.current_task():
                     return  # it was cancelled, and `gather` gave a put's error in place of that
-                await asyncio.sleep(LONGEST_RETRY_SECONDS)
+                deadline = deadline or self._loop.time() + UPLOAD_SECONDS
+                if self._loop.time() < deadline:
+                    await asyncio.sleep(LONGEST_RETRY_SECONDS)
+                    continue
+                refusal = f"no upload worked for {UPLOAD_SECONDS:g} s ({error})"
+            if refusal:
+                self.session.refuse(
+                    item, ClusterError(f"the scheduler refused the data: {refusal}")
+                )
+            item.uploaded = True
         del self._uploading[id(item)]
         self._flush()

@@ -33,14 +33,19 @@ from slackwater.protocol.clients import (
     Change,
     Collect,
     Collected,
+    Confirmed,
     Delivered,
     Failed,
     Finished,
     JobFailed,
+    Refused,
     Release,
+    Stalled,
+    Submit,
     Value,
     Want,
 )
+from slackwater.protocol.parts import PART_BYTES, Part, in_parts
 from slackwater.serialization import Serialized
 
 WINDOW_BYTES = 32 * MIB  # a thread that would leave more than this unacknowledged waits
@@ -57,7 +62,7 @@ Uploads = Sequence[tuple[int, Serialized]]
 
 @dataclass(slots=True)
 class Outgoing:
-    message: Change | Collect | Delivered | Ask
+    message: Change | Collect | Delivered | Ask | Confirmed | Part
     size: int
     reply: Reply[Any] | None = None
     uploads: Uploads = ()
@@ -77,7 +82,7 @@ def pieces(keys: list[T]) -> Iterator[list[T]]:
 def _size_of(message: Message) -> int:
     """Encoding here also raises any encoding error in the thread that caused it."""
     size = len(msgspec.msgpack.encode(message))
-    if size > MAX_MESSAGE_BYTES:
+    if size > MAX_MESSAGE_BYTES and isinstance(message, Change):  # the others go in parts
         raise LimitExceeded(
             f"this {type(message).__name__} message takes {size:,} bytes, "
             f"and the limit is {MAX_MESSAGE_BYTES:,}"
@@ -101,6 +106,7 @@ class Session:
         self._numbering = threading.Lock()
         self._room = threading.Condition()
         self._unacknowledged_bytes = 0
+        self._stall = ""  # why the scheduler can acknowledge nothing, while it can't
         self._numbers = itertools.count(1)
         self._job_numbers = itertools.count(1)
         self._jobs: dict[int, Reply[Failure]] = {}
@@ -140,6 +146,8 @@ class Session:
         size = _size_of(change)
         with self._room:
             while self._unacknowledged_bytes > WINDOW_BYTES and self.error is None:
+                if self._stall:
+                    raise ClusterError(self._stall)
                 self._room.wait()
             self._unacknowledged_bytes += size
         self._post(Outgoing(change, size, reply, uploads))
@@ -229,6 +237,11 @@ class Session:
         size = 0
         while self._unsent and size < FRAME_BYTES and self._unsent[0].is_sendable:
             item = self._unsent.popleft()
+            if item.size > PART_BYTES and not isinstance(item.message, Change):
+                self._unsent.extendleft(
+                    Outgoing(part, PART_BYTES) for part in reversed([*in_parts(item.message)])
+                )
+                continue
             frame.append(item.message)
             size += item.size or KEY_BYTES * len(getattr(item.message, "keys", ()))
         return frame
@@ -236,12 +249,15 @@ class Session:
     def next_uploads(self) -> list[Outgoing]:
         return [item for item in islice(self._unsent, UPLOADS_AT_ONCE) if not item.is_sendable]
 
-    def refuse(self, item: Outgoing, reason: str) -> None:
-        """Gives up on a change whose upload was turned down. Its number goes to an empty one."""
-        assert isinstance(item.message, Change)
-        item.message, item.uploads = Release(item.message.seq, []), ()
+    def refuse(self, item: Outgoing, failure: Failure | Exception) -> None:
+        """Gives up on a change. Its number goes to a harmless one, in case it is sent again."""
+        change = item.message
+        assert isinstance(change, Change)
+        item.message, item.uploads = Release(change.seq, getattr(change, "release", [])), ()
+        if isinstance(change, Submit):
+            self._fail_batch(change, change.want, failure)
         if item.reply is not None:
-            item.reply.set_exception(ClusterError(f"the scheduler refused the data: {reason}"))
+            item.reply.set_exception(as_exception(failure))
             item.reply = None
 
     def handle(self, message: Message) -> None:
@@ -254,8 +270,11 @@ class Session:
         elif isinstance(message, Failed):
             self.holds.end(message.keys, message.failure)
         elif isinstance(message, JobFailed):
-            if (failed := self._jobs.get(message.job)) and not failed.done():
-                failed.set_result(message.failure)
+            self._fail_job(message.job, message.failure)
+        elif isinstance(message, Refused):
+            self._on_refused(message)
+        elif isinstance(message, Stalled):
+            self._on_stalled(message)
         elif isinstance(message, Answer) and (item := self._requests.pop(message.request, None)):
             assert item.reply is not None
             if message.error:
@@ -316,6 +335,38 @@ class Session:
                 item.reply.set_result(None)
         with self._room:
             self._unacknowledged_bytes -= size
+            self._stall = ""
+            self._room.notify_all()
+
+    def _on_refused(self, refusal: Refused) -> None:
+        if refusal.seq > self._acknowledged:
+            item = self._unacknowledged[refusal.seq - self._acknowledged - 1]
+            if refusal.keys is None:
+                self.refuse(item, refusal.failure)
+            else:
+                self._fail_batch(item.message, refusal.keys, refusal.failure)
+        self._unsent.append(Outgoing(Confirmed(refusal.seq), 0))
+        self._wake()
+
+    def _fail_batch(self, change: Message, wanted: list[int], failure: Failure | Exception) -> None:
+        self.holds.end(wanted, failure)
+        if isinstance(change, Submit) and isinstance(failure, Failure):
+            self._fail_job(change.job, failure)
+
+    def _fail_job(self, job: int, failure: Failure) -> None:
+        if (failed := self._jobs.get(job)) and not failed.done():
+            failed.set_result(failure)
+
+    def _on_stalled(self, stalled: Stalled) -> None:
+        """Nothing is left to wait on a disk that may never work again."""
+        text = f"{stalled.reason}; what it has been sent takes effect only if that is put right"
+        requests = [self._requests.pop(number, None) for number in stalled.requests]
+        for item in [*self._unacknowledged, *requests]:
+            if item is not None and item.reply is not None:
+                item.reply.set_exception(ClusterError(text))
+                item.reply = None
+        with self._room:
+            self._stall = text
             self._room.notify_all()
 
     def _on_collected(self, message: Collected) -> None:

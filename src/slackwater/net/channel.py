@@ -10,15 +10,15 @@ import socket
 import struct
 import termios
 from collections.abc import Callable, Iterator
-from typing import Any, TypeVar, cast
+from typing import Any, Protocol, TypeVar, cast
 
 import msgspec
-from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import KIB, MAX_FRAME_BYTES, MIB, STALL_SECONDS
 from slackwater.net.tls import TlsLayer, TlsSession
 
 T = TypeVar("T")
+T_co = TypeVar("T_co", covariant=True)
 log = logging.getLogger(__name__)
 
 BUFFER_BYTES = 4 * KIB  # a larger frame gets a buffer of its own, freed once it is decoded
@@ -31,6 +31,10 @@ _LENGTH = struct.Struct("<I")
 _HEADER = _LENGTH.size
 _INCOMPLETE: Any = object()
 _encode = msgspec.msgpack.Encoder().encode
+
+
+class Decoder(Protocol[T_co]):
+    def decode(self, frame: memoryview, /) -> T_co: ...
 
 
 class Channel(asyncio.BufferedProtocol):
@@ -47,6 +51,7 @@ class Channel(asyncio.BufferedProtocol):
         self._loop = asyncio.get_running_loop()
         self.peer_host = ""
         self.local_host = ""
+        self.ticket = 0  # of the user's token that the peer proved, or 0 for the cluster's own
         self.reused = False  # taken from a pool, so the peer may be closing it as idle right now
         self.has_received = False  # whether `receive` has ever returned a frame
         self.last_heard = self._loop.time()

@@ -1,9 +1,9 @@
 """How two ends agree on a link and prove that they know the token, without sending it.
 
-    client: preamble (magic, version, purpose, whether it wants TLS, nonce)
+    client: preamble (magic, version, purpose, flags, nonce)
     server: greeting (magic, version, verdict, nonce)
     both:   a TLS 1.3 handshake, if either end sees the other on another machine
-    client: its proof
+    client: its ticket, if it has a user's token; then its proof
     server: its proof, or zeros if the client's was wrong
 
 A proof is an HMAC of the sender's role, the preamble, the greeting and the digest of the server's
@@ -18,17 +18,24 @@ import hmac
 import ipaddress
 import os
 import struct
-from enum import IntEnum
+from enum import IntEnum, IntFlag
 
 from slackwater.config.limits import PROTOCOL_VERSION
 from slackwater.net.channel import Channel
 from slackwater.net.tls import Certificate, TlsSession
+from slackwater.net.tokens import ticket_of, user_token
 
 MAGIC = b"SLKW"
 NONCE_BYTES = 16
 PROOF_BYTES = 32
-PREAMBLE = struct.Struct(f"<4sHB?{NONCE_BYTES}s")
+PREAMBLE = struct.Struct(f"<4sHBB{NONCE_BYTES}s")
 GREETING = struct.Struct(f"<4sHB{NONCE_BYTES}s")
+TICKET = struct.Struct("<Q")
+
+
+class Flags(IntFlag):
+    WANTS_TLS = 1
+    HAS_TICKET = 2
 
 
 class Purpose(IntEnum):
@@ -66,7 +73,9 @@ async def introduce(
 ) -> None:
     """The connecting end's part."""
     wants_tls = force_tls or not is_local(channel)
-    preamble = PREAMBLE.pack(MAGIC, PROTOCOL_VERSION, purpose, wants_tls, os.urandom(NONCE_BYTES))
+    ticket = ticket_of(token)
+    flags = Flags.WANTS_TLS * wants_tls | Flags.HAS_TICKET * bool(ticket)
+    preamble = PREAMBLE.pack(MAGIC, PROTOCOL_VERSION, purpose, flags, os.urandom(NONCE_BYTES))
     channel.write(preamble)
     greeting = await channel.receive_exactly(GREETING.size)
     magic, version, verdict, _ = GREETING.unpack(greeting)
@@ -86,7 +95,7 @@ async def introduce(
         raise ConnectionRefusedError(f"{address} has no certificate yet to encrypt the link with")
     elif verdict != Verdict.PLAIN or wants_tls:
         raise ConnectionRefusedError(f"{address} would not encrypt the link")
-    channel.write(_proof(token, b"client", transcript))
+    channel.write(TICKET.pack(ticket) * bool(ticket) + _proof(token, b"client", transcript))
     answer = await channel.receive_exactly(PROOF_BYTES)
     if not hmac.compare_digest(answer, _proof(token, b"server", transcript)):
         raise WrongToken(f"wrong token for {address}: set SLACKWATER_TOKEN to the cluster's token")
@@ -96,7 +105,7 @@ class Applicant:
     """The listening end's part, in steps, so that a listener can ration each."""
 
     def __init__(self, channel: Channel, token: str, preamble: bytes) -> None:
-        magic, version, purpose, wants_tls, _ = PREAMBLE.unpack(preamble)
+        magic, version, purpose, flags, _ = PREAMBLE.unpack(preamble)
         self._channel = channel
         self._token = token
         self._transcript = preamble
@@ -106,7 +115,8 @@ class Applicant:
         if magic != MAGIC or purpose not in list(Purpose):
             raise ConnectionError(f"{channel.peer_host} is not Slackwater")
         self.purpose = Purpose(purpose)
-        self.needs_tls: bool = wants_tls or not is_local(channel)
+        self.needs_tls = bool(flags & Flags.WANTS_TLS) or not is_local(channel)
+        self._has_ticket = bool(flags & Flags.HAS_TICKET)
 
     async def check(self, certificate: Certificate | None) -> None:
         """Returns only if the peer proves that it knows the token."""
@@ -120,6 +130,9 @@ class Applicant:
             session = TlsSession(certificate)
             await self._channel.start_tls(session)
             self._transcript += session.server_digest()
+        if self._has_ticket:
+            (ticket,) = TICKET.unpack(await self._channel.receive_exactly(TICKET.size))
+            self._channel.ticket, self._token = ticket or -1, user_token(self._token, ticket)
         proof = await self._channel.receive_exactly(PROOF_BYTES)
         if not hmac.compare_digest(proof, _proof(self._token, b"client", self._transcript)):
             self._channel.write(bytes(PROOF_BYTES))

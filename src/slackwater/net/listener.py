@@ -82,7 +82,9 @@ class Listener:
                 self._loop.remove_reader(self._socket)
             except OSError as error:
                 log.warning("can't accept a connection on port %d: %s", self.port, error)
-                await asyncio.sleep(1)
+                for idle in self._longest_idle(len(self._on_data_links)):
+                    idle.close()  # it may be short of descriptors
+                await asyncio.sleep(0.5)
             else:
                 await self._seat(sock)
 

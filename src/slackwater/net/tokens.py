@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import hmac
 import os
+import re
 import secrets
 import stat
 import tempfile
@@ -11,10 +13,27 @@ from collections.abc import Iterator
 from pathlib import Path
 
 TOKEN_VARIABLE = "SLACKWATER_TOKEN"
+_USER_TOKEN = re.compile(r"user-([0-9a-f]{16})-[0-9a-f]{64}")
 
 
 def new_token() -> str:
     return secrets.token_hex(32)
+
+
+def new_ticket() -> int:
+    return secrets.randbits(63) or 1
+
+
+def user_token(cluster_token: str, ticket: int) -> str:
+    """Any process with the cluster's token can check it, and it does not reveal that token."""
+    key = cluster_token.encode(errors="surrogateescape")
+    return f"user-{ticket:016x}-{hmac.new(key, b'user %d' % ticket, 'sha256').hexdigest()}"
+
+
+def ticket_of(token: str) -> int:
+    """The number that tells the scheduler whose token this is, or 0 if it is no user's."""
+    match = _USER_TOKEN.fullmatch(token)
+    return int(match[1], 16) if match else 0
 
 
 def token_path(port: int) -> Path:

@@ -27,5 +27,9 @@ def scheme_for(host: str) -> str:
 
 
 def dashboard_link(host: str, port: int, token: str) -> str:
+    return link_with_key(host, port, dashboard_key(token))
+
+
+def link_with_key(host: str, port: int, key: str) -> str:
     # Browsers don't send what follows "#", so the key reaches no log or referrer.
-    return f"{scheme_for(host)}://{format_address(host, port)}/#key={dashboard_key(token)}"
+    return f"{scheme_for(host)}://{format_address(host, port)}/#key={key}"

@@ -22,6 +22,7 @@ def findings(status: Status) -> list[str]:
         found.append("The scheduler has restarted, and is waiting for its workers to return.")
     elif not status.workers:
         found.append("No worker is connected.")
+    found += _storage(status)
     found += _pauses(status.workers)
     if spilling := [worker for worker in status.workers if worker.on_disk]:
         on_disk = size_text(sum(worker.on_disk for worker in spilling))
@@ -41,6 +42,28 @@ def findings(status: Status) -> list[str]:
     if totals.policy_errors:
         failures = count_text(totals.policy_errors, "time")
         found.append(f"Policies have failed {failures}; see the scheduler's log.")
+    return found
+
+
+def _storage(status: Status) -> list[str]:
+    storage, found = status.storage, []
+    if storage.error:
+        found.append(f"The scheduler {storage.error}.")
+    elif storage.full:
+        found.append(
+            f"The state folder's disk is nearly full, with {size_text(storage.free)} free. "
+            f"{storage.largest_user} has the most there: {size_text(storage.largest_stored)}."
+        )
+    if storage.outdated:
+        found.append(
+            "The state folder is an older copy. These datasets changed later, and must be "
+            f"published again: {', '.join(storage.outdated)}."
+        )
+    if keeping := [worker.unclaimed for worker in status.workers if worker.unclaimed]:
+        found.append(
+            f"{size_text(sum(keeping))} on {count_text(len(keeping), 'worker')} is unknown to this "
+            "state folder, and is kept for an hour. Is it the right folder?"
+        )
     return found
 
 

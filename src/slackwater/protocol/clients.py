@@ -2,14 +2,30 @@
 
 from __future__ import annotations
 
-from typing import Any
+from typing import Annotated, Any
 
-from slackwater.protocol.base import Failure, Message, Output, Ping, Record, Rejected
+import msgspec
+from msgspec import Meta
+
+from slackwater.protocol.base import (
+    SESSION_BITS,
+    Failure,
+    Message,
+    Output,
+    Ping,
+    Record,
+    Rejected,
+)
+from slackwater.protocol.parts import Part
+
+Key = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+Count = Annotated[int, Meta(ge=0, le=1 << 62)]
+FORMAT_1_FILES = 1 << 32  # above the version of every file in such a state folder, and no other
 
 
 class ClientHello(Message):
-    session: int  # random, SESSION_BITS wide, not 0
-    user: str
+    session: Annotated[int, Meta(gt=0, lt=1 << SESSION_BITS)]  # random
+    user: str  # a user's own token overrides this
     superseded: list[int] = []  # scheduler instances that this client has seen replaced
 
 
@@ -20,6 +36,8 @@ class ClientWelcome(Message):
     seq: int  # the last Change applied; later ones must be sent again, in order
     versions: list[dict[str, str]]  # the scheduler's, then each distinct set among the workers
     dashboard_port: int = 0
+    dashboard_key: str = ""
+    user: str = ""
 
 
 class Options(Record):
@@ -29,6 +47,7 @@ class Options(Record):
     allow_other_workers: bool = False
     urgent: bool = False  # goes ahead of a worker's queue
     team: tuple[int, int] | None = None  # (r, K): prefers the r-th of K equal parts of the cluster
+    sets_up: bool = False  # runs in the parent of a worker's task processes
 
 
 class Literal(Record):
@@ -38,18 +57,18 @@ class Literal(Record):
     has an empty payload, and is `Put` to the scheduler before its batch is submitted.
     """
 
-    size: int
-    checksum: int
+    size: Count
+    checksum: Key
 
 
 class TaskSpec(Record):
-    key: int  # lower keys run first, so clients number a graph depth-first
+    key: Key  # lower keys run first, so clients number a graph depth-first
     name: str  # the user's key, as text
-    group: int  # index into Submit.groups
+    group: Count  # index into Submit.groups
     deps: list[int]  # distinct keys, each held by this session or earlier in this batch
     payload: bytes  # opened only by a task process
-    uses: int = 0  # how many tasks of the whole graph take this result, where that is known
-    steps: int = 1  # how many of the user's tasks are fused into this one
+    uses: Count = 0  # how many tasks of the whole graph take this result, where that is known
+    steps: Count = 1  # how many of the user's tasks are fused into this one
     options: Options | None = None
     literal: Literal | None = None
     divided: bool = False  # each task that takes this result only cuts a piece out of it
@@ -65,14 +84,16 @@ class Change(Message):
 class Submit(Change):
     """One batch of a job. Batches run as they arrive, and a task lives while it is held."""
 
-    job: int  # numbered by the client; job 0 gathers its `submit` and `map` calls
+    job: Count  # numbered by the client; job 0 gathers its `submit` and `map` calls
     job_name: str
-    job_steps: int  # user tasks in the whole job; 0 if it is open-ended
+    job_steps: Count  # user tasks in the whole job; 0 if it is open-ended
     groups: list[str]  # names shared by similar tasks, whose time, size and needs are learnt
     tasks: list[TaskSpec]
     want: list[int]  # hold these, and report their end with Finished or Failed
     hold: list[int] = []  # hold these silently, for later batches or a Collect
     release: list[int] = []  # then let go of these
+    files: int = FORMAT_1_FILES  # set by the scheduler: the newest uploaded file that it sees
+    user: str = ""  # set by the scheduler
 
 
 class Want(Change):
@@ -105,7 +126,7 @@ class Publish(Change):
     name: str
     keys: list[int]
     description: bytes  # opened only by clients
-    override: bool = True  # or else it does nothing if the name is taken
+    override: bool = True  # or else it is refused if the name is taken
 
 
 class Unpublish(Change):
@@ -115,6 +136,18 @@ class Unpublish(Change):
 class UploadFile(Change):
     name: str
     content: bytes
+
+
+class Unreadable(Change):
+    """Stands for a change whose fields have the wrong types, so that it is refused in its turn."""
+
+    reason: str
+
+
+class Confirmed(Message):
+    """The client has heard of every refusal up to this change."""
+
+    seq: int
 
 
 class Collect(Message):
@@ -140,7 +173,7 @@ class Delivered(Message):
 
 
 class Ask(Message):
-    """A question or an operator's order; `core.scheduler.questions` has the verbs."""
+    """A question or an operator's order; `protocol.questions` has the verbs and their arguments."""
 
     request: int
     verb: str
@@ -153,6 +186,21 @@ class Goodbye(Message):
 
 class Ack(Message):
     seq: int
+
+
+class Refused(Message):
+    """A change had no effect, or none on some keys. Comes before its Ack, on any connection."""
+
+    seq: int
+    failure: Failure
+    keys: list[int] | None = None  # wanted ones that are not held, if the rest went through
+
+
+class Stalled(Message):
+    """Nothing can be acknowledged for now, nor these requests answered."""
+
+    reason: str
+    requests: list[int]
 
 
 class Finished(Message):
@@ -199,7 +247,39 @@ class Answer(Message):
 
 FromClient = (
     ClientHello | Submit | Want | Release | Cancel | Detach | Publish | Unpublish | UploadFile
-) | (Collect | Delivered | Ask | Goodbye | Ping)
+) | (Collect | Delivered | Ask | Goodbye | Ping | Confirmed | Unreadable | Part)
 ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed) | (
-    Collected | Answer | Output | Ping
+    Collected | Answer | Output | Ping | Refused | Stalled | Part
 )
+
+
+def name_taken(name: str) -> str:
+    return f"the dataset {name!r} already exists; pass override=True"
+
+
+class _FrameDecoder:
+    """Decodes a client's frame. A change with a wrong field spoils only itself."""
+
+    def __init__(self) -> None:
+        self._whole = msgspec.msgpack.Decoder(list[FromClient])
+        self._changes = {kind.__name__ for kind in Change.__subclasses__()}
+
+    def decode(self, frame: bytes | bytearray | memoryview, /) -> list[FromClient]:
+        try:
+            return self._whole.decode(frame)
+        except msgspec.ValidationError:
+            return list(map(self._one, msgspec.msgpack.decode(frame, type=list[msgspec.Raw])))
+
+    def _one(self, raw: msgspec.Raw) -> FromClient:
+        try:
+            return self._whole.decode(msgspec.msgpack.encode([raw]))[0]
+        except msgspec.ValidationError as error:
+            match msgspec.msgpack.decode(raw):
+                case [str(kind), int(seq), *_] if kind in self._changes:
+                    return Unreadable(seq, f"the scheduler can't read this {kind}: {error}")
+                case ["Ask" | "Collect" as kind, int(request), *_]:
+                    return Ask(request, f"{kind} with {error}")  # answered as an unknown verb
+            raise
+
+
+FROM_CLIENT = _FrameDecoder()

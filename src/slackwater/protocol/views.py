@@ -5,7 +5,7 @@ Times are seconds since the Unix epoch, and sizes are bytes.
 
 from __future__ import annotations
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 
 class Totals(Struct):
@@ -78,6 +78,26 @@ class Decision(Struct):
     reason: str
 
 
+class UserView(Struct):
+    name: str
+    has_token: bool
+    weight: float
+    clients: int
+    stored: int  # in the state folder
+    state_quota: int  # 0 for the default
+
+
+class Storage(Struct):
+    """The state folder."""
+
+    free: int = 0  # on its disk
+    error: str = ""  # why it can't be written
+    full: bool = False  # its largest user can add little more
+    largest_user: str = ""
+    largest_stored: int = 0
+    outdated: list[str] = []  # datasets that changed after this copy of the folder was made
+
+
 class Status(Struct):
     time: float
     started: float
@@ -93,6 +113,7 @@ class Status(Struct):
     decisions: list[Decision]  # the latest, oldest first
     longest_cycle: float = 0.0  # seconds, of the policy loop
     longest_stall: float = 0.0  # seconds for which the scheduler did not listen
+    storage: Storage = field(default_factory=Storage)
 
 
 class Holder(Struct):

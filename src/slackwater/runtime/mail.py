@@ -4,13 +4,15 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 
-from slackwater.protocol import clients, workers
+from slackwater.protocol import clients, tasks, workers
 from slackwater.protocol.base import Message
+from slackwater.protocol.parts import Part
 
 MOST_MESSAGES = 512
 FEW_VALUES = 16
+MANY_FREES = 1_000
 # Each of these ends its frame, which has a limit, and which a worker holds outside its ledger.
-_LARGE = frozenset({workers.File, clients.Failed, clients.Answer})
+_LARGE = frozenset({tasks.File, clients.Failed, clients.Refused, clients.Answer, Part})
 
 
 def frames_of(mail: list[Message]) -> Iterator[list[Message]]:
@@ -19,6 +21,7 @@ def frames_of(mail: list[Message]) -> Iterator[list[Message]]:
         if (
             type(message) in _LARGE
             or (type(message) is clients.Collected and len(message.values) > FEW_VALUES)
+            or (type(message) is workers.Free and len(message.copies) > MANY_FREES)
             or end - start == MOST_MESSAGES
         ):
             yield mail[start:end]

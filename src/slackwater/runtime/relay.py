@@ -4,39 +4,44 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import errno
 import os
 import random
 from collections import deque
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator
 from io import BufferedReader
+from typing import Protocol, TypeVar
 
 import xxhash
 from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import MIB, PUT_RUN_BYTES
-from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.core.state.records import DONE, Task
-from slackwater.net.blobs import REQUEST_BYTES, is_coming, send_slowly
+from slackwater.core.scheduler import events
+from slackwater.core.scheduler.events import Event, Source
+from slackwater.net.blobs import REQUEST_BYTES, announced_size, is_coming, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool
-from slackwater.protocol.base import Cause, Failure, as_checksum, session_of
+from slackwater.protocol.base import as_checksum
+from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.uploads import Uploads
 
 PIECE_BYTES = MIB
-_REQUEST: Decoder[Get | Put] = Decoder(Get | Put)
+T = TypeVar("T")
+_REQUEST: Decoder[Get | GetSections | Put] = Decoder(Get | GetSections | Put)
+
+
+class Handle(Protocol):
+    def __call__(self, event: Event[T], /) -> T: ...
 
 
 class Relay:
-    def __init__(
-        self, machine: SchedulerMachine, journal: Journal, token: str, changed: Callable[[], None]
-    ) -> None:
-        self._machine = machine
+    def __init__(self, handle: Handle, journal: Journal, token: str) -> None:
+        self._handle = handle
         self._journal = journal
         self._uploads = Uploads(journal)
         self._pool = Pool(token, 0)
-        self._changed = changed
 
     async def serve(self, channel: Channel) -> None:
         """Reads on while small literals are being written, and answers in the order asked."""
@@ -49,13 +54,17 @@ class Relay:
 
         while True:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
+            if not self._handle(events.CheckTicket(channel.ticket)):
+                return
             joins_run = isinstance(request, Put) and 0 <= request.size <= PUT_RUN_BYTES - run_bytes
             if unanswered and not joins_run:
                 await asyncio.wait(unanswered)
                 answer()
             if isinstance(request, Get):
                 for key, checksum in request.wanted:
-                    await self._send(channel, self._machine.cluster.tasks.get(key), checksum)
+                    await self._send(channel, key, checksum)
+            elif isinstance(request, GetSections):
+                await self._send_sections(channel, request)
             elif 0 <= request.size <= PUT_RUN_BYTES:
                 run_bytes = request.size + (run_bytes if unanswered else 0)
                 await channel.receive_into(memoryview(data := bytearray(request.size)))
@@ -68,62 +77,82 @@ class Relay:
 
     def sweep(self) -> None:
         """Deletes uploads that no task refers to, and whose client has gone."""
-        cluster = self._machine.cluster
-        unknown = (key for key in self._journal.literals.stored() if key not in cluster.tasks)
-        if orphans := [key for key in unknown if session_of(key) not in cluster.sessions]:
-            self._journal.delete_literals(orphans)
+        with contextlib.suppress(OSError):  # the next sweep will do
+            if orphans := self._handle(events.FindOrphans(self._journal.literals.stored())):
+                self._journal.delete_literals(orphans)
 
-    async def _send(self, channel: Channel, task: Task | None, checksum: int) -> None:
-        if task is None or task.state != DONE or task.checksum != checksum:
+    async def _send(self, channel: Channel, key: int, checksum: int) -> None:
+        if (source := self._handle(events.FindSource(key, checksum))) is None:
             channel.send(Blob(ABSENT))
-        elif data := self._in_memory(task):
+        elif data := source.data or self._uploads.fresh(key, checksum):
             channel.send(Blob(len(data)))
             await channel.send_bytes(memoryview(data))
         else:
-            source = self._from_disk if task.literal else self._from_holder
-            async with contextlib.aclosing(source(task)) as pieces:
-                await send_slowly(channel, task.size, pieces)
+            read = self._from_disk if source.literal else self._from_holder
+            async with contextlib.aclosing(read(key, checksum, source)) as pieces:
+                await send_slowly(channel, source.size, pieces)
 
-    def _in_memory(self, task: Task) -> bytes | bytearray | None:
-        if task.data or not task.literal:
-            return task.data
-        return task.payload or self._uploads.fresh(task.key, task.checksum)
-
-    async def _from_disk(self, task: Task) -> AsyncGenerator[memoryview, None]:
-        digest = xxhash.xxh3_64()
-        buffer = memoryview(bytearray(min(task.size, PIECE_BYTES)))
+    async def _from_disk(
+        self, key: int, checksum: int, source: Source
+    ) -> AsyncGenerator[memoryview, None]:
+        digest, size = xxhash.xxh3_64(), source.size
+        buffer = memoryview(bytearray(min(size, PIECE_BYTES)))
 
         def read(file: BufferedReader) -> memoryview:
-            piece = buffer[: file.readinto(buffer[: task.size - file.tell()])]
+            piece = buffer[: file.readinto(buffer[: size - file.tell()])]
             digest.update(piece)
             return piece
 
-        if file := self._journal.literals.open(task.key):
+        if file := self._journal.literals.open(key):
             with file:
-                while file.tell() < task.size and (piece := await asyncio.to_thread(read, file)):
-                    if file.tell() < task.size or as_checksum(digest.intdigest()) == task.checksum:
+                while file.tell() < size and (piece := await asyncio.to_thread(read, file)):
+                    if file.tell() < size or as_checksum(digest.intdigest()) == checksum:
                         yield piece
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        if as_checksum(digest.intdigest()) != task.checksum:
-            if not task.holders:
-                text = "was supplied by a client, and the scheduler's copy is missing or damaged"
-                self._machine.lifecycle.fail(task, Failure(Cause.LOST, text))
-                self._changed()
+        if as_checksum(digest.intdigest()) != checksum:
+            self._handle(events.LiteralDamaged(key))
             raise ConnectionError("a literal is damaged")
 
-    async def _from_holder(self, task: Task) -> AsyncGenerator[memoryview, None]:
-        if not task.holders:
-            return
-        holder, key, size = random.choice(list(task.holders)), task.key, task.size
-        buffer = memoryview(bytearray(min(size, PIECE_BYTES)))
-        try:
-            async with self._pool.channel(holder.address) as source:
-                source.send(Get([(key, task.checksum)]))
-                if await is_coming(source, size):
-                    for start in range(0, size, PIECE_BYTES):
-                        await source.receive_into(piece := buffer[: size - start])
+    async def _from_holder(
+        self, key: int, checksum: int, source: Source
+    ) -> AsyncGenerator[memoryview, None]:
+        if source.holders:
+            async with self._reading(random.choice(source.holders), [key]) as holder:
+                holder.send(Get([(key, checksum)]))
+                if await is_coming(holder, source.size):
+                    async for piece in _pieces(holder, source.size):
                         yield piece
-        except OSError:
-            self._machine.outcomes.unreachable(holder, key)
-            self._changed()
+
+    async def _send_sections(self, channel: Channel, request: GetSections) -> None:
+        size = ABSENT
+
+        async def parts() -> AsyncGenerator[memoryview, None]:
+            nonlocal size
+            if self._handle(events.IsWorker(request.holder)):
+                async with self._reading(request.holder, [k for k, _ in request.blocks]) as holder:
+                    holder.send(request)
+                    if (size := await announced_size(holder)) == 0:
+                        yield memoryview(b"")
+                    async for piece in _pieces(holder, max(size, 0)):
+                        yield piece
+
+        async with contextlib.aclosing(parts()) as pieces:
+            await send_slowly(channel, lambda: size, pieces)
+
+    @contextlib.asynccontextmanager
+    async def _reading(self, address: str, keys: list[int]) -> AsyncIterator[Channel]:
+        try:
+            async with self._pool.channel(address) as channel:
+                yield channel
+        except OSError as error:
+            if error.errno not in (errno.EMFILE, errno.ENFILE):  # those are not the holder's fault
+                for key in keys:
+                    self._handle(events.HolderUnreadable(address, key))
             raise
+
+
+async def _pieces(channel: Channel, size: int) -> AsyncIterator[memoryview]:
+    buffer = memoryview(bytearray(min(size, PIECE_BYTES)))
+    for start in range(0, size, PIECE_BYTES):
+        await channel.receive_into(piece := buffer[: size - start])
+        yield piece

@@ -12,13 +12,16 @@ from itertools import islice
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
-from slackwater.core.scheduler.history import Fact, History
+from slackwater.core.state import facts
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.history import Fact, History
 from slackwater.core.state.records import DONE, Task, Worker
+from slackwater.core.state.users import User
 from slackwater.protocol.workers import Stop
 
 AT_ONCE = 256  # results that one order works on in one tick
 PATIENCE_SECONDS = 30.0  # without any progress, after which an order is given up
+PAUSE_SECONDS = 2.0  # for which a scatter waits for paused workers, whose pauses are mostly brief
 Order = Generator[None, None, object]
 
 
@@ -102,14 +105,19 @@ class Orders:
         for worker in list(cluster.retiring):
             self._drain(worker, targets)
 
-    def replicate(self, tasks: list[Task], copies: int | None, names: list[str] | None) -> Order:
+    def replicate(
+        self, tasks: list[Task], copies: int | None, names: list[str] | None, user: User | None
+    ) -> Order:
+        """A `user` can't lower the count of another's result. None stands for an operator."""
         cluster = self._cluster
-        if copies is not None and copies < 1:
-            raise OrderFailed("the number of copies must be at least 1")
         asked = copies or len(cluster.find_workers(names) if names else cluster.workers) or 1
         for task in tasks:
-            cluster.requested_copies[task.key] = asked
-            self._history.fact(task, Fact.COPIES, asked)
+            own = user in (None, task.group.session.principal)
+            if (count := cluster.requested_copies.get(task.key, 0)) < asked or (
+                own and count > asked
+            ):
+                self._history.fact(task, Fact.COPIES, asked)
+                facts.apply(cluster, task, Fact.COPIES, asked)
         with self._arbiter.gathering(tasks):
             yield from self._gather(tasks, asked, names)
         self._short.update((task.key, task) for task in tasks)  # for workers that join later
@@ -151,12 +159,16 @@ class Orders:
 
     def _gather(self, left: list[Task], asked: int, names: list[str] | None) -> Iterator[None]:
         cluster = self._cluster
-        deadline = cluster.now + PATIENCE_SECONDS
+        deadline, began = cluster.now + PATIENCE_SECONDS, cluster.now
         while left:
             pool = cluster.find_workers(names) if names else list(cluster.workers.values())
             pool = [worker for worker in pool if not worker.retiring]
             _check_fit(left[:AT_ONCE], pool)
             wanted, targets = min(asked, len(pool)), _Targets(pool)
+            # A literal is safe in the state folder, so its copies can follow when workers resume.
+            able = sum(worker.open for worker in pool)
+            if cluster.now - began > PAUSE_SECONDS and all(each.literal for each in left[:AT_ONCE]):
+                wanted = min(wanted, able)
             among = set(pool) if names else None
             unfinished = [
                 task
@@ -211,7 +223,8 @@ class Orders:
             wanted = max(min(cluster.requested_copies.get(task.key, 1), cluster.staying), 1)
             if self._top_up(task, wanted, targets, reason):
                 self._arbiter.drop(task, worker, reason)
-        hopeless = worker.health.draining and not cluster.staying
+        all_back = cluster.now - cluster.started > cluster.settings.worker_timeout
+        hopeless = worker.health.draining and not cluster.staying and all_back
         drained = not (worker.held or worker.assigned or worker.sending)
         if (drained or hopeless) and worker not in self._stopped:
             self._stopped.add(worker)

@@ -1,134 +1,188 @@
-"""The scheduler's state machine.
-
-Its driver sets `cluster.now`, reports events, then calls `advance` until `busy` is false and
-sends what `take_mail` returns. It calls `tick` about every TICK_SECONDS, and writes
-`history.take()` to disk, reporting back with `durable`.
-"""
+"""The scheduler's state machine: events in through `handle`, and effects out through `ready`."""
 
 from __future__ import annotations
 
 import operator
-from collections.abc import Generator, Iterable, Iterator
-from typing import Any
+from collections.abc import Callable, Iterable
+from math import inf
+from typing import Any, TypeVar, cast
 
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.manager import Guard
-from slackwater.core.replicas.orders import Order, OrderFailed
+from slackwater.core.scheduler import events
+from slackwater.core.scheduler.clients import Clients
+from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.history import History
+from slackwater.core.scheduler.events import Event, Lead, Ready, Write
 from slackwater.core.scheduler.intake import Intake
+from slackwater.core.scheduler.links import Links
+from slackwater.core.scheduler.names import Names
 from slackwater.core.scheduler.questions import Questions
+from slackwater.core.scheduler.quota import Quota
+from slackwater.core.scheduler.reports import Reports
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Session, Worker
-from slackwater.protocol import clients, workers
+from slackwater.core.state.history import History
+from slackwater.core.state.stored import Row, Shelf
+from slackwater.protocol.base import Cause, Failure, session_of
+
+T = TypeVar("T")
 
 TICK_SECONDS = 0.025
 LONGEST_TICK = 0.25  # a longer gap was the scheduler's own stall, and counts against no one
+ACK_SECONDS = 0.005  # for which clients' changes are gathered into one write
+RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
+SWEEP_SECONDS = 5.0  # between looks for versions of files that no task can import
+LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error", "error", "old-folder"})
 
 
 class SchedulerMachine:
+    """Does no I/O and reads no clock. Its driver calls `ready` after each group of events.
+
+    It starts from a journal's rows. With `standby` it only replays further ones, until `Lead`.
+    """
+
     def __init__(
         self,
         settings: SchedulerSettings,
         now: float,
-        rows: Iterable[tuple[int, int, bytes]],
+        rows: Iterable[Row],
         policies: list[Policy],
         guard: Guard = operator.call,
+        standby: bool = False,
     ) -> None:
         self.cluster = cluster = Cluster(settings, now)
         self.history = history = History()
         self.engine = engine = Engine(cluster, history, policies, guard)
-        self.delivery, members = engine.delivery, engine.membership
-        self.intake = Intake(cluster, history, engine)
-        self.questions = Questions(
-            cluster, engine.lifecycle, members, self.intake, engine.manager, engine.orders
-        )
-        self._asked: list[tuple[Session, int, Order]] = []
-        self._cycled = self._pursued = now
+        self.quota = quota = Quota(history)
+        self.durable = durable = Durable(engine, history, quota)
+        self.names = names = Names(cluster, history, durable)
+        self.reports = reports = Reports(engine, durable, quota)
+        self.questions = questions = Questions(engine, history, durable, names, reports)
+        intake = Intake(engine, history, durable, names, quota)
+        self.clients = Clients(engine, history, durable, intake, questions, quota)
+        self.links = links = Links(engine, durable, names, self.clients)
+        self._handlers: dict[type, Callable[[Any], Any]] = {
+            events.WorkerSpoke: links.worker_spoke,
+            events.ClientSpoke: links.client_spoke,
+            events.Closed: links.closed,
+            events.Tick: self._tick,
+            events.Written: self._written,
+            events.DiskState: self._disk_state,
+            events.Replay: self._replay,
+            events.Lead: self._lead,
+            events.FindSource: self._find_source,
+            events.FindOrphans: self._find_orphans,
+            events.CountTasks: lambda _: len(cluster.tasks),
+            events.IsWorker: lambda event: event.address in cluster.addresses,
+            events.CheckTicket: lambda event: not event.ticket or event.ticket in durable.tickets,
+            events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
+            events.HolderUnreadable: self._holder_unreadable,
+            events.LiteralDamaged: self._literal_damaged,
+        }
+        self._cycled = self._swept = self._wrote = now
+        self._write_at = self._first_write = inf
         self._catching_up = False
+        self._dead_literals: list[int] = []
+        self._warnings: list[str] = []
+        cluster.on_decision = self._log
         cluster.recovering = True
-        members.await_workers(self.intake.restore(rows))
-        cluster.recovering = bool(cluster.tasks or cluster.sessions)
+        self._replay(events.Replay(rows))
+        if not standby:
+            self._lead(Lead())
 
-    @property
-    def busy(self) -> bool:
-        return self.engine.busy
+    def handle(self, event: Event[T], now: float) -> T:
+        self.cluster.now = now
+        return cast(T, self._handlers[type(event)](event))
+
+    def ready(self, now: float, behind: bool = False) -> Ready:
+        """Decides what it can in one short turn. `behind`: the driver has further reports."""
+        engine, history = self.engine, self.history
+        self.cluster.now = now
+        engine.advance(behind)
+        self.questions.advance()
+        ready = Ready(listening=history.written >= self._first_write or bool(self.quota.error))
+        if history.recent:
+            ready.recent = list(history.recent)
+            history.recent.clear()
+        self.links.collect_mail(ready)
+        ready.write = self._next_write(now)
+        if self._dead_literals:
+            ready.dead_literals, self._dead_literals = self._dead_literals, []
+        if self._warnings:
+            ready.warnings, self._warnings = self._warnings, []
+        if engine.busy:
+            ready.again_in, ready.backlog = 0.0, engine.placement.longest_wait(now)
+        elif self._write_at < inf:
+            ready.again_in = self._write_at - now
+        return ready
+
+    # Until the tests that drive the parts directly have moved to `handle` and `ready`.
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self.engine, name)
 
-    def worker_joined(self, hello: workers.Register) -> Worker:
-        worker = self.engine.worker_joined(hello)
-        for _, file in self.intake.files.values():
-            self.cluster.tell(worker, file)
-        return worker
+    def client_joined(self, hello: Any) -> Any:
+        return self.clients.join(hello)
 
-    def client_joined(self, hello: clients.ClientHello) -> Session:
-        """The driver sends ClientWelcome, with the session's `seq`, before any mail."""
-        session = self.cluster.sessions.setdefault(hello.session, Session(hello.session, ""))
-        session.principal = self.cluster.users.named(hello.user)
-        session.user, session.connected, session.absent = hello.user, True, 0.0
-        if session.number in self.intake.departed:
-            session.seq = -1  # its keys may linger, so the client must not send them again
-        session.joined = self.cluster.now
-        session.outbox.clear()
-        self._asked = [each for each in self._asked if each[0] is not session]
-        self.delivery.connected(session)
-        self.history.advanced(session)
-        return session
-
-    def client_left(self, session: Session) -> None:
-        session.connected = False
-        self.delivery.disconnected(session)
-
-    def client_said(self, session: Session, messages: list[clients.FromClient]) -> None:
-        for message in messages:
-            if not session.connected:
-                return
-            match message:
-                case clients.Change():
-                    self.intake.apply(session, message)
-                case clients.Collect():
-                    self.delivery.collect(session, message)
-                case clients.Delivered():
-                    for key, checksum in message.results:
-                        if task := self.cluster.tasks.get(key):
-                            self.lifecycle.seen_as(task, checksum)
-                case clients.Ask():
-                    order = self.ask(message.verb, message.arguments)
-                    if self._pursue(session, message.request, order):
-                        self._asked.append((session, message.request, order))
-                case clients.Goodbye():
-                    self.client_left(session)
-                    self.intake.end_session(session)
-
-    def ask(self, verb: str, arguments: dict[str, Any]) -> Order:
-        if verb.startswith("_") or not hasattr(self.questions, verb):
-            raise OrderFailed(f"{verb!r} is not a question that the scheduler knows")
-        while self.cluster.recovering and verb != "status":
-            yield
-        answer = getattr(self.questions, verb)(**arguments)
-        return (yield from answer) if isinstance(answer, Generator) else answer
-
-    def durable(self, acks: list[tuple[Session, clients.ToClient]]) -> None:
-        for session, message in acks:
-            self.cluster.reply(session, message)
-
-    def advance(self, behind: bool = False) -> None:
-        """`behind` means that the driver has further reports waiting."""
-        engine = self.engine
-        engine.advance(behind)
-        due = self.cluster.now - self._pursued > 1e-4 * len(self.cluster.workers)
-        if self._asked and (due or engine.copies_settled):
-            self._pursue_all()  # a scatter should not wait for the next tick
-            engine.arbiter.advance()
-        engine.copies_settled = False
+    def client_said(self, session: Any, messages: Any) -> None:
+        self.clients.said(session, messages)
 
     def tick(self) -> None:
+        self._tick(events.Tick())
+
+    def take_mail(self) -> Any:
+        for peer in [*self.cluster.worker_mail, *self.cluster.client_mail]:
+            mail, peer.outbox = peer.outbox, []  # type: ignore[attr-defined]
+            yield peer, mail
+
+    def _next_write(self, now: float) -> Write | None:
+        history = self.history
+        if history.awaited and self._write_at == inf:
+            self._write_at = now + ACK_SECONDS
+        overdue = now - self._wrote >= RECORD_SECONDS and history.pending
+        if not (history.urgent or overdue or now >= self._write_at):
+            return None
+        self._wrote, self._write_at = now, inf
+        if literals := self.durable.settle():
+            history.after_disk(lambda: self._dead_literals.extend(literals))
+        rows = history.take()
+        return Write(history.taken, rows)
+
+    def _replay(self, event: events.Replay) -> None:
+        self.durable.replay(event.rows)
+        # What applying them would journal in its turn is already among the leader's rows.
+        self._dead_literals += self.durable.settle()
+        self.history.take()
+        self.history.confirm(self.history.taken)
+
+    def _lead(self, event: Lead) -> None:
+        cluster, membership = self.cluster, self.engine.membership
+        cluster.started = self._cycled = cluster.now
+        self.durable.end_replay()
+        self.names.lead(event.instance)
+        self.history.urgent, self._first_write = True, self.history.taken + 1
+        self.links.identity = event
+        membership.await_workers(self.durable.roster)
+        membership.hints = event.hints if cluster.tasks else []
+        cluster.recovering = bool(cluster.tasks or cluster.sessions)
+
+    def _written(self, event: events.Written) -> None:
+        for session, message in self.history.confirm(event.number):
+            self.questions.release(session, message)
+
+    def _disk_state(self, event: events.DiskState) -> None:
+        self.quota.free, self.quota.error = event.free, event.error
+
+    def _tick(self, event: events.Tick) -> None:
         cluster = self.cluster
+        cluster.longest_cycle = max(cluster.longest_cycle, event.last_took)
+        cluster.longest_stall = max(cluster.longest_stall, event.late)
+        waited = max(event.late, self.engine.placement.longest_wait(cluster.now))
+        cluster.lag = 0.8 * cluster.lag + 0.2 * min(waited, 1)
+        self.links.excuse_silence(event.unread)
         self.engine.tick()
-        self._pursue_all()
+        self.questions.pursue()
         if (elapsed := cluster.now - self._cycled) >= cluster.settings.policy_interval:
             longest = cluster.settings.policy_interval + LONGEST_TICK
             # After a stall, timers fire before sockets are read, so no one is judged just yet.
@@ -137,43 +191,41 @@ class SchedulerMachine:
                 self._cycled = cluster.now
                 self._cycle(min(elapsed, longest))
 
-    def take_mail(self) -> Iterator[tuple[Worker | Session, list[Any]]]:
-        """Each peer's messages. A worker that is no longer `alive` must be disconnected."""
-        cluster = self.cluster
-        worker_mail, cluster.worker_mail = cluster.worker_mail, {}
-        for worker in worker_mail:
-            mail, worker.outbox = worker.outbox, []
-            if worker.struck:
-                mail.insert(0, workers.Free(worker.struck))
-                worker.struck = []
-            yield worker, mail
-        client_mail, cluster.client_mail = cluster.client_mail, {}
-        for session in client_mail:
-            replies, session.outbox = session.outbox, []
-            yield session, replies
-
     def _cycle(self, elapsed: float) -> None:
-        cluster = self.cluster
         self.engine.cycle(elapsed)
-        if cluster.recovering:
-            return
-        for session in [each for each in cluster.sessions.values() if not each.connected]:
-            session.absent += elapsed
-            if session.absent > cluster.settings.client_grace:
-                self.intake.end_session(session)
+        self.clients.cycle(elapsed)
+        self.links.cycle(elapsed)
+        if self.cluster.now - self._swept > SWEEP_SECONDS and not self.cluster.recovering:
+            self._swept = self.cluster.now
+            for version in self.durable.files.unused():
+                self.durable.commit(Shelf.FILE, version, None)
 
-    def _pursue_all(self) -> None:
-        self._pursued = self.cluster.now
-        self._asked = [each for each in self._asked if self._pursue(*each)]
+    def _find_source(self, event: events.FindSource) -> events.Source | None:
+        result = self.cluster.result(event.key)
+        if result is None or result.checksum != event.checksum:
+            return None
+        if not (result.ready or result.holders):
+            return None
+        data = result.data or (result.task.payload if result.literal else None)
+        holders = [] if data or result.literal else list(result.holders or ())
+        reachable = [worker for worker in holders if not worker.unreachable] or holders
+        addresses = [worker.address for worker in reachable]
+        return events.Source(result.size, data or None, result.literal, addresses)
 
-    def _pursue(self, session: Session, request: int, order: Order) -> bool:
-        """Takes an order one step on. True while it has more to do."""
-        try:
-            next(order)
-            return True
-        except StopIteration as end:
-            answer = clients.Answer(request, end.value)
-        except (OrderFailed, TypeError) as error:  # a TypeError is a wrong argument
-            answer = clients.Answer(request, error=str(error))
-        self.cluster.reply(session, answer)
-        return False
+    def _find_orphans(self, event: events.FindOrphans) -> list[int]:
+        cluster = self.cluster
+        unknown = (key for key in event.keys if cluster.result(key) is None)
+        return [key for key in unknown if session_of(key) not in cluster.sessions]
+
+    def _holder_unreadable(self, event: events.HolderUnreadable) -> None:
+        if worker := self.cluster.addresses.get(event.address):
+            self.engine.outcomes.unreachable(worker, event.key)
+
+    def _literal_damaged(self, event: events.LiteralDamaged) -> None:
+        if (result := self.cluster.result(event.key)) and not result.holders:
+            text = "was supplied by a client, and the scheduler's copy is missing or damaged"
+            self.engine.lifecycle.fail(result.task, Failure(Cause.LOST, text))
+
+    def _log(self, action: str, worker: str, reason: str) -> None:
+        if action in LOGGED_ACTIONS:
+            self._warnings.append(f"{action}: {worker!r}: {reason}" if worker else reason)

@@ -1,241 +1,243 @@
-"""Answers clients' and operators' questions. Each public method is a verb of `Ask`.
-
-A verb that takes time is a generator, which is resumed every tick until it returns.
-"""
+"""Answers clients' questions and carries out their orders. A bad one fails alone."""
 
 from __future__ import annotations
 
-from collections.abc import Callable, Generator
-from heapq import nlargest
-from itertools import islice
+from collections.abc import Generator
+from dataclasses import dataclass
 from typing import Any
 
-from msgspec.structs import asdict
-
-from slackwater.core.replicas.manager import Manager
-from slackwater.core.replicas.orders import Order, OrderFailed, Orders
-from slackwater.core.scheduler.intake import Intake
-from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.membership import SHUN_REASON, Membership
-from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import DONE, RUNNING, STATE_NAMES, WAITING, Job, Task, Worker
-from slackwater.protocol import views
+from slackwater.core.replicas.orders import Order, OrderFailed
+from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.names import OLD_FOLDER, Names
+from slackwater.core.scheduler.reports import Reports
+from slackwater.core.state.history import History
+from slackwater.core.state.records import DONE, Result, Session, Task, Worker
+from slackwater.core.state.stored import StoredUser
+from slackwater.protocol import questions as q
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.clients import Answer, Ask, ToClient
+from slackwater.protocol.parts import in_parts
 
-SHOWN = 12
-SHOWN_JOBS = 100
-SHOWN_DECISIONS = 50
-_PUNCTUATION = str.maketrans("", "", "()[]'\" ")
+WITNESS_SECONDS = 0.5  # after a start, in which any live worker has called
+PURSUIT_SECONDS_A_WORKER = 1e-4  # about ten times what one step of an order costs
+INTERNAL_ERROR = "the scheduler could not answer"
+_FOR_OPERATORS = (q.Retire, q.SetUser)
+_JOURNALLED = (q.Replicate, q.CancelJob, q.SetUser)
+_ABOUT_NAMES = (q.Dataset, q.Datasets)
 
 
-def is_running(job: Job) -> bool:
-    streaming = job.live and not job.outcome and job.received < job.declared
-    return bool(job.active or streaming)
+@dataclass(slots=True, frozen=True)
+class Asker:
+    session: Session
+    operator: bool  # it has the cluster's own token
+
+
+@dataclass(slots=True)
+class _Pending:
+    session: Session
+    request: int
+    question: q.Question
+    order: Order
 
 
 class Questions:
+    """No answer is sent until what it changed or tells of is on disk."""
+
     def __init__(
-        self,
-        cluster: Cluster,
-        lifecycle: Lifecycle,
-        membership: Membership,
-        intake: Intake,
-        manager: Manager,
-        orders: Orders,
+        self, engine: Engine, history: History, durable: Durable, names: Names, reports: Reports
     ) -> None:
-        self._cluster = cluster
-        self._lifecycle = lifecycle
-        self._membership = membership
-        self._intake = intake
-        self._manager = manager
-        self._orders = orders
+        self.replicated = False  # then only a write shows that this scheduler still leads
+        self._cluster = engine.cluster
+        self._engine = engine
+        self._history = history
+        self._durable = durable
+        self._names = names
+        self._reports = reports
+        self._pending: list[_Pending] = []
+        self._pursued = self._cluster.now
 
-    def workers(self, names: list[str] | None = None) -> list[dict[str, Any]]:
-        found = self._cluster.workers.values() if names is None else self._named(names)
-        return [self._describe(worker) for worker in found]
-
-    def who_has(self, keys: list[int]) -> list[list[str]]:
-        found = (self._cluster.tasks.get(key) for key in keys)
-        return [[w.address for w in task.holders or ()] if task else [] for task in found]
-
-    def has_what(self) -> dict[str, list[tuple[int, str]]]:
-        return {
-            address: [(key, task.name) for key, task in worker.held.items()]
-            for address, worker in self._cluster.addresses.items()
-        }
-
-    def datasets(self) -> list[str]:
-        return list(self._intake.datasets)
-
-    def dataset(self, name: str) -> tuple[list[int], bytes]:
-        if name not in self._intake.datasets:
-            raise OrderFailed(f"no dataset is named {name!r}")
-        publish = self._intake.datasets[name][1]
-        return publish.keys, publish.description
-
-    def replicate(
-        self, keys: list[int], n: int | None = None, workers: list[str] | None = None
-    ) -> Order:
-        if workers:
-            self._named(workers)
-        return (yield from self._orders.replicate(self._tasks(keys), n, workers))
-
-    def rebalance(self, keys: list[int] | None = None, workers: list[str] | None = None) -> Order:
-        tasks = None if keys is None else self._tasks(keys)
-        while any(task.refs and task.state < DONE for task in tasks or ()):
-            yield
-        return (yield from self._orders.rebalance(tasks, workers))
-
-    def retire(self, workers: list[str], missing_ok: bool = False) -> Order:
-        """A client sends this again after a reconnection, when some may have gone already."""
-        leaving = self._cluster.find_workers(workers) if missing_ok else self._named(workers)
-        described = [self._describe(worker) for worker in leaving]
-        for worker in leaving:
-            self._membership.retire(worker, "a user asked")
+    def ask(self, asker: Asker, ask: Ask) -> None:
         try:
-            yield from self._orders.await_drained(leaving)
+            question = q.parse(ask.verb, ask.arguments)
+        except ValueError as error:
+            self._cluster.reply(asker.session, Answer(ask.request, error=str(error)))
+            return
+        pending = _Pending(asker.session, ask.request, question, self._order(asker, question))
+        if self._step(pending):
+            self._pending.append(pending)
+
+    def inspect(self, verb: str, arguments: dict[str, Any]) -> Any:
+        """Raises TimeoutError if the answer would take a while."""
+        try:
+            next(self._order(Asker(Session(0, ""), True), q.parse(verb, arguments)))
+        except StopIteration as end:
+            return end.value
+        raise TimeoutError(f"the scheduler can't answer {verb!r} at once")
+
+    def abandon(self, session: Session) -> None:
+        """A client asks again when it reconnects."""
+        self._pending = [each for each in self._pending if each.session is not session]
+
+    def advance(self) -> None:
+        """Between ticks, so that a scatter need not wait for the next."""
+        engine, cluster = self._engine, self._cluster
+        if self._pending:
+            gap = PURSUIT_SECONDS_A_WORKER * len(cluster.workers)
+            if engine.copies_settled or cluster.now - self._pursued > gap:
+                self.pursue()
+                engine.arbiter.advance()
+        engine.copies_settled = False
+
+    def pursue(self) -> None:
+        self._pursued = self._cluster.now
+        self._pending = [each for each in self._pending if self._step(each)]
+
+    def release(self, session: Session, message: ToClient) -> None:
+        for part in in_parts(message) if isinstance(message, Answer) else [message]:
+            self._cluster.reply(session, part)
+
+    def _step(self, pending: _Pending) -> bool:
+        """True while there is more to do."""
+        try:
+            next(pending.order)
+            return True
+        except StopIteration as end:
+            answer = Answer(pending.request, end.value)
+        except OrderFailed as error:
+            answer = Answer(pending.request, error=str(error))
+        except Exception as error:  # or the client would ask again after every restart
+            answer = Answer(pending.request, error=f"{INTERNAL_ERROR}: {error!r}")
+            self._cluster.note("error", None, None, f"{pending.question!r:.200}: {answer.error}")
+        unsure = self.replicated or self._history.written < self._names.last_write
+        if isinstance(pending.question, _JOURNALLED + _ABOUT_NAMES * unsure):
+            self._history.reply_when_durable(pending.session, answer)
+        else:
+            self.release(pending.session, answer)
+        return False
+
+    def _order(self, asker: Asker, question: q.Question) -> Order:
+        cluster = self._cluster
+        if isinstance(question, _FOR_OPERATORS) and not asker.operator:
+            what = "retire workers" if isinstance(question, q.Retire) else "change users"
+            raise OrderFailed(f"only an operator, with the cluster's own token, can {what}")
+        while cluster.recovering and not isinstance(question, q.Status):
+            yield
+        while isinstance(question, q.Dataset) and not cluster.workers:
+            if cluster.now - cluster.started > WITNESS_SECONDS:
+                break
+            yield
+        answer = self._answer(asker, question)
+        return (yield from answer) if isinstance(answer, Generator) else answer
+
+    def _answer(self, asker: Asker, question: q.Question) -> object:
+        """The answer, or a generator that is resumed until it returns one."""
+        cluster, reports = self._cluster, self._reports
+        match question:
+            case q.Status():
+                return reports.status()
+            case q.Workers(names):
+                found = cluster.workers.values() if names is None else self._named(names)
+                return [reports.describe(worker) for worker in found]
+            case q.WhoHas(keys):
+                holders = (each and each.holders for each in map(cluster.result, keys))
+                return [[worker.address for worker in each or ()] for each in holders]
+            case q.HasWhat():
+                return reports.has_what()
+            case q.Explain(name):
+                return reports.explain(name)
+            case q.Report(job):
+                return reports.report(job)
+            case q.Datasets():
+                return list(self._durable.datasets)
+            case q.Dataset():
+                return self._dataset(question)
+            case q.Replicate():
+                return self._replicate(asker, question)
+            case q.Rebalance():
+                return self._rebalance(question)
+            case q.Retire():
+                return self._retire(question)
+            case q.CancelJob(job):
+                return self._cancel_job(asker, job)
+            case q.Users():
+                return reports.users()
+            case q.SetUser():
+                return self._set_user(question)
+        raise NotImplementedError(question)
+
+    def _dataset(self, question: q.Dataset) -> tuple[list[int], bytes]:
+        name = question.name
+        if name not in self._durable.datasets:
+            raise OrderFailed(f"no dataset is named {name!r}")
+        _, dataset = self._durable.datasets[name]
+        if dataset.outdated and not question.allow_older:
+            raise OrderFailed(
+                f"the dataset {name!r} has been changed since, for {OLD_FOLDER}: publish it "
+                "again with override=True, or pass allow_older=True to get the older value"
+            )
+        return dataset.keys, dataset.description
+
+    def _replicate(self, asker: Asker, question: q.Replicate) -> Order:
+        if question.workers:
+            self._named(question.workers)
+        user = None if asker.operator else asker.session.principal
+        results = self._results(question.keys)
+        return self._engine.orders.replicate(results, question.n, question.workers, user)
+
+    def _rebalance(self, question: q.Rebalance) -> Order:
+        results = None if question.keys is None else self._results(question.keys)
+        while any(each.refs and each.task.state < DONE for each in results or ()):
+            yield
+        return (yield from self._engine.orders.rebalance(results, question.workers))
+
+    def _retire(self, question: q.Retire) -> Order:
+        find = self._cluster.find_workers if question.missing_ok else self._named
+        leaving, membership = find(question.workers), self._engine.membership
+        described = [self._reports.describe(worker) for worker in leaving]
+        for worker in leaving:
+            membership.retire(worker, "an operator asked")
+        try:
+            yield from self._engine.orders.await_drained(leaving)
         except OrderFailed:
             for worker in leaving:
-                self._membership.reinstate(worker)
+                membership.reinstate(worker)
             raise
         return described
 
-    def cancel_job(self, job: str) -> Order:
-        found = self._job(job)
-        failure = Failure(Cause.CANCELLED, f"job {found.id} was cancelled by an operator")
+    def _cancel_job(self, asker: Asker, name: str) -> Order:
+        job, user = self._reports.job(name), asker.session.user
+        if not asker.operator and job.session.user != user:
+            raise OrderFailed(f"job {job.id} is {job.session.user}'s, and you are {user}")
+        who = "an operator" if asker.operator else user
+        failure = Failure(Cause.CANCELLED, f"job {job.id} was cancelled by {who}")
 
         def cancel(tasks: list[Task]) -> None:
             for task in tasks:
-                if task.holds and task.group.job is found and task.state < DONE:
-                    self._lifecycle.cancel(task, failure)
+                unfinished = task.group.job is job and task.state < DONE
+                if unfinished and any(result.holds for result in task.results):
+                    self._engine.lifecycle.cancel(task, failure)
 
-        return self._scan(cancel)
+        return self._reports.scan(cancel)
 
-    def report(self, job: str) -> views.Report:
-        found = self._job(job)
-        groups = [group.report for group in found.groups.values()]
-        return views.Report(self._job_view(found), found.peak, groups)
-
-    def status(self) -> views.Status:
-        cluster = self._cluster
-        jobs = sorted(cluster.jobs.values(), key=lambda job: (not is_running(job), -job.ended))
-        largest = dict(cluster.largest)
-        for worker in islice(cluster.workers.values(), 32):
-            largest.update(islice(worker.held.items(), SHOWN))
-        hot = [task for task in islice(reversed(cluster.hot.values()), 500) if task.holders]
-        latest = list(islice(reversed(cluster.decisions), SHOWN_DECISIONS))[::-1]
-        return views.Status(
-            cluster.now,
-            cluster.started,
-            cluster.recovering,
-            sum(session.connected for session in cluster.sessions.values()),
-            len(cluster.tasks),
-            [type(policy).__name__ for policy in self._manager.policies],
-            cluster.totals,
-            [self._worker_view(worker) for worker in cluster.workers.values()],
-            [self._job_view(job) for job in jobs[:SHOWN_JOBS]],
-            [self._result_view(t) for t in nlargest(SHOWN, largest.values(), lambda t: t.size)],
-            [self._result_view(t) for t in nlargest(SHOWN, hot, lambda t: t.waiter_count)],
-            [views.Decision(*decision) for decision in latest],
-            cluster.longest_cycle,
-            cluster.longest_stall,
+    def _set_user(self, question: q.SetUser) -> bool:
+        """Returns whether the user had a token."""
+        user = self._cluster.users.named(question.name)
+        had_token = bool(user.ticket)
+        stored = StoredUser(
+            user.name,
+            user.ticket if question.ticket is None else question.ticket,
+            question.weight or user.weight,
+            user.state_quota if question.state_quota is None else question.state_quota,
         )
+        self._names.set_user(user, stored)
+        return had_token
 
-    def explain(self, name: str) -> Order:
-        """Takes a key as people type it: `('x', 0)`, `("x",0)` and `x,0` are the same."""
-        wanted = name.strip().translate(_PUNCTUATION)
-        stem = wanted.partition(",")[0]
-
-        def matches(text: str) -> bool:
-            return text == name or (stem in text and text.translate(_PUNCTUATION) == wanted)
-
-        found: list[Task] = []
-        yield from self._scan(lambda tasks: found.extend(t for t in tasks if matches(t.name)))
-        decisions = [views.Decision(*each) for each in self._cluster.decisions if matches(each[2])]
-        if decisions and wanted and not found:
-            return [
-                views.Explanation(decisions[0].name, "", "", "forgotten", 0, [], 0, [], decisions)
-            ]
-        return [self._explanation(task, decisions) for task in found[-SHOWN:]]
-
-    def _scan(self, visit: Callable[[list[Task]], None]) -> Generator[None, None, None]:
-        """Shows every task to `visit`, as a chore."""
-        chore = map(visit, self._cluster.tasks.pages())
-        self._lifecycle.chores.start(chore)
-        while chore in self._lifecycle.chores.pending:
-            yield
-
-    def _explanation(self, task: Task, decisions: list[views.Decision]) -> views.Explanation:
-        waiters = (each.name for each in task.dependents or () if WAITING <= each.state <= RUNNING)
-        return views.Explanation(
-            task.name,
-            task.group.session.user,
-            task.group.job.id,
-            STATE_NAMES[task.state],
-            task.size,
-            [views.Holder(w.name, task.key in w.on_disk) for w in task.holders or ()],
-            task.waiter_count,
-            list(islice(waiters, min(SHOWN, task.waiter_count))),
-            decisions,
-        )
-
-    def _tasks(self, keys: list[int]) -> list[Task]:
-        return [task for key in keys if (task := self._cluster.tasks.get(key))]
+    def _results(self, keys: list[int]) -> list[Result]:
+        return list(filter(None, map(self._cluster.result, keys)))
 
     def _named(self, names: list[str]) -> list[Worker]:
         for name in names:
             if not self._cluster.find_workers([name]):
                 raise OrderFailed(f"no worker is named {name!r}")
         return self._cluster.find_workers(names)
-
-    def _job(self, name: str) -> Job:
-        if (job := self._cluster.jobs.get(name.strip())) is None:
-            raise OrderFailed(f"no job is named {name!r}")
-        return job
-
-    def _describe(self, worker: Worker) -> dict[str, Any]:
-        return {**asdict(worker.health), **asdict(self._worker_view(worker))} | {
-            "versions": worker.versions
-        }
-
-    @staticmethod
-    def _worker_view(worker: Worker) -> views.WorkerView:
-        health = worker.health
-        paused = health.paused or (SHUN_REASON if worker.shunned else "")
-        return views.WorkerView(
-            worker.name,
-            worker.address,
-            worker.host,
-            "retiring" if worker.retiring else "paused" if paused else "running",
-            paused,
-            worker.slots,
-            len(worker.assigned),
-            len(worker.held),
-            worker.memory_limit,
-            health.overhead,
-            health.task_memory,
-            health.in_memory,
-            health.on_disk,
-            health.peak,
-            health.spilled,
-            health.read_back,
-            health.paused_seconds,
-            health.unclaimed,
-        )
-
-    def _job_view(self, job: Job) -> views.JobView:
-        running = is_running(job)
-        total = max(job.declared, job.received)
-        abandoned = job.number and job.finished < job.received
-        state = "running" if running else job.outcome or ("cancelled" if abandoned else "finished")
-        seconds = (self._cluster.now if running else job.ended) - job.started
-        finished = total if state == "finished" and job.number else min(job.finished, total)
-        user = job.session.user
-        return views.JobView(
-            job.id, job.name, user, state, job.started, seconds, total, finished, job.held
-        )
-
-    @staticmethod
-    def _result_view(task: Task) -> views.ResultView:
-        user, copies = task.group.session.user, len(task.holders or ())
-        return views.ResultView(task.name, user, task.size, copies, task.waiter_count)

@@ -1,7 +1,60 @@
-"""How much of the state folder's disk a user may take."""
+"""How much of the state folder's disk a user may take.
+
+By default, a few times what it would leave free. So a user who is alone gets most of the disk,
+and yet there is always room for the next one, however many there are.
+"""
 
 from __future__ import annotations
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import KIB, MIB
+from slackwater.core.state.history import History
+from slackwater.core.state.users import User
 
 RESERVED_BYTES = 8 * MIB  # for the journal's log, and for what it records of accepted work
+TIMES_FREE = 4  # one user stops at 80% of the disk, and the next at 80% of the rest
+LEAST_QUOTA = 256 * KIB  # so that small jobs go on while something else fills the disk
+
+
+class Quota:
+    """Knows what each stored thing costs its user, and the disk's latest state."""
+
+    def __init__(self, history: History) -> None:
+        self.free = 1 << 62
+        self.error = ""  # why the journal can't be written, while it can't
+        self._history = history
+        self._charges: dict[tuple[int, int], tuple[User, int]] = {}
+
+    def charge(self, shelf: int, name: int, user: User, size: int) -> None:
+        self.refund(shelf, name)
+        self._charges[shelf, name] = user, size
+        user.stored += size
+
+    def refund(self, shelf: int, name: int) -> None:
+        if charge := self._charges.pop((shelf, name), None):
+            charge[0].stored -= charge[1]
+
+    def is_short(self, user: User) -> bool:
+        """Whether the disk is about to limit this user."""
+        return user.stored > TIMES_FREE * (self.free - 2 * RESERVED_BYTES)
+
+    def objection(self, user: User, size: int, uploaded: int = 0) -> str:
+        """Why a user can't store `size` bytes beside those just `uploaded`, or "" if it can."""
+        if self.error:
+            return f"the scheduler {self.error}"
+        # A row is written twice, first to the journal's log.
+        left = self.free - RESERVED_BYTES - 2 * (self._history.unwritten_bytes + size)
+        allowed = max(TIMES_FREE * left, LEAST_QUOTA)
+        if user.state_quota:
+            allowed = user.state_quota if left > 0 else min(user.state_quota, LEAST_QUOTA)
+        if user.stored + size + uploaded <= allowed:
+            return ""
+        limit = (
+            f"its quota is {allowed / MIB:,.1f} MiB"
+            if allowed == user.state_quota
+            else f"the {self.free / MIB:,.1f} MiB that are free on that disk are kept for others"
+        )
+        return (
+            f"{user.name} has {user.stored / MIB:,.1f} MiB of tasks and arguments in the "
+            f"scheduler's state folder and needs {(size + uploaded) / MIB:,.1f} MiB more, but "
+            f"{limit}: release futures, or unpublish datasets"
+        )

@@ -1,92 +1,124 @@
-"""What the scheduler writes down so that it can restart: format version 1.
-
-A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and name. Each
-`take` is written whole or not at all, and in order. Where results are is never written.
-"""
+"""Rows on their way to the state folder, and whatever must wait until they are there."""
 
 from __future__ import annotations
 
 from collections import deque
-from enum import IntEnum
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 
 import msgspec
 
 from slackwater.core.state.facts import Fact as Fact
-from slackwater.core.state.records import Batch, Session, Task
+from slackwater.core.state.records import Batch, Result, Session
+from slackwater.core.state.stored import Row as Row
+from slackwater.core.state.stored import Shelf as Shelf
 from slackwater.protocol.base import Failure
-from slackwater.protocol.clients import Ack, Submit, ToClient
+from slackwater.protocol.clients import Ack, ToClient
 from slackwater.protocol.workers import Made
 
-Row = tuple[int, int, bytes | None]
 encode = msgspec.msgpack.Encoder().encode
 
 
-class Shelf(IntEnum):
-    SESSION = 1  # name: its number; (user, seq)
-    BATCH = 2  # name: its first key; the Submit
-    FACTS = 3  # name: as its batch; a list of (Fact, key, value)
-    DATASET = 4  # name: a number of its own; the Publish
-    FILE = 5  # name: a number of its own; the UploadFile
-    WORKERS = 6  # the names to wait for after a restart
+@dataclass(slots=True)
+class _Waiting:
+    """What follows from one write."""
+
+    size: int = 0
+    callbacks: list[Callable[[], object]] = field(default_factory=list)
+    replies: list[tuple[Session, ToClient]] = field(default_factory=list)
 
 
 class History:
+    """Gathers changes into numbered writes. Each is stored whole or not at all, and in order."""
+
     def __init__(self) -> None:
-        self.awaited = False  # a client is waiting for these rows to be on disk
+        self.awaited = False  # a client's change is to be acknowledged
+        self.urgent = False  # and it can't go on until then
+        self.taken = self.written = 0  # the numbers of the latest write, and the latest on disk
+        self.unwritten_bytes = 0
         self.recent: deque[Made] = deque(maxlen=1 << 15)  # the driver notes these before any mail
         self.dead_literals: list[int] = []
-        self._rows: list[Row] = []
-        self._submits: dict[int, bytes] = {}
+        self.dead_batches: list[Batch] = []
+        self._batches: dict[int, bytes] = {}
         self._changed: list[Batch] = []
+        self._values: dict[tuple[int, int], object] = {}
         self._sessions: dict[Session, None] = {}
-        self._withheld: list[tuple[Session, ToClient]] = []
+        self._next = _Waiting()
+        self._in_flight: deque[_Waiting] = deque()
 
     @property
-    def urgent(self) -> bool:
-        """A result is being withheld until these rows are on disk."""
-        return bool(self._withheld)
+    def pending(self) -> bool:
+        rows = self._batches or self._changed or self._values or self.dead_batches
+        return bool(rows or self.dead_literals or self._next.callbacks or self.awaited)
 
-    def submitted(self, batch: Batch, submit: Submit) -> None:
-        self._submits[batch.key] = encode(submit)
+    def submitted(self, key: int, blob: bytes) -> None:
+        self._batches[key] = blob
+        self.reserve(len(blob))
 
-    def fact(self, task: Task, fact: int, value: int | Failure) -> None:
-        facts = task.batch.facts
-        if not facts:
-            self._changed.append(task.batch)
-        facts.append((fact, task.key, value))
+    def reserve(self, size: int) -> None:
+        """Counts bytes that the disk is about to lose."""
+        self._next.size += size
+        self.unwritten_bytes += size
+
+    def fact(self, result: Result, fact: int, value: int | Failure) -> None:
+        batch = result.task.batch
+        if not batch.facts:
+            self._changed.append(batch)
+        batch.facts.append((fact, result.key, value))
 
     def emptied(self, batch: Batch) -> None:
-        if self._submits.pop(batch.key, None) is None:
-            self._rows += [(Shelf.BATCH, batch.key, None), (Shelf.FACTS, batch.key, None)]
+        self.dead_batches.append(batch)
 
-    def advanced(self, session: Session) -> None:
+    def replace(self, shelf: int, name: int, value: object) -> None:
+        """None deletes."""
+        self._values[shelf, name] = value
+
+    def acknowledge(self, session: Session) -> None:
         self._sessions[session] = None
         self.awaited = True
 
     def reply_when_durable(self, session: Session, message: ToClient) -> None:
-        self._withheld.append((session, message))
-        self.advanced(session)
+        self._next.replies.append((session, message))
+        self.awaited = self.urgent = True
 
-    def left(self, session: Session) -> None:
-        self._sessions.pop(session, None)
-        self.replace(Shelf.SESSION, session.number, None)
+    def after_disk(self, callback: Callable[[], object]) -> None:
+        self._next.callbacks.append(callback)
 
-    def replace(self, shelf: Shelf, name: int, value: object) -> None:
-        self._rows.append((shelf, name, None))
-        if value is not None:
-            self._rows.append((shelf, name, encode(value)))
+    def withheld(self) -> Iterator[tuple[Session, ToClient]]:
+        for waiting in (*self._in_flight, self._next):
+            yield from waiting.replies
 
-    def take(self) -> tuple[list[Row], list[tuple[Session, ToClient]]]:
-        """The rows to write, and the replies to send once they are on disk."""
-        acks, self._withheld = self._withheld, []
-        for session in self._sessions:
-            acks.append((session, Ack(session.seq)))
-            self.replace(Shelf.SESSION, session.number, (session.user, session.seq))
-        rows, self._rows = self._rows, []
-        rows += [(Shelf.BATCH, key, blob) for key, blob in self._submits.items()]
+    def take(self) -> list[Row]:
+        """The rows of write number `taken`, ordered so that none refers to a later one."""
+        dead = {batch.key for batch in self.dead_batches}
+        rows: list[Row] = [
+            (Shelf.BATCH, key, blob) for key, blob in self._batches.items() if key not in dead
+        ]
         for batch in self._changed:
-            if batch.live:
-                rows.append((Shelf.FACTS, batch.key, encode(batch.facts)))
+            rows.append((Shelf.FACTS, batch.key, encode(batch.facts)))
             batch.facts = []
-        self._submits, self._changed, self._sessions, self.awaited = {}, [], {}, False
-        return rows, acks
+        for (shelf, name), value in self._values.items():
+            rows.append((shelf, name, None))
+            if value is not None:
+                rows.append((shelf, name, encode(value)))
+        for batch in self.dead_batches:
+            rows += [(Shelf.BATCH, batch.key, None), (Shelf.FACTS, batch.key, None)]
+        self._next.replies += [(session, Ack(session.seq)) for session in self._sessions]
+        self._in_flight.append(self._next)
+        self.taken += 1
+        self._batches, self._changed, self._values, self._sessions = {}, [], {}, {}
+        self._next, self.dead_batches, self.dead_literals = _Waiting(), [], []
+        self.awaited = self.urgent = False
+        return rows
+
+    def confirm(self, number: int) -> list[tuple[Session, ToClient]]:
+        """That write is on disk, and all before it. Returns the replies that may now be sent."""
+        replies = []
+        while self.written < number:
+            self.written += 1
+            waiting = self._in_flight.popleft()
+            self.unwritten_bytes -= waiting.size
+            for callback in waiting.callbacks:
+                callback()
+            replies += waiting.replies
+        return replies

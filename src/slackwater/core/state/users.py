@@ -4,19 +4,27 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 
+import xxhash
+
 
 @dataclass(slots=True, eq=False, repr=False)
 class User:
     """One record for each name, however many clients use it."""
 
     name: str
-    number: int = 0  # stands for the name in messages to workers, until the scheduler restarts
+    number: int = 0  # stands for the name in messages to workers; the same after any restart
     weight: float = 1.0  # its share of a contended resource, relative to other users'
     stored: int = 0  # bytes in the state folder
+    state_quota: int = 0  # most of those, if an operator has set it
+    ticket: int = 0  # names its token, or 0 if it has none
 
 
 class Users(dict[str, User]):
     def named(self, name: str) -> User:
         if name not in self:
-            self[name] = User(name, len(self) + 1)
+            self[name] = User(name, number_of(name))
         return self[name]
+
+
+def number_of(name: str) -> int:
+    return xxhash.xxh3_64_intdigest(name.encode()) >> 1 or 1

@@ -1,0 +1,165 @@
+"""Clients coming and going, and the order in which their messages are taken."""
+
+from __future__ import annotations
+
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+
+from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.intake import Intake, NoRoom
+from slackwater.core.scheduler.questions import Asker, Questions
+from slackwater.core.scheduler.quota import Quota
+from slackwater.core.state.history import History
+from slackwater.core.state.records import Session
+from slackwater.core.state.stored import Shelf, StoredSession
+from slackwater.protocol import clients as link
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.parts import Joiner, Part
+
+# For which a client waits for the state folder to have room, or to work again, before it is told.
+# Long enough for a job's earlier tasks to make room, and for a passing fault to cost only time.
+PATIENCE_SECONDS = 10.0
+
+
+@dataclass(slots=True)
+class _Connection:
+    ticket: int  # of the user's token, or 0 for the cluster's own
+    inbox: deque[link.FromClient] = field(default_factory=deque)
+    parts: Joiner = field(default_factory=Joiner)
+    held_for: float = 0.0  # seconds since one of its changes last found room, if one has not
+
+
+class Clients:
+    """Takes each client's messages in order. One that finds no room holds back those behind it."""
+
+    def __init__(
+        self,
+        engine: Engine,
+        history: History,
+        durable: Durable,
+        intake: Intake,
+        questions: Questions,
+        quota: Quota,
+    ) -> None:
+        self._cluster = engine.cluster
+        self._engine = engine
+        self._history = history
+        self._durable = durable
+        self._intake = intake
+        self._questions = questions
+        self._quota = quota
+        self._connections: dict[Session, _Connection] = {}
+        self._failing_for = 0.0
+
+    def join(self, hello: link.ClientHello, ticket: int = 0) -> Session | None:
+        """None if the number can't be used: its session has ended, or is another user's."""
+        durable, number = self._durable, hello.session
+        user = durable.tickets[ticket].name if ticket else hello.user
+        stored = durable.sessions.get(number) or StoredSession(user, 0)
+        if number in durable.departed or stored.user != user:
+            return None
+        durable.commit(Shelf.SESSION, number, stored)
+        session = self._cluster.sessions[number]
+        if session.connected:
+            self.leave(session)
+        session.connected, session.absent, session.joined = True, 0.0, self._cluster.now
+        session.outbox.clear()
+        self._connections[session] = _Connection(ticket)
+        for refusal in stored.refusals:
+            self._cluster.reply(session, refusal)
+        self._engine.delivery.connected(session)
+        self._history.acknowledge(session)
+        return session
+
+    def leave(self, session: Session) -> None:
+        if (connection := self._connections.pop(session, None)) is None:
+            return
+        session.connected = False
+        self._engine.delivery.disconnected(session)
+        self._questions.abandon(session)
+        if any(isinstance(message, link.Goodbye) for message in connection.inbox):
+            self.end(session)
+
+    def end(self, session: Session) -> None:
+        self.leave(session)
+        if session.number in self._durable.sessions:
+            self._durable.commit(Shelf.SESSION, session.number, None)
+
+    def said(self, session: Session, messages: list[link.FromClient]) -> None:
+        if (connection := self._connections.get(session)) is None:
+            return
+        held_back = bool(connection.inbox)
+        for message in messages:
+            if not isinstance(message, Part):
+                connection.inbox.append(message)
+            elif frame := connection.parts.add(message):
+                connection.inbox.extend(link.FROM_CLIENT.decode(frame))
+        if not held_back:
+            self._read(session, connection)
+        if self._history.awaited and messages and isinstance(messages[-1], link.Ask):
+            self._history.urgent = True  # the client now waits, so there is nothing to gather
+
+    def revoked(self) -> list[Session]:
+        tickets = self._durable.tickets
+        return [
+            s for s, each in self._connections.items() if each.ticket and each.ticket not in tickets
+        ]
+
+    def cycle(self, elapsed: float) -> None:
+        for session, connection in list(self._connections.items()):
+            if connection.inbox:
+                connection.held_for += elapsed
+                self._read(session, connection)
+        self._failing_for = self._failing_for + elapsed if self._quota.error else 0.0
+        if self._failing_for > PATIENCE_SECONDS:
+            self._failing_for = PATIENCE_SECONDS - 1
+            self._report_stall()
+        if not self._cluster.recovering:
+            for session in [each for each in self._cluster.sessions.values() if not each.connected]:
+                session.absent += elapsed
+                if session.absent > self._cluster.settings.client_grace:
+                    self.end(session)
+
+    def _read(self, session: Session, connection: _Connection) -> None:
+        inbox = connection.inbox
+        while inbox and session.connected:
+            message = inbox.popleft()
+            try:
+                self._take(session, connection, message)
+            except NoRoom as lack:
+                assert isinstance(message, link.Change)
+                if connection.held_for < PATIENCE_SECONDS:
+                    inbox.appendleft(message)
+                    return
+                self._intake.refuse(session, message, Failure(Cause.NO_ROOM, str(lack)))
+            else:
+                if isinstance(message, link.Submit | link.Publish | link.UploadFile):
+                    connection.held_for = 0.0
+
+    def _take(self, session: Session, connection: _Connection, message: link.FromClient) -> None:
+        match message:
+            case link.Change():
+                self._intake.take(session, message, operator=not connection.ticket)
+            case link.Collect():
+                self._engine.delivery.collect(session, message)
+            case link.Delivered():
+                for key, checksum in message.results:
+                    if result := self._cluster.result(key):
+                        self._engine.lifecycle.seen_as(result, checksum)
+            case link.Ask():
+                self._questions.ask(Asker(session, operator=not connection.ticket), message)
+            case link.Confirmed():
+                self._intake.confirmed(session, message.seq)
+            case link.Goodbye():
+                self.end(session)
+
+    def _report_stall(self) -> None:
+        requests = defaultdict[Session, set[int]](set)
+        for session, message in self._history.withheld():
+            waiting = requests[session]
+            if isinstance(message, link.Collected | link.Answer):
+                waiting.add(message.request)
+        reason = f"the scheduler {self._quota.error}"
+        for session, waiting in requests.items():
+            self._cluster.reply(session, link.Stalled(reason, sorted(waiting)))

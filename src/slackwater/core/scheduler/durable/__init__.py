@@ -1,0 +1,197 @@
+"""The state that outlives a scheduler: sessions, tasks, holds, datasets, files and users."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from functools import partial
+from itertools import chain, pairwise
+
+from slackwater.config.limits import EMBEDDED_LITERAL_BYTES
+from slackwater.core.scheduler.durable.files import Files
+from slackwater.core.scheduler.durable.holds import Holds
+from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.quota import Quota
+from slackwater.core.state.history import History
+from slackwater.core.state.records import Batch, Result, Session
+from slackwater.core.state.stored import (
+    Record,
+    Row,
+    Shelf,
+    StoredDataset,
+    StoredFile,
+    StoredFolder,
+    StoredSession,
+    StoredUser,
+    decode,
+)
+from slackwater.core.state.users import User
+from slackwater.protocol.base import session_of
+from slackwater.protocol.clients import Submit
+
+REMEMBERED_SESSIONS = 10_000  # that have ended
+_LITERAL = 0  # in a shelf's place, for what an uploaded literal costs its user
+
+
+class Durable:
+    """Changes only through `apply`, which a live change, a restart and a standby all call.
+
+    A live change is a `commit`, which also journals it. Rows that are read back are `replay`ed.
+    """
+
+    def __init__(self, engine: Engine, history: History, quota: Quota) -> None:
+        self.sessions: dict[int, StoredSession] = {}
+        self.departed: dict[int, None] = {}  # sessions that have ended, oldest first
+        self.batches: dict[int, Batch] = {}
+        self.datasets: dict[str, tuple[int, StoredDataset]] = {}  # with their rows' names
+        self.tickets: dict[int, User] = {}
+        self.roster: list[str] = []  # as last read back
+        self.folder = StoredFolder()
+        self.holds = Holds(engine, history)
+        self.files = Files(engine.cluster)
+        self._engine = engine
+        self._cluster = engine.cluster
+        self._history = history
+        self._quota = quota
+        self._published: dict[int, tuple[str, list[Result]]] = {}  # by the row's name
+
+    def commit(self, shelf: Shelf, name: int, value: object) -> None:
+        self._history.replace(shelf, name, value)
+        self.apply(Record(shelf, name, value))
+
+    def commit_batch(self, submit: Submit, blob: bytes) -> Batch:
+        key = submit.tasks[0].key
+        self._history.submitted(key, blob)
+        self.apply(Record(Shelf.BATCH, key, submit, len(blob)))
+        return self.batches[key]
+
+    def replay(self, rows: Iterable[Row]) -> None:
+        """Takes a whole journal, or any run of whole writes that follows what it has taken."""
+        datasets = []
+        for row, following in pairwise(chain(rows, [(0, 0, None)])):
+            if row[2] is None and following[:2] == row[:2] and following[2] is not None:
+                continue  # the first half of a replacement
+            if row[0] == Shelf.DATASET and row[2] is not None and row[1] < 1 << 32:
+                datasets.append(row)  # format 1 may have one ahead of its tasks
+            else:
+                self.apply(decode(*row))
+        for row in datasets:
+            self.apply(decode(*row))
+
+    def apply(self, record: Record) -> None:
+        shelf, name, value, size = record
+        match shelf:
+            case Shelf.SESSION if value is None:
+                self._end_session(name)
+            case Shelf.SESSION:
+                self.sessions[name] = value
+                self._name_session(name, value.user).seq = value.seq
+            case Shelf.BATCH if value is None:
+                self._drop_batch(name)
+            case Shelf.BATCH:
+                self._add_batch(name, value, size)
+            case Shelf.FACTS:
+                for fact, key, argument in value or ():
+                    if result := self._cluster.result(key):
+                        self.holds.apply(result, fact, argument)
+            case Shelf.DATASET:
+                self._set_dataset(name, value)
+            case Shelf.FILE:
+                self._set_file(name, value)
+            case Shelf.USER:
+                self._set_user(value)
+            case Shelf.WORKERS:
+                self.roster = value
+            case Shelf.FOLDER:
+                self.folder = value
+
+    def end_replay(self) -> None:
+        """Ends the sessions that only tasks and facts mention: they had left."""
+        for number in sorted(self._cluster.sessions.keys() - self.sessions.keys()):
+            self.apply(Record(Shelf.SESSION, number, None))
+
+    def settle(self) -> list[int]:
+        """Stops counting what has been forgotten since the last write. Returns its literals."""
+        for batch in self._history.dead_batches:
+            self.batches.pop(batch.key, None)
+            self.files.batch_gone(batch.key)
+            self._quota.refund(Shelf.BATCH, batch.key)
+        for key in self._history.dead_literals:
+            self._quota.refund(_LITERAL, key)
+        return self._history.dead_literals
+
+    def _name_session(self, number: int, user: str) -> Session:
+        session = self.holds.session(number)
+        if user or not session.user:
+            session.user, session.principal = user, self._cluster.users.named(user)
+        return session
+
+    def _end_session(self, number: int) -> None:
+        self.sessions.pop(number, None)
+        self.departed[number] = None
+        if len(self.departed) > REMEMBERED_SESSIONS:
+            del self.departed[next(iter(self.departed))]
+        if session := self._cluster.sessions.pop(number, None):
+            releasing = self.holds.let_go_of_all(session)
+            if self._cluster.recovering:
+                list(releasing)  # at once, or its tasks would be run again
+            else:
+                self._engine.lifecycle.chores.start(releasing)
+
+    def _add_batch(self, key: int, submit: Submit, size: int) -> None:
+        session = self._name_session(session_of(key), submit.user)
+        batch = self.batches[key] = Batch(key, files=submit.files)
+        self._engine.batches.add(session, submit, batch, partial(self.holds.hold, session))
+        self.files.batch_added(key, submit, session.jobs[submit.job])
+        self._quota.charge(Shelf.BATCH, key, session.principal, size)
+        for literal, length in uploaded_literals(submit):
+            self._quota.charge(_LITERAL, literal, session.principal, length)
+
+    def _drop_batch(self, key: int) -> None:
+        if (batch := self.batches.get(key)) and batch.live:
+            self._engine.batches.drop(batch)
+
+    def _set_dataset(self, row: int, dataset: StoredDataset | None) -> None:
+        lifecycle = self._engine.lifecycle
+        name, former = self._published.pop(row, (None, []))
+        if name is not None and self.datasets[name][0] == row:
+            del self.datasets[name]
+        self._quota.refund(Shelf.DATASET, row)
+        if dataset is not None:
+            results = list(filter(None, map(self._cluster.result, dataset.keys)))
+            self._published[row] = dataset.name, results
+            self.datasets[dataset.name] = row, dataset
+            for result in results:
+                lifecycle.hold(result)
+                lifecycle.activate(result.task)
+            user = self._cluster.users.named(dataset.user)
+            self._quota.charge(Shelf.DATASET, row, user, len(dataset.description))
+        for result in former:
+            lifecycle.let_go(result)
+
+    def _set_file(self, version: int, file: StoredFile | None) -> None:
+        self.files.apply(version, file)
+        if file is None:
+            self._quota.refund(Shelf.FILE, version)
+        else:
+            user = self._cluster.users.named(file.user)
+            self._quota.charge(Shelf.FILE, version, user, len(file.content))
+
+    def _set_user(self, stored: StoredUser) -> None:
+        user = self._cluster.users.named(stored.name)
+        self.tickets.pop(user.ticket, None)
+        user.ticket, user.weight, user.state_quota = (
+            stored.ticket,
+            stored.weight,
+            stored.state_quota,
+        )
+        if user.ticket:
+            self.tickets[user.ticket] = user
+
+
+def uploaded_literals(submit: Submit) -> list[tuple[int, int]]:
+    """The keys and sizes of those that have files of their own."""
+    return [
+        (spec.key, spec.literal.size)
+        for spec in submit.tasks
+        if spec.literal is not None and spec.literal.size > EMBEDDED_LITERAL_BYTES
+    ]

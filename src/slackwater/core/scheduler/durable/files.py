@@ -1,0 +1,89 @@
+"""The versions of uploaded files, each kept for as long as a task could import it."""
+
+from __future__ import annotations
+
+from collections import Counter
+
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Job
+from slackwater.core.state.stored import StoredFile
+from slackwater.protocol.clients import Submit
+from slackwater.protocol.tasks import File, ForgetFile
+
+# The newest version that some tasks may see, and their session and user.
+_View = tuple[int, int, str]
+
+
+class Files:
+    """Of each name, a task sees the newest version that was there when it was submitted: its own
+    session's if there is one, or else its user's, or else anyone's."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.versions: dict[int, StoredFile] = {}
+        self.newest = 0
+        self._cluster = cluster
+        self._batches: dict[int, _View] = {}
+        self._views: Counter[_View] = Counter()
+        self._arriving: dict[Job, _View] = {}  # jobs with further batches to come
+
+    def apply(self, version: int, file: StoredFile | None) -> None:
+        message: File | ForgetFile
+        if file is None:
+            self.versions.pop(version, None)
+            message = ForgetFile(version)
+        else:
+            self.versions[version] = file
+            self.newest = max(self.newest, version)
+            message = self.message(version)
+        for worker in self._cluster.workers.values():
+            self._cluster.tell(worker, message)
+
+    def message(self, version: int) -> File:
+        file = self.versions[version]
+        return File(file.name, file.content, version, file.session)
+
+    def version_for(self, job: Job | None) -> int:
+        """All the batches of one graph see the same files."""
+        return self._arriving[job][0] if job in self._arriving else self.newest
+
+    def batch_added(self, key: int, submit: Submit, job: Job) -> None:
+        view = self._batches[key] = submit.files, job.session.number, submit.user
+        self._views[view] += 1
+        if job.number and job.received < job.declared:
+            self._arriving[job] = view
+        else:
+            self._arriving.pop(job, None)
+
+    def batch_gone(self, key: int) -> None:
+        if (view := self._batches.pop(key, None)) is not None:
+            self._views[view] -= 1
+            if not self._views[view]:
+                del self._views[view]
+
+    def unused(self) -> list[int]:
+        sessions = self._cluster.sessions
+        for job in [job for job in self._arriving if job.session.number not in sessions]:
+            del self._arriving[job]
+        by_name: dict[str, list[int]] = {}
+        for version in sorted(self.versions, reverse=True):
+            by_name.setdefault(self.versions[version].name, []).append(version)
+        return [
+            version
+            for versions in by_name.values()
+            if len(versions) > 1
+            for version in sorted(set(versions) - self._visible(versions))
+        ]
+
+    def _visible(self, newest_first: list[int]) -> set[int]:
+        files = [(version, self.versions[version]) for version in newest_first]
+        views = {*self._views, *self._arriving.values()}
+        for _, file in files:  # what each uploader would see next
+            present = file.session in self._cluster.sessions
+            views.add((self.newest, file.session if present else -1, file.user))
+        visible = {newest_first[0]}
+        for newest, session, user in views:
+            ranks = [(f.session == session, f.user == user, at) for at, f in files if at <= newest]
+            visible.add(max(ranks)[2] if ranks else newest_first[0])
+            # A worker that can't tell users apart falls back on anyone's.
+            visible.update(at for own, _, at in ranks[:1] if not max(ranks)[0])
+        return visible

@@ -1,0 +1,76 @@
+"""What keeps results alive: sessions' holds, and tasks that were fired and forgotten."""
+
+from __future__ import annotations
+
+from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.engine import Engine
+from slackwater.core.state import facts
+from slackwater.core.state.facts import Fact
+from slackwater.core.state.history import History
+from slackwater.core.state.records import Result, Session, Task
+from slackwater.protocol.base import Failure
+
+
+class Holds:
+    """Applies facts. It is the only writer of a session's `held` and `wanted`."""
+
+    def __init__(self, engine: Engine, history: History) -> None:
+        self._cluster = engine.cluster
+        self._lifecycle = engine.lifecycle
+        self._delivery = engine.delivery
+        self._history = history
+        self.detached: dict[int, Result] = {}
+
+    def commit(self, result: Result, fact: int, value: int) -> None:
+        self._history.fact(result, fact, value)
+        self.apply(result, fact, value)
+
+    def apply(self, result: Result, fact: int, value: int | Failure) -> None:
+        if isinstance(value, Failure) or not Fact.HELD <= fact <= Fact.DETACHED:
+            facts.apply(self._cluster, result, fact, value)
+        elif fact == Fact.RELEASED:
+            if session := self._cluster.sessions.get(value):
+                self._let_go(session, result)
+        elif fact != Fact.DETACHED:
+            self.hold(self.session(value), result, fact == Fact.WANTED)
+            self._lifecycle.activate(result.task)
+        elif value and result.key not in self.detached:
+            self.detached[result.key] = result
+            self._lifecycle.hold(result)
+            result.task.watchers = [*(result.task.watchers or ()), self]
+            self._lifecycle.activate(result.task)
+        elif not value and result.key in self.detached:
+            del self.detached[result.key]
+            self._lifecycle.let_go(result)
+
+    def session(self, number: int) -> Session:
+        """A session's own row is rewritten with each change, so others may mention it first."""
+        sessions = self._cluster.sessions
+        return sessions.get(number) or sessions.setdefault(number, Session(number, ""))
+
+    def hold(self, session: Session, result: Result, wanted: bool) -> None:
+        if result.key not in session.held:
+            session.held[result.key] = result
+            self._lifecycle.hold(result)
+        if wanted:
+            session.wanted[result.key] = result
+            self._delivery.report_end(session, result)
+
+    def let_go_of_all(self, session: Session) -> Chore:
+        for results in session.held.pages():
+            for result in results:
+                self._let_go(session, result)
+            yield
+
+    def ended(self, task: Task) -> None:
+        """A detached task has run to its end."""
+        for result in task.results:
+            if result.key in self.detached:
+                self.commit(result, Fact.DETACHED, 0)
+
+    def _let_go(self, session: Session, result: Result) -> None:
+        if result.key in session.held:
+            del session.held[result.key]
+            if result.key in session.wanted:
+                del session.wanted[result.key]
+            self._lifecycle.let_go(result)

@@ -1,0 +1,160 @@
+"""What a driver tells the scheduler's machine, and what the machine has it do."""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Generic, TypeVar
+
+from slackwater.core.state.stored import Row
+from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Message
+
+T = TypeVar("T")
+Link = Any  # hashable: whatever the driver uses for one connection
+
+
+class Event(Generic[T]):
+    """`handle` returns a T for it. Only lookups return anything, and they change nothing."""
+
+    __slots__ = ()
+
+
+@dataclass(slots=True)
+class Replay(Event[None]):
+    """A standby has stored these further writes of its leader's."""
+
+    rows: Iterable[Row]
+
+
+@dataclass(slots=True)
+class Lead(Event[None]):
+    """Ends the replay."""
+
+    instance: int = 1  # the time, so that a successor's is greater
+    hints: list[workers.Made] = field(default_factory=list)  # what `Ready.recent` last gave
+    certificate: bytes = b""
+    versions: dict[str, str] = field(default_factory=dict)
+    dashboard_port: int = 0
+    dashboard_key: str = ""
+
+
+@dataclass(slots=True)
+class WorkerSpoke(Event[None]):
+    link: Link
+    messages: list[workers.FromWorker]
+
+
+@dataclass(slots=True)
+class ClientSpoke(Event[None]):
+    link: Link
+    messages: list[clients.FromClient]
+    ticket: int = 0  # of the token that the link proved, or 0 for the cluster's own
+
+
+@dataclass(slots=True)
+class Closed(Event[None]):
+    link: Link
+
+
+@dataclass(slots=True)
+class Tick(Event[None]):
+    """Due about every TICK_SECONDS."""
+
+    unread: Collection[Link] = ()  # whose reports have arrived, and wait for the driver
+    late: float = 0.0  # seconds, for which this tick or one of those has waited
+    last_took: float = 0.0  # seconds that the previous tick took to handle
+
+
+@dataclass(slots=True)
+class Written(Event[None]):
+    """This write, and all before it, would now survive any fault that the cluster claims to."""
+
+    number: int
+
+
+@dataclass(slots=True)
+class DiskState(Event[None]):
+    free: int  # bytes
+    error: str  # why writes are failing, or ""
+
+
+@dataclass(slots=True)
+class Source:
+    """Where the scheduler can read a result: `data`, or else its own file, or else a holder."""
+
+    size: int
+    data: bytes | None
+    literal: bool
+    holders: Sequence[str]  # addresses
+
+
+@dataclass(slots=True)
+class FindSource(Event[Source | None]):
+    key: int
+    checksum: int
+
+
+@dataclass(slots=True)
+class FindOrphans(Event[list[int]]):
+    """Which of these uploads no task refers to, and no client is about to."""
+
+    keys: list[int]
+
+
+@dataclass(slots=True)
+class CountTasks(Event[int]):
+    pass
+
+
+@dataclass(slots=True)
+class IsWorker(Event[bool]):
+    address: str
+
+
+@dataclass(slots=True)
+class CheckTicket(Event[bool]):
+    ticket: int
+
+
+@dataclass(slots=True)
+class Inspect(Event[Any]):
+    """An operator's question that can be answered at once."""
+
+    verb: str
+    arguments: dict[str, Any]
+
+
+@dataclass(slots=True)
+class HolderUnreadable(Event[None]):
+    address: str
+    key: int
+
+
+@dataclass(slots=True)
+class LiteralDamaged(Event[None]):
+    key: int
+
+
+@dataclass(slots=True)
+class Write:
+    """To be stored whole or not at all, after earlier ones, and reported with Written."""
+
+    number: int
+    rows: list[Row]
+
+
+@dataclass(slots=True)
+class Ready:
+    """What the driver must do, in this order."""
+
+    recent: Sequence[workers.Made] = ()  # note these where they outlive the process
+    mail: list[tuple[Link, list[Message]]] = field(default_factory=list)
+    close: list[Link] = field(default_factory=list)  # each after its mail
+    write: Write | None = None
+    dead_literals: Sequence[int] = ()  # their files can go
+    warnings: Sequence[str] = ()  # for the log
+    listening: bool = False  # peers may connect, now that the folder knows of this scheduler
+    replaced: bool = False  # another scheduler has taken over, so stop
+    again_in: float | None = None  # seconds until `ready` is due again, whatever else happens
+    backlog: float = 0.0  # seconds for which some worker has waited to be given work

@@ -1,0 +1,181 @@
+"""Which connection is which worker or session: greetings, mail and hanging up."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+from slackwater.core.scheduler.clients import Clients
+from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.events import ClientSpoke, Closed, Lead, Link, Ready, WorkerSpoke
+from slackwater.core.scheduler.names import Names
+from slackwater.core.state.records import Session, Worker
+from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Message, Rejected
+
+FREES_AT_ONCE = 20_000  # in one message, which a worker holds outside its ledger
+REVOKED = "its token has been revoked; ask an operator for a new one"
+
+
+@dataclass(slots=True)
+class _Newcomer:
+    """A worker that has not been let in yet."""
+
+    inventory: list[workers.Held] = field(default_factory=list)
+    hello: workers.Register | None = None  # set while it waits to see if a namesake is alive
+    later: list[workers.FromWorker] = field(default_factory=list)
+    namesake_heard: float | None = None
+    waited: float = 0.0
+
+
+class Links:
+    """Nothing that arrives on a link counts once that link has been closed from either end."""
+
+    def __init__(self, engine: Engine, durable: Durable, names: Names, clients: Clients) -> None:
+        self.identity = Lead()
+        self.workers: dict[Link, Worker] = {}
+        self.sessions: dict[Link, Session] = {}
+        self._cluster = engine.cluster
+        self._engine = engine
+        self._durable = durable
+        self._names = names
+        self._clients = clients
+        self._link_of: dict[Worker | Session, Link] = {}
+        self._newcomers: dict[Link, _Newcomer] = {}
+        self._greetings: list[tuple[Link, list[Message]]] = []
+        self._closing: dict[Link, None] = {}
+        self._replaced = False
+
+    def worker_spoke(self, event: WorkerSpoke) -> None:
+        link = event.link
+        if (worker := self.workers.get(link)) is not None:
+            self._engine.worker_said(worker, event.messages)
+        elif link not in self._closing:
+            newcomer = self._newcomers.setdefault(link, _Newcomer())
+            for message in event.messages:
+                if isinstance(message, workers.Inventory):
+                    newcomer.inventory += message.held
+                elif isinstance(message, workers.Register):
+                    message.inventory[:0] = newcomer.inventory
+                    newcomer.hello = message
+                else:
+                    newcomer.later.append(message)
+            self._consider(link, newcomer)
+
+    def client_spoke(self, event: ClientSpoke) -> None:
+        link, messages = event.link, event.messages
+        if link not in self.sessions and messages and isinstance(messages[0], clients.ClientHello):
+            self._welcome_client(link, messages[0], event.ticket)
+        if (session := self.sessions.get(link)) is not None:
+            self._clients.said(session, messages)
+
+    def closed(self, event: Closed) -> None:
+        self._newcomers.pop(event.link, None)
+        if worker := self.workers.get(event.link):
+            self._engine.worker_left(worker)  # it may be kept on record for a while
+        elif session := self.sessions.pop(event.link, None):
+            del self._link_of[session]
+            self._clients.leave(session)
+
+    def excuse_silence(self, unread: Iterable[Link]) -> None:
+        for worker in filter(None, map(self.workers.get, unread)):
+            self._engine.membership.hear(worker)
+
+    def cycle(self, elapsed: float) -> None:
+        for link, newcomer in list(self._newcomers.items()):
+            if newcomer.hello is not None:
+                newcomer.waited += elapsed
+                self._consider(link, newcomer)
+        for session in self._clients.revoked():
+            if session in self._link_of:
+                self._reject(self._link_of[session], Rejected(REVOKED))
+            self._clients.end(session)
+
+    def collect_mail(self, ready: Ready) -> None:
+        cluster, link_of = self._cluster, self._link_of
+        mail: list[tuple[Link, list[Any]]] = self._greetings
+        worker_mail, cluster.worker_mail = cluster.worker_mail, {}
+        for worker in worker_mail:
+            messages, worker.outbox = worker.outbox, []
+            if struck := worker.struck:
+                starts = range(0, len(struck), FREES_AT_ONCE)
+                messages[:0] = [workers.Free(struck[at : at + FREES_AT_ONCE]) for at in starts]
+                worker.struck = []
+            if (link := link_of.get(worker)) is None:
+                continue
+            if not worker.alive:
+                self._hang_up(link)
+            elif messages:
+                mail.append((link, messages))
+        client_mail, cluster.client_mail = cluster.client_mail, {}
+        for session in client_mail:
+            replies, session.outbox = session.outbox, []
+            if replies and (link := link_of.get(session)) is not None:
+                mail.append((link, replies))
+        ready.mail, ready.close, ready.replaced = mail, list(self._closing), self._replaced
+        self._greetings, self._closing = [], {}
+
+    def _consider(self, link: Link, newcomer: _Newcomer) -> None:
+        """A namesake may be this worker's own dead predecessor: its next heartbeat tells."""
+        if (hello := newcomer.hello) is None or self._is_fenced(link, hello.superseded):
+            return
+        rival = self._cluster.workers.get(hello.name)
+        if rival is not None and rival.process != hello.process and rival.address != hello.address:
+            if newcomer.namesake_heard is None:
+                newcomer.namesake_heard = rival.heard if newcomer.waited else None
+                return
+            if rival.heard != newcomer.namesake_heard:
+                return self._reject(link, Rejected(f"another worker is named {hello.name!r}"))
+            if newcomer.waited < self._cluster.settings.worker_timeout:
+                return
+        del self._newcomers[link]
+        if hello.stamps is not None:
+            self._names.compare(hello.stamps)
+        identity, strangers = self.identity, self._names.strangers(hello.met)
+        welcome = workers.WorkerWelcome(identity.instance, identity.certificate, strangers)
+        self._greetings.append((link, [welcome]))
+        worker = self.workers[link] = self._engine.worker_joined(hello)
+        self._link_of[worker] = link
+        self._names.introduce(worker)
+        if newcomer.later:
+            self._engine.worker_said(worker, newcomer.later)
+
+    def _welcome_client(self, link: Link, hello: clients.ClientHello, ticket: int) -> None:
+        if self._is_fenced(link, hello.superseded):
+            return
+        if ticket and ticket not in self._durable.tickets:
+            return self._reject(link, Rejected(REVOKED))
+        session, identity = self._clients.join(hello, ticket), self.identity
+        if session is not None:
+            if (former := self._link_of.get(session)) is not None:
+                self._hang_up(former)
+            self.sessions[link], self._link_of[session] = session, link
+        distinct = {str(each.versions): each.versions for each in self._cluster.workers.values()}
+        welcome = clients.ClientWelcome(
+            identity.instance,
+            session.seq if session else -1,
+            [identity.versions, *distinct.values()],
+            identity.dashboard_port,
+            identity.dashboard_key,
+            session.user if session else "",
+        )
+        self._greetings.append((link, [welcome]))
+
+    def _is_fenced(self, link: Link, superseded: list[int]) -> bool:
+        """Once any peer has seen this scheduler's successor, it lets no one in."""
+        self._replaced |= self.identity.instance in superseded
+        if self._replaced:
+            self._reject(link, Rejected("this scheduler has been replaced", final=False))
+        return self._replaced
+
+    def _reject(self, link: Link, rejection: Rejected) -> None:
+        self._greetings.append((link, [rejection]))
+        self._hang_up(link)
+
+    def _hang_up(self, link: Link) -> None:
+        self._closing[link] = None
+        self._newcomers.pop(link, None)
+        if peer := self.workers.pop(link, None) or self.sessions.pop(link, None):
+            del self._link_of[peer]

@@ -1,0 +1,106 @@
+"""What the scheduler writes down so that it can restart: format version 2.
+
+A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and name. Values are
+stored as arrays, so a field may only be added at the end, with a default. That is all that
+format 2 did to format 1. Where results are is never written.
+"""
+
+from __future__ import annotations
+
+from enum import IntEnum
+from typing import Any, NamedTuple
+
+from msgspec import Struct, field
+from msgspec.msgpack import Decoder
+
+from slackwater.protocol.base import Failure
+from slackwater.protocol.clients import Refused, Submit
+from slackwater.protocol.stamps import Stamps
+
+Row = tuple[int, int, bytes | None]
+
+
+class Shelf(IntEnum):
+    """Each holds one row for a name, except FACTS, whose rows add up."""
+
+    SESSION = 1  # name: its number
+    BATCH = 2  # name: its first key
+    FACTS = 3  # name: as its batch; a list of (Fact, key, value)
+    DATASET = 4  # name: a number of its own
+    FILE = 5  # name: its version
+    WORKERS = 6  # the names to wait for after a restart
+    USER = 7  # name: its number
+    FOLDER = 8
+    HEAD = 9  # only with standbys
+
+
+class Record(NamedTuple):
+    """A row, decoded."""
+
+    shelf: int
+    name: int
+    value: Any  # None for a deletion
+    size: int = 0  # of the blob, where it counts towards a quota
+
+
+class StoredSession(Struct, array_like=True):
+    user: str
+    seq: int
+    refusals: list[Refused] = field(default_factory=list)  # that its client has yet to confirm
+
+
+class StoredDataset(Struct, array_like=True, tag="Publish"):
+    unused_seq: int
+    name: str
+    keys: list[int]
+    description: bytes
+    unused_override: bool = True
+    user: str = ""  # unknown in format 1, so such a dataset is anyone's
+    outdated: bool = False  # the name is known to have changed after this folder was copied
+
+
+class StoredFile(Struct, array_like=True, tag="UploadFile"):
+    unused_seq: int
+    name: str
+    content: bytes
+    session: int = 0
+    user: str = ""
+
+
+class StoredUser(Struct, array_like=True):
+    name: str
+    ticket: int
+    weight: float
+    state_quota: int
+
+
+class StoredFolder(Struct, array_like=True):
+    instances: list[int] = field(default_factory=list)  # the latest whose work is all here
+    stamps: Stamps = field(default_factory=Stamps)
+
+
+class Head(Struct, array_like=True, frozen=True, order=True):
+    """How far a journal has come. Of two in one cluster, the greater holds all that counts."""
+
+    epoch: int = 0  # of the leader that wrote last
+    position: int = 0  # its writes so far
+    cluster: int = 0  # random, chosen by the first leader
+
+
+_DECODERS: dict[int, Decoder[Any]] = {
+    Shelf.SESSION: Decoder(StoredSession),
+    Shelf.BATCH: Decoder(Submit),
+    Shelf.FACTS: Decoder(list[tuple[int, int, int | Failure]]),
+    Shelf.DATASET: Decoder(StoredDataset),
+    Shelf.FILE: Decoder(StoredFile),
+    Shelf.WORKERS: Decoder(list[str]),
+    Shelf.USER: Decoder(StoredUser),
+    Shelf.FOLDER: Decoder(StoredFolder),
+    Shelf.HEAD: Decoder(Head),
+}
+
+
+def decode(shelf: int, name: int, blob: bytes | None) -> Record:
+    if blob is None:
+        return Record(shelf, name, None)
+    return Record(shelf, name, _DECODERS[shelf].decode(blob), len(blob))

@@ -1,0 +1,108 @@
+"""What a client may ask the scheduler, or order it to do. `Ask` names one and gives its fields."""
+
+from __future__ import annotations
+
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta, Struct
+
+from slackwater.protocol.clients import Key
+
+
+class Question(Struct, forbid_unknown_fields=True):
+    pass
+
+
+class Status(Question):
+    pass
+
+
+class Workers(Question):
+    names: list[str] | None = None  # names, addresses or hosts; all by default
+
+
+class WhoHas(Question):
+    keys: list[Key]
+
+
+class HasWhat(Question):
+    pass
+
+
+class Explain(Question):
+    name: str
+
+
+class Report(Question):
+    job: str
+
+
+class Datasets(Question):
+    pass
+
+
+class Dataset(Question):
+    name: str
+    allow_older: bool = False
+
+
+class Replicate(Question):
+    keys: list[Key]
+    n: Annotated[int, Meta(ge=1, le=1 << 31)] | None = None  # every worker by default
+    workers: list[str] | None = None
+
+
+class Rebalance(Question):
+    keys: list[Key] | None = None
+    workers: list[str] | None = None
+
+
+class Retire(Question):
+    workers: list[str]
+    missing_ok: bool = False  # it is sent again after a reconnection, when some may have gone
+
+
+class CancelJob(Question):
+    job: str
+
+
+class Users(Question):
+    pass
+
+
+class SetUser(Question):
+    """Changes the fields that are given."""
+
+    name: Annotated[str, Meta(min_length=1, max_length=256)]
+    ticket: Annotated[int, Meta(ge=0)] | None = None  # names the user's token; 0 revokes it
+    weight: Annotated[float, Meta(ge=0.001, le=1_000_000)] | None = None
+    state_quota: Annotated[int, Meta(ge=0)] | None = None  # bytes; 0 for the default
+
+
+VERBS: dict[str, type[Question]] = {
+    "status": Status,
+    "workers": Workers,
+    "who_has": WhoHas,
+    "has_what": HasWhat,
+    "explain": Explain,
+    "report": Report,
+    "datasets": Datasets,
+    "dataset": Dataset,
+    "replicate": Replicate,
+    "rebalance": Rebalance,
+    "retire": Retire,
+    "cancel_job": CancelJob,
+    "users": Users,
+    "set_user": SetUser,
+}
+
+
+def parse(verb: str, arguments: dict[str, Any]) -> Question:
+    """Raises ValueError, naming the mistake."""
+    if verb not in VERBS:
+        raise ValueError(f"{verb!r} is not a question that the scheduler knows")
+    try:
+        return msgspec.convert(arguments, VERBS[verb])
+    except msgspec.ValidationError as error:
+        raise ValueError(f"wrong arguments for {verb!r}: {error}") from None
