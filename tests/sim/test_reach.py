@@ -8,6 +8,7 @@ from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.outcomes import Outcomes
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.worker.machine import WorkerMachine
+from slackwater.core.worker.spilling import Spilling
 from slackwater.core.worker.store import Store
 
 
@@ -19,9 +20,9 @@ def has_hint_for_a_freed_result(members):
 
 MECHANISMS = {
     "a result written ahead": (
-        Store,
+        Spilling,
         "written",
-        lambda store, copy, _: copy.key in store._ahead,
+        lambda spilling, copy, _: copy.key in spilling.ahead,
     ),
     "a Run in outline": (Store, "reserve_heap", lambda *_: True),
     "inputs read from disk": (Store, "put_on_disk", lambda *_: True),
