@@ -193,6 +193,14 @@ def test_a_task_that_names_a_worker_is_parked_until_that_worker_opens():
     assert sent(named) == [strict]
 
 
+def test_set_up_goes_at_once_even_to_a_paused_worker():
+    scene = Scene(workers=1)
+    (worker,) = scene.workers
+    worker.open = False
+    (task,) = scene.ready(scene.task(workers=[worker.name], sets_up=True))
+    assert sent(worker) == scene.urgent == [task]
+
+
 def test_a_paused_worker_keeps_its_backlog_and_a_retiring_one_gives_it_up():
     scene = Scene(workers=1)
     (worker,) = scene.workers

@@ -80,6 +80,7 @@ def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
         last_use(task.result),
         urgent,
         files=task.batch.files,
+        sets_up=task.options is not None and task.options.sets_up,
         user=user.number,
         weight=user.weight,
     )

@@ -156,7 +156,11 @@ class Placement:
             return
         if options is not None:
             share.has_priorities |= bool(options.priority)
-            if named := [w for w in self._cluster.find_workers(options.workers) if w.open]:
+            named = self._cluster.find_workers(options.workers)
+            if options.sets_up and named:  # it takes no slot, so nothing holds it back
+                self._assign(task, share, self._backlogs[named[0]], urgent=True)
+                return
+            if named := [each for each in named if each.open]:
                 worker = self._locality.soonest_of(task, named)
             elif options.workers and not options.allow_other_workers:
                 self._parked.append(task)
