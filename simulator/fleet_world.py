@@ -137,10 +137,10 @@ class TrimToOne(Policy):
 def trust_counts(arbiter: Arbiter) -> None:
     """Breaks an arbiter: it drops a copy whenever the record shows another."""
 
-    def drop(task: records.Task, worker: records.Worker, reason: str) -> bool:
-        allowed = worker in (task.holders or ()) and len(task.holders or ()) > 1
+    def drop(result: records.Result, worker: records.Worker, reason: str) -> bool:
+        allowed = worker in (result.holders or ()) and len(result.holders or ()) > 1
         if allowed:
-            arbiter.commit(task, worker, reason)
+            arbiter.commit(result, worker, reason)
         return allowed
 
     arbiter.drop = drop  # type: ignore[method-assign]

@@ -24,6 +24,7 @@ class Transfer:
     checksum: int
     done: Callable[[bool], None]
     over: bool = False
+    by_way_of: Process | None = None
 
     def __repr__(self) -> str:
         return f"<transfer of key {self.key} to {self.receiver.name}>"
@@ -44,7 +45,7 @@ class Transfer:
         return max(source.outward.carry(size), self.host.inward.carry(size))
 
     def sent(self, sender: Process, intact: bool) -> None:
-        if self.world.network.can_talk(sender, self.receiver):
+        if self._reaches(sender):
             self.end(intact, self.world.network.delay())
         else:
             self.end(False, STALL_SECONDS)
@@ -54,14 +55,20 @@ class Transfer:
             self.over = True
             self.receiver.after(delay, self.done, intact)
 
+    def _reaches(self, sender: Process) -> bool:
+        can_talk, relay = self.world.network.can_talk, self.by_way_of
+        if relay is None:
+            return can_talk(sender, self.receiver)
+        return can_talk(sender, relay) and can_talk(relay, self.receiver)
+
     def _request(self, serve: Callable[[Transfer], None], sender: Process) -> None:
-        if not self.over and self.world.network.can_talk(sender, self.receiver):
+        if not self.over and self._reaches(sender):
             serve(self)
         else:
             self.end(False, STALL_SECONDS)
 
     def _watch(self, sender: Process) -> None:
-        if not self.world.network.can_talk(sender, self.receiver):
+        if not self._reaches(sender):
             self.end(False, 0.0)
         elif not self.over:
             self.receiver.after(STALL_SECONDS, self._watch, sender)

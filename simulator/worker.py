@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from simulator.clock import Action, Violation
+from simulator.gathering import Gathering, Pieces, measure
 from simulator.peer import Peer
 from simulator.promises import WorkerWatch
 from simulator.slot import MESSAGE_SECONDS, Slot
@@ -23,6 +24,7 @@ from slackwater.core.worker.disk import NO_LIMIT
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.protocol import workers as link
+from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.slots import FromSlot
 
 if TYPE_CHECKING:
@@ -51,6 +53,7 @@ class Worker(Peer):
         self.blocked = 0  # how many faults keep others from reading from it
         self.retired = False
         self._process = world.random.getrandbits(62)
+        self._gatherings: dict[int, Gathering] = {}
         self.catalogue: dict[int, Copy] = {}
         self.after(0.0, self._tick)
         former = world.workers.get(settings.name)
@@ -103,8 +106,13 @@ class Worker(Peer):
     def serve(self, transfer: Transfer) -> None:
         if self.blocked:
             self.after(STALL_SECONDS, transfer.sent, self, False)
+        elif isinstance(transfer, Pieces):
+            transfer.read_at(self)
         else:
             self.report(events.Requested(transfer, transfer.key, transfer.checksum))
+
+    def is_intact_on_disk(self, copy: Copy) -> bool:
+        return self._read(self.spill_file, copy.disk, copy)
 
     def complete(self, space: Space, offset: int, content: Content, checksum: int) -> None:
         if space.contents.get(offset) is not content:
@@ -142,6 +150,19 @@ class Worker(Peer):
             seconds = max(seconds, self.host.disk.carry(copy.size))
         place = (self.arena, copy.offset) if copy.ready else (self.spill_file, copy.disk)
         self.after(seconds, self._served, transfer, copy, *place)
+
+    def _gather(self, order: effects.Gather) -> None:
+        copy = order.copy
+        self._gatherings = {k: each for k, each in self._gatherings.items() if each.copy.busy}
+        gathering = self._gatherings.get(copy.key)
+        if gathering is None or gathering.copy is not copy:
+            gathering = self._gatherings[copy.key] = Gathering(self, copy)
+        content = self.arena.write(copy.offset, Content(copy.key, 0, copy.size))
+
+        def done(address: str, intact: bool) -> None:
+            self._fetched(copy, copy.offset, address, content, intact)
+
+        gathering.start(order, done)
 
     def _checked(self, copy: Copy, offset: int, disk: int) -> None:
         in_memory = offset < 0 or self._read(self.arena, offset, copy)
@@ -189,6 +210,10 @@ class Worker(Peer):
             case effects.Check(copy, offset, disk):
                 seconds = self.host.disk.carry(copy.size) if disk >= 0 else copy.size / HASH_RATE
                 self.after(seconds, self._checked, copy, offset, disk)
+            case effects.Gather():
+                self._gather(effect)
+            case MeasureSections():
+                self.after(MESSAGE_SECONDS, measure, self, effect)
             case effects.Exit():
                 self.retired = True
         self.watch.check_memory()

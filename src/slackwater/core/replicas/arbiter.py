@@ -14,8 +14,8 @@ from itertools import count, islice
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.transfers import Transfers
-from slackwater.core.scheduler.cluster import Cluster
-from slackwater.core.scheduler.records import DONE, Task, Worker
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Result, Worker
 from slackwater.protocol.workers import Acquire, Keep, Vouch, Vouched
 
 VOUCH_SECONDS = 1.0  # for an answer, beyond the time to read the bytes
@@ -28,7 +28,7 @@ SAMPLE = 16
 
 @dataclass(slots=True)
 class _Drop:
-    task: Task
+    result: Result
     worker: Worker
     copy: int
     size: int
@@ -44,8 +44,8 @@ class _Round:
     drops: dict[int, list[_Drop]]
 
 
-def _is_alone_on_second_machine(task: Task, worker: Worker) -> bool:
-    others = {holder.host for holder in task.holders or () if holder is not worker}
+def _is_alone_on_second_machine(result: Result, worker: Worker) -> bool:
+    others = {holder.host for holder in result.holders or () if holder is not worker}
     return len(others) == 1 and worker.host not in others
 
 
@@ -63,7 +63,7 @@ class Arbiter:
 
     def add(
         self,
-        task: Task,
+        result: Result,
         target: Worker,
         reason: str,
         *,
@@ -71,10 +71,10 @@ class Arbiter:
         to_disk: bool = False,
     ) -> bool:
         """Asks a worker for a copy. Once it has one, the copy on `instead_of` is dropped."""
-        cluster, key = self._cluster, task.key
+        cluster, key = self._cluster, result.key
         coming = self.coming.get(key, {})
         if (
-            task.state != DONE
+            not result.ready
             or not target.open
             or key in target.held
             or key in target.asked
@@ -82,14 +82,14 @@ class Arbiter:
             or len(target.asked) >= MOST_ASKED
             or cluster.now - target.declined_at < DECLINE_SECONDS
             or (instead_of is not None and instead_of in coming.values())
-            or (not to_disk and target.load + task.size / max(target.health.room, 1) > 1)
+            or (not to_disk and target.load + result.size / max(target.health.room, 1) > 1)
         ):
             return False
         self.coming.setdefault(key, coming)[target] = instead_of
-        target.asked[key] = task.size
-        target.asked_bytes += task.size
-        cluster.tell(target, Acquire(key, task.size, task.checksum, task.hot, to_disk))
-        cluster.note("add", task, target, reason)
+        target.asked[key] = result.size
+        target.asked_bytes += result.size
+        cluster.tell(target, Acquire(key, result.size, result.checksum, result.hot, to_disk))
+        cluster.note("add", result, target, reason)
         return True
 
     def answered(self, worker: Worker, key: int) -> None:
@@ -100,44 +100,44 @@ class Arbiter:
         relieved = self.coming[key].pop(worker)
         if not self.coming[key]:
             del self.coming[key]
-        if (task := worker.held.get(key)) is None:
+        if (result := worker.held.get(key)) is None:
             worker.declined_at = self._cluster.now
         elif relieved is not None:
-            self.drop(task, relieved, f"it moved to {worker.name}")
+            self.drop(result, relieved, f"it moved to {worker.name}")
 
-    def drop(self, task: Task, worker: Worker, reason: str) -> bool:
-        holders, dropping = task.holders, self.dropping.get(task.key, set())
+    def drop(self, result: Result, worker: Worker, reason: str) -> bool:
+        holders, dropping = result.holders, self.dropping.get(result.key, set())
         if not holders or worker not in holders or worker in dropping:
             return False
-        if self._spare_copies(task, worker) < len(dropping):
+        if self._spare_copies(result, worker) < len(dropping):
             return False
         staying = (w for w in holders if not (w.retiring or w.shunned or w.unreachable))
         others = (w for w in staying if w is not worker and w not in dropping)
         voucher = max(
             islice(others, SAMPLE),
-            key=lambda other: (task.key not in other.on_disk, other.heard),
+            key=lambda other: (result.key not in other.on_disk, other.heard),
             default=None,
         )
         if voucher is None:
             return False
-        self.dropping.setdefault(task.key, dropping).add(worker)
-        drop = _Drop(task, worker, holders[worker], task.size, reason)
-        self._unasked.setdefault(voucher, {}).setdefault(task.key, []).append(drop)
+        self.dropping.setdefault(result.key, dropping).add(worker)
+        drop = _Drop(result, worker, holders[worker], result.size, reason)
+        self._unasked.setdefault(voucher, {}).setdefault(result.key, []).append(drop)
         return True
 
     @contextmanager
-    def gathering(self, tasks: list[Task]) -> Iterator[None]:
+    def gathering(self, results: list[Result]) -> Iterator[None]:
         """Drops no copy of these meanwhile, or an order's new copies could go as they come."""
-        keys = Counter(task.key for task in tasks)
+        keys = Counter(result.key for result in results)
         self._gathering += keys
         try:
             yield
         finally:
             self._gathering -= keys
 
-    def keep(self, task: Task, worker: Worker, reason: str) -> None:
-        self._cluster.tell(worker, Keep(task.key))
-        self._cluster.note("keep", task, worker, reason)
+    def keep(self, result: Result, worker: Worker, reason: str) -> None:
+        self._cluster.tell(worker, Keep(result.key))
+        self._cluster.note("keep", result, worker, reason)
 
     def advance(self) -> None:
         """Asks each voucher once, about all its keys."""
@@ -159,12 +159,12 @@ class Arbiter:
         if not asked.drops:
             del self._rounds[answer.round]
 
-    def commit(self, task: Task, worker: Worker, reason: str) -> None:
-        self._cluster.strike(task, worker)
-        self._transfers.lost(task, worker)
-        self._cluster.totals.bytes_dropped += task.size
-        self._cluster.note("drop", task, worker, reason)
-        worker.dropped[task.key] = None
+    def commit(self, result: Result, worker: Worker, reason: str) -> None:
+        self._cluster.strike(result, worker)
+        self._transfers.lost(result, worker)
+        self._cluster.totals.bytes_dropped += result.size
+        self._cluster.note("drop", result, worker, reason)
+        worker.dropped[result.key] = None
         if len(worker.dropped) > REMEMBERED_DROPS:
             del worker.dropped[next(iter(worker.dropped))]
 
@@ -181,17 +181,17 @@ class Arbiter:
 
     def _settle(self, drop: _Drop, voucher: Worker, confirmed: int | None) -> None:
         """`confirmed` is the number of the copy that the voucher found whole, if it found one."""
-        task, worker = drop.task, drop.worker
-        holders = task.holders or {}
+        result, worker = drop.result, drop.worker
+        holders = result.holders or {}
         self._close(drop)
         if holders.get(worker) != drop.copy:
             return
         vouches = voucher in holders and holders[voucher] == confirmed
-        if vouches and self._spare_copies(task, worker) >= 0:
-            self.commit(task, worker, f"{drop.reason}; {voucher.name} vouched for its copy")
-        elif voucher in holders or not self.drop(task, worker, drop.reason):
+        if vouches and self._spare_copies(result, worker) >= 0:
+            self.commit(result, worker, f"{drop.reason}; {voucher.name} vouched for its copy")
+        elif voucher in holders or not self.drop(result, worker, drop.reason):
             # A voucher that has lost its own copy meanwhile is replaced by another.
-            self.keep(task, worker, f"{voucher.name} could not vouch for its copy")
+            self.keep(result, worker, f"{voucher.name} could not vouch for its copy")
 
     def _take(self, number: int, key: int) -> list[_Drop]:
         asked = self._rounds[number]
@@ -207,24 +207,24 @@ class Arbiter:
             for drop in self._take(number, key):
                 self._close(drop)
                 self._cluster.totals.drops_unconfirmed += 1
-                self.keep(drop.task, drop.worker, reason)
+                self.keep(drop.result, drop.worker, reason)
         del self._rounds[number]
 
-    def _spare_copies(self, task: Task, leaving: Worker) -> int:
+    def _spare_copies(self, result: Result, leaving: Worker) -> int:
         """How many copies beyond those required would be left without this one."""
-        if task.key in self._gathering and not leaving.retiring:
+        if result.key in self._gathering and not leaving.retiring:
             return -1
-        required = self._cluster.requested_copies.get(task.key, 1)
+        required = self._cluster.requested_copies.get(result.key, 1)
         if leaving.retiring:
             required = min(required, max(self._cluster.staying, 1))
-        elif required > 1 and _is_alone_on_second_machine(task, leaving):
+        elif required > 1 and _is_alone_on_second_machine(result, leaving):
             return -1
         elif required > 1:
-            required += sum(task.key in each.held for each in self._cluster.retiring)
-        return len(task.holders or ()) - 1 - required
+            required += sum(result.key in each.held for each in self._cluster.retiring)
+        return len(result.holders or ()) - 1 - required
 
     def _close(self, drop: _Drop) -> None:
-        dropping = self.dropping[drop.task.key]
+        dropping = self.dropping[drop.result.key]
         dropping.remove(drop.worker)
         if not dropping:
-            del self.dropping[drop.task.key]
+            del self.dropping[drop.result.key]

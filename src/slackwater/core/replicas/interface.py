@@ -9,8 +9,9 @@ from itertools import islice
 from operator import attrgetter
 
 from slackwater.core.replicas.arbiter import Arbiter
-from slackwater.core.scheduler.cluster import Cluster
-from slackwater.core.scheduler.records import DONE, Task, Worker
+from slackwater.core.state import records
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Worker
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,77 +58,79 @@ class Node:
 
     def holds(self, result: Result) -> bool:
         """True also while a copy is on its way."""
-        worker, key = self._worker, result._task.key
+        worker, key = self._worker, result._record.key
         return key in worker.held or key in worker.asked or key in worker.incoming
 
     def needs(self, result: Result) -> bool:
         """Whether a task that it has been sent takes this result."""
-        wanted = result._task
+        wanted = result._record
         return any(wanted in task.deps for task in self._worker.assigned.values())
 
     def dropped(self, result: Result) -> bool:
         """Whether it has lately dropped a copy of this result."""
-        return result._task.key in self._worker.dropped
+        return result._record.key in self._worker.dropped
 
     def results(self, among: int | None = None, least_size: int = 0) -> Iterator[Result]:
         """Those in its memory, newest first. `among` looks only at that many of its newest."""
         worker = self._worker
-        for key, task in islice(reversed(worker.held.items()), among):
-            if task.size >= least_size and key not in worker.on_disk:
-                yield Result(task, self._arbiter)
+        for key, held in islice(reversed(worker.held.items()), among):
+            if held.size >= least_size and key not in worker.on_disk:
+                yield Result(held, self._arbiter)
 
 
 @dataclass(frozen=True, slots=True)
 class Result:
     """A finished task's result, read-only."""
 
-    _task: Task
+    _record: records.Result
     _arbiter: Arbiter
 
     @property
     def name(self) -> str:
-        return self._task.name
+        return self._record.name
 
     @property
     def size(self) -> int:
-        return self._task.size
+        return self._record.size
 
     @property
     def hot(self) -> bool:
-        return self._task.hot
+        return self._record.hot
 
     @property
     def seconds(self) -> float:
         """What tasks like the one that made it take."""
-        return self._task.group.seconds
+        return self._record.group.seconds
 
     @property
     def siblings(self) -> int:
         """How many tasks like it there are, itself included."""
-        return self._task.group.live
+        return self._record.group.live
 
     @property
     def waiters(self) -> int:
         """Unfinished tasks that take it."""
-        return self._task.waiter_count
+        return self._record.waiter_count
 
     @property
     def copies(self) -> int:
-        return len(self._task.holders or ())
+        return len(self._record.holders or ())
 
     @property
     def coming(self) -> int:
         """Copies that have been asked for and not yet made."""
-        return len(self._arbiter.coming.get(self._task.key, ()))
+        return len(self._arbiter.coming.get(self._record.key, ()))
 
     def holders(self) -> Iterator[Node]:
-        return (Node(worker, self._arbiter) for worker in self._task.holders or ())
+        return (Node(worker, self._arbiter) for worker in self._record.holders or ())
 
 
 class View:
     """The cluster during one policy cycle."""
 
-    def __init__(self, cluster: Cluster, arbiter: Arbiter, changed: Iterable[Task]) -> None:
+    def __init__(
+        self, cluster: Cluster, arbiter: Arbiter, changed: Iterable[records.Result]
+    ) -> None:
         self.now = cluster.now
         self.network_rate = cluster.network_rate
         self.workers = len(cluster.workers)
@@ -148,7 +151,7 @@ class View:
 
     def changed(self, least_seconds: float = 0.0) -> Iterator[Result]:
         """Results made since the last cycle, and hot ones that lost a holder."""
-        return self._existing(task for task in self._changed if task.group.seconds >= least_seconds)
+        return self._existing(each for each in self._changed if each.group.seconds >= least_seconds)
 
     def hot(self) -> Iterator[Result]:
         """Results that many tasks take, newest first."""
@@ -158,8 +161,8 @@ class View:
     def _by_load(self) -> list[Worker]:
         return sorted(self._cluster.workers.values(), key=attrgetter("load"))
 
-    def _existing(self, tasks: Iterable[Task]) -> Iterator[Result]:
-        return (Result(task, self._arbiter) for task in tasks if task.state == DONE)
+    def _existing(self, found: Iterable[records.Result]) -> Iterator[Result]:
+        return (Result(each, self._arbiter) for each in found if each.ready)
 
 
 @dataclass(frozen=True, slots=True)

@@ -10,8 +10,9 @@ from itertools import islice
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.interface import Add, Drop, Move, Node, Policy, Result, View
-from slackwater.core.scheduler.cluster import Cluster
-from slackwater.core.scheduler.records import Task, Worker
+from slackwater.core.state import records
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Worker
 from slackwater.protocol.workers import Keep, Offer
 
 MOST_SUGGESTIONS = 2_000  # from one policy in one cycle
@@ -20,7 +21,7 @@ BENCH_SECONDS = 5.0  # for which a policy that raised or overran is left out
 
 # Makes each call into a policy. The real scheduler's interrupts one that overruns.
 Guard = Callable[[Callable[[], None]], None]
-_Decision = tuple[Task, Worker | None, Worker | None, str]  # with its source and target
+_Decision = tuple[records.Result, Worker | None, Worker | None, str]  # with its source and target
 
 
 class Manager:
@@ -32,7 +33,7 @@ class Manager:
         guard: Guard = operator.call,
     ) -> None:
         self.policies = policies
-        self.changed: deque[Task] = deque(maxlen=MOST_CHANGED)
+        self.changed: deque[records.Result] = deque(maxlen=MOST_CHANGED)
         self._cluster = cluster
         self._arbiter = arbiter
         self._guard = guard
@@ -45,18 +46,18 @@ class Manager:
         for policy in self._available():
             decisions: list[_Decision] = []
             self._contain(policy, partial(self._ask, policy, view, decisions))
-            for task, source, target, reason in decisions:
+            for record, source, target, reason in decisions:
                 if target is not None:
-                    arbiter.add(task, target, reason, instead_of=source)
+                    arbiter.add(record, target, reason, instead_of=source)
                 elif source is not None:
-                    arbiter.drop(task, source, reason)
+                    arbiter.drop(record, source, reason)
 
     def offered(self, worker: Worker, offer: Offer) -> None:
-        arbiter, task = self._arbiter, worker.held.get(offer.key)
-        if task is None or task.holders is None or len(task.holders) < 2:
+        arbiter, record = self._arbiter, worker.held.get(offer.key)
+        if record is None or record.holders is None or len(record.holders) < 2:
             self._cluster.tell(worker, Keep(offer.key))
             return
-        view, result, reasons = View(self._cluster, arbiter, ()), Result(task, arbiter), []
+        view, result, reasons = View(self._cluster, arbiter, ()), Result(record, arbiter), []
 
         def consult(policy: Policy) -> None:
             if answer := policy.offered(view, result, Node(worker, arbiter)):
@@ -66,9 +67,9 @@ class Manager:
             if not reasons and type(policy).offered is not Policy.offered:
                 self._contain(policy, partial(consult, policy))
         if not reasons:
-            arbiter.keep(task, worker, "spilling it is the better way to free its space")
-        elif not arbiter.drop(task, worker, reasons[0]):
-            arbiter.keep(task, worker, "no other copy can stand in for it")
+            arbiter.keep(record, worker, "spilling it is the better way to free its space")
+        elif not arbiter.drop(record, worker, reasons[0]):
+            arbiter.keep(record, worker, "no other copy can stand in for it")
 
     def _ask(self, policy: Policy, view: View, decisions: list[_Decision]) -> None:
         decisions.extend(map(self._unwrap, islice(policy.suggest(view), MOST_SUGGESTIONS)))
@@ -88,10 +89,10 @@ class Manager:
     @staticmethod
     def _unwrap(suggestion: object) -> _Decision:
         match suggestion:
-            case Add(Result(task), Node(target), reason):
-                return task, None, target, str(reason)
-            case Drop(Result(task), Node(source), reason):
-                return task, source, None, str(reason)
-            case Move(Result(task), Node(source), Node(target), reason):
-                return task, source, target, str(reason)
+            case Add(Result(record), Node(target), reason):
+                return record, None, target, str(reason)
+            case Drop(Result(record), Node(source), reason):
+                return record, source, None, str(reason)
+            case Move(Result(record), Node(source), Node(target), reason):
+                return record, source, target, str(reason)
         raise TypeError(f"{suggestion!r} is not an Add, Drop or Move of a result on a node")

@@ -10,8 +10,8 @@ from collections import Counter, defaultdict
 from itertools import islice
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.cluster import Cluster
-from slackwater.core.scheduler.records import DONE, Task, Worker
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Result, Worker
 from slackwater.protocol.workers import Source
 
 TREE_BYTES = 2 * MIB  # anything smaller is sent sooner than it could be queued
@@ -68,22 +68,22 @@ class Transfers:
     def locate(self, worker: Worker, key: int, checksum: int, failed: str | None) -> None:
         tried = self._tried.get((worker, key), set())
         self.end(worker, key)
-        task = self._cluster.tasks.get(key)
-        if task is None or task.state != DONE or task.checksum != checksum:
+        result = self._cluster.result(key)
+        if result is None or not result.ready or result.checksum != checksum:
             self._cluster.tell(worker, Source(key, None))
         elif failed is not None:
             self._tried[worker, key] = tried = set() if failed == SCHEDULER else tried | {failed}
-            self._start(task, worker, self._any_holder(task, worker, tried))
-        elif task.size < TREE_BYTES or not (task.hot or task.refs > RECEIVERS):
-            self._start(task, worker, self._any_holder(task, worker, tried))
+            self._start(result, worker, self._any_holder(result, worker, tried))
+        elif result.size < TREE_BYTES or not (result.hot or result.refs > RECEIVERS):
+            self._start(result, worker, self._any_holder(result, worker, tried))
         else:
             if (tree := self._trees.get(key)) is None:
                 tree = self._trees[key] = _Tree()
-                for holder in task.holders or ():
+                for holder in result.holders or ():
                     tree.add(holder)
             worker.incoming[key] = None
             tree.waiting.setdefault(worker.host, {})[worker] = None
-            self._serve(task, tree, worker.host)
+            self._serve(result, tree, worker.host)
 
     def end(self, worker: Worker, key: int) -> None:
         """A worker's fetch is over, one way or another."""
@@ -94,7 +94,8 @@ class Transfers:
             sender.sending -= 1
         if (tree := self._trees.get(key)) is None:
             return
-        task = self._cluster.tasks[key]
+        result = self._cluster.result(key)
+        assert result is not None, "a tree ends with its result"
         tree.waiting.get(worker.host, {}).pop(worker, None)
         if tree.seeding.get(worker.host) is worker:
             del tree.seeding[worker.host]
@@ -102,38 +103,38 @@ class Transfers:
             tree.receivers.remove(worker)
             if sender is not None:
                 tree.count(sender, worker, -1)
-                self._serve(task, tree, sender.host)
-        self._serve(task, tree, worker.host)
-        if not task.hot and not tree.receivers and not tree.waiting:
+                self._serve(result, tree, sender.host)
+        self._serve(result, tree, worker.host)
+        if not result.hot and not tree.receivers and not tree.waiting:
             del self._trees[key]
 
-    def gained(self, task: Task, worker: Worker) -> None:
-        if tree := self._trees.get(task.key):
+    def gained(self, result: Result, worker: Worker) -> None:
+        if tree := self._trees.get(result.key):
             tree.add(worker)
-            self._serve(task, tree, worker.host)
+            self._serve(result, tree, worker.host)
 
-    def lost(self, task: Task, worker: Worker) -> None:
-        if tree := self._trees.get(task.key):
+    def lost(self, result: Result, worker: Worker) -> None:
+        if tree := self._trees.get(result.key):
             tree.remove(worker)
-            self._serve(task, tree, worker.host)
+            self._serve(result, tree, worker.host)
 
-    def gone(self, task: Task) -> None:
+    def gone(self, result: Result) -> None:
         """A result no longer exists, so nobody may go on waiting for it."""
-        if self._trees and (tree := self._trees.pop(task.key, None)):
+        if self._trees and (tree := self._trees.pop(result.key, None)):
             for waiting in tree.waiting.values():
                 for worker in waiting:
-                    del worker.incoming[task.key]
-                    self._cluster.tell(worker, Source(task.key, None))
+                    del worker.incoming[result.key]
+                    self._cluster.tell(worker, Source(result.key, None))
 
     def left(self, worker: Worker) -> None:
         for key in list(worker.incoming):
             self.end(worker, key)
 
-    def _any_holder(self, task: Task, worker: Worker, tried: set[str]) -> Worker | None:
+    def _any_holder(self, result: Result, worker: Worker, tried: set[str]) -> Worker | None:
         """None stands for the scheduler, which has literals and tiny results, and relays."""
-        if task.data is not None or len(tried) > RECEIVERS:
+        if result.data is not None or len(tried) > RECEIVERS:
             return None
-        holders = (h for h in reversed(task.holders or {}) if h.address not in tried)
+        holders = (h for h in reversed(result.holders or {}) if h.address not in tried)
         return min(
             (holder for holder in islice(holders, SAMPLE) if holder is not worker),
             key=lambda holder: (
@@ -143,10 +144,10 @@ class Transfers:
             default=None,
         )
 
-    def _serve(self, task: Task, tree: _Tree, host: str) -> None:
+    def _serve(self, result: Result, tree: _Tree, host: str) -> None:
         waiting = tree.waiting.get(host, {})
         while waiting and tree.spare[host]:
-            self._branch(task, tree, next(iter(waiting)), next(iter(tree.spare[host])))
+            self._branch(result, tree, next(iter(waiting)), next(iter(tree.spare[host])))
         if not waiting:
             tree.waiting.pop(host, None)
             tree.unseeded.pop(host, None)
@@ -156,24 +157,24 @@ class Transfers:
             if tree.exporters:
                 senders = tree.holders[next(iter(tree.exporters))]
                 sender = min(islice(senders, SAMPLE), key=lambda holder: holder.sending)
-            elif task.literal and not tree.holders and len(tree.seeding) < RECEIVERS:
+            elif result.literal and not tree.holders and len(tree.seeding) < RECEIVERS:
                 sender = None
             else:
                 return
             target = next(iter(tree.unseeded))
             del tree.unseeded[target]
             tree.seeding[target] = receiver = next(iter(tree.waiting[target]))
-            self._branch(task, tree, receiver, sender)
+            self._branch(result, tree, receiver, sender)
 
-    def _branch(self, task: Task, tree: _Tree, receiver: Worker, sender: Worker | None) -> None:
+    def _branch(self, result: Result, tree: _Tree, receiver: Worker, sender: Worker | None) -> None:
         del tree.waiting[receiver.host][receiver]
         tree.receivers.add(receiver)
         if sender is not None:
             tree.count(sender, receiver, +1)
-        self._start(task, receiver, sender)
+        self._start(result, receiver, sender)
 
-    def _start(self, task: Task, receiver: Worker, sender: Worker | None) -> None:
-        receiver.incoming[task.key] = sender
+    def _start(self, result: Result, receiver: Worker, sender: Worker | None) -> None:
+        receiver.incoming[result.key] = sender
         if sender is not None:
             sender.sending += 1
-        self._cluster.tell(receiver, Source(task.key, sender.address if sender else SCHEDULER))
+        self._cluster.tell(receiver, Source(result.key, sender.address if sender else SCHEDULER))
