@@ -131,8 +131,10 @@ class SetUp:
             _hook(applied.plugin if uploaded else Preload(source), "setup")
 
         self._call(name, set_up)
-        left = set(threading.enumerate()) - threads or forking.connections() - connections
-        applied.inheritable = not left
+        opened = forking.connections() - connections
+        applied.inheritable = not (opened or set(threading.enumerate()) - threads)
+        self._connections |= opened
+        self._connected_before |= opened
 
     def _call(self, name: str, action: Callable[..., None]) -> None:
         """One user's broken set-up must not fail other users' tasks."""

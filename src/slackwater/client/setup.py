@@ -1,0 +1,125 @@
+"""The client's methods for running set-up on workers."""
+
+from __future__ import annotations
+
+import inspect
+from collections.abc import Callable
+from typing import Any
+
+from dask.utils import funcname
+
+from slackwater.client import work
+from slackwater.client.arguments import Workers, refuse
+from slackwater.client.errors import ClusterError, LimitExceeded
+from slackwater.client.futures import Future
+from slackwater.client.naming import unique_token
+from slackwater.client.operations import Operations
+from slackwater.client.session import UNNUMBERED
+from slackwater.client.waiting import await_ends, fire_and_forget
+from slackwater.config.limits import MAX_FILE_BYTES
+from slackwater.protocol.clients import Options, UploadFile
+from slackwater.serialization import serialize
+from slackwater.task import setup
+from slackwater.task.setup import Callback
+
+ROLL_CALL_SECONDS = 2.0  # how often `run` checks that the workers it waits for are still there
+ON_ERROR = ("raise", "return", "ignore")
+
+
+class SettingUp(Operations):
+    def run(
+        self,
+        function: Callable[..., Any],
+        /,
+        *args: Any,
+        workers: Workers = None,
+        wait: bool = True,
+        on_error: str = "raise",
+        **kwargs: Any,
+    ) -> dict[str, Any]:
+        """Calls a function once on each worker, even a busy one. Later tasks see what it did."""
+        refuse("run", kwargs, ["nanny"])
+        if on_error not in ON_ERROR:
+            raise ValueError(f"on_error must be one of {ON_ERROR}, not {on_error!r}")
+        arguments = (function, _takes_worker(function) and "dask_worker" not in kwargs, *args)
+        name = f"{funcname(function)}-{unique_token()}"
+        futures: dict[str, Future[Any]] = {}
+        for index, address in enumerate(self._addresses(workers)):
+            options = Options(workers=[address], urgent=True, sets_up=True)
+            call = (f"{name}-{index}", arguments, kwargs)
+            (futures[f"tcp://{address}"],) = work.submit_calls(self, setup.call, [call], options)
+        if not wait:
+            fire_and_forget(futures)
+            return dict.fromkeys(futures)
+        self._await_present(futures)
+        results = {}
+        for url, future in futures.items():
+            try:
+                if not future.done():
+                    raise ClusterError(f"the worker {url} left before it ran {funcname(function)}")
+                results[url] = future.result()
+            except Exception as error:
+                if on_error == "raise":
+                    raise
+                if on_error == "return":
+                    results[url] = error
+        return results
+
+    def register_plugin(
+        self, plugin: Any, name: str | None = None, idempotent: bool | None = None
+    ) -> dict[str, Any]:
+        """Sets a WorkerPlugin up on every worker, present and future. Raises what it raises."""
+        _check(plugin)
+        name = name or getattr(plugin, "name", None) or f"{type(plugin).__name__}-{unique_token()}"
+        once = getattr(plugin, "idempotent", False) if idempotent is None else idempotent
+        if once and any(self.run(setup.has_plugin, name).values()):
+            return {}
+        content = serialize(plugin).tobytes()
+        if len(content) > MAX_FILE_BYTES:
+            raise LimitExceeded(
+                f"the plugin {name} pickles to {len(content):,} bytes, and the limit is "
+                f"{MAX_FILE_BYTES:,}; have its setup method load the data"
+            )
+        self.session.commit(UploadFile(UNNUMBERED, setup.plugin_file(name), content))
+        return self.run(setup.check_plugin, name)
+
+    def register_worker_plugin(self, plugin: Any, name: str | None = None) -> dict[str, Any]:
+        return self.register_plugin(plugin, name)
+
+    def register_worker_callbacks(self, setup: Callable[..., Any]) -> dict[str, Any]:
+        """Has every worker, present and future, call a function."""
+        return self.register_plugin(Callback(setup, _takes_worker(setup)))
+
+    def unregister_worker_plugin(self, name: str) -> dict[str, Any]:
+        if (found := self.run(setup.has_plugin, name)) and not any(found.values()):
+            raise ValueError(f"there is no worker plugin called {name!r}")
+        self.session.commit(UploadFile(UNNUMBERED, setup.plugin_file(name), b""))
+        return self.run(setup.check_plugin, name)
+
+    def _await_present(self, futures: dict[str, Future[Any]]) -> None:
+        while futures:
+            try:
+                return await_ends(list(futures.values()), ROLL_CALL_SECONDS)
+            except TimeoutError:
+                present = self._workers()
+                futures = {url: future for url, future in futures.items() if url in present}
+
+
+def _takes_worker(function: Callable[..., Any]) -> bool:
+    try:
+        return "dask_worker" in inspect.signature(function).parameters
+    except (TypeError, ValueError):  # some builtins have no signature
+        return False
+
+
+def _check(plugin: Any) -> None:
+    if isinstance(plugin, type):
+        raise TypeError(f"register_plugin takes an instance, not the class {plugin.__name__}")
+    bases = type(plugin).__mro__
+    for kind in ("SchedulerPlugin", "NannyPlugin"):
+        if any(base.__name__ == kind for base in bases):
+            raise TypeError(f"Slackwater does not support a {kind}; use a WorkerPlugin")
+    if any("transition" in vars(base) and base.__name__ != "WorkerPlugin" for base in bases):
+        raise TypeError("Slackwater does not support a plugin's method 'transition'")
+    if not (hasattr(plugin, "setup") or hasattr(plugin, "teardown")):
+        raise TypeError(f"a plugin needs a method 'setup' or 'teardown', and {plugin!r} has none")
