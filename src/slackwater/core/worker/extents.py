@@ -24,7 +24,8 @@ def footprint(size: int) -> int:
     """What a result takes in the arena, with its share of what is left at the end of a run."""
     if size > MOST_PACKED:
         return whole_pages(size)
-    return packed_size(size + size * PAGE // (RUN_BYTES - MOST_PACKED))
+    size = packed_size(size)
+    return size + size * PAGE // (RUN_BYTES - MOST_PACKED) + 1
 
 
 def pages_of(start: int, size: int) -> range:

@@ -1,0 +1,65 @@
+"""A worker's end, and what the next one in its folder finds."""
+
+from msgspec.structs import replace
+
+from slackwater.config.limits import MIB
+from slackwater.core.worker import effects, events
+from slackwater.protocol import workers as link
+from tests.core.node import CHECKSUM, Node
+
+
+def test_told_to_stop_while_the_scheduler_is_away_it_waits_and_then_hands_over():
+    node = Node()
+    copy = node.acquire(MIB)
+    node.tell(events.Disconnected(), events.Terminated())
+    node.finish_writes()
+    node.wait(20)
+    assert not node.take(effects.Exit)
+    assert copy.key in node.connect(scheduler=2) and node.greeting[-1].health.draining
+    node.tell(link.Free([(copy.key, copy.number)]), link.Stop())
+    assert node.take(effects.Exit)
+
+
+def test_with_nothing_to_hand_over_it_does_not_wait():
+    node = Node()
+    node.tell(events.Disconnected(), events.Terminated())
+    assert node.take(effects.Exit)
+
+
+def test_it_waits_no_longer_than_drain_timeout():
+    node = Node(drain_timeout=10)
+    node.acquire(MIB)
+    node.tell(events.Disconnected(), events.Terminated())
+    node.wait(10)
+    assert node.take(effects.Exit)
+
+
+def test_what_nobody_can_take_is_written_out_and_offered_by_the_next_worker():
+    node = Node()
+    keys = {node.acquire(size).key for size in (100, 5_000, MIB)}
+    node.tell(events.Terminated(), link.Stop())
+    assert not node.take(effects.Exit)
+    node.finish_writes()
+    assert node.take(effects.Exit)
+    rows = [replace(each.copy, number=0) for each in node.take(effects.Catalogue)]
+    successor = Node(found=rows)
+    assert successor.connect(scheduler=1).keys() == keys
+    assert successor.store.disk.used == node.store.disk.used
+
+
+def test_what_was_found_is_checked_in_idle_time():
+    copy = effects.Copy(5, MIB, CHECKSUM, disk=0)
+    node = Node(found=[copy])
+    assert node.take(effects.Check) == [effects.Check(copy, offset=-1, disk=0)]
+    node.tell(events.Checked(copy, in_memory=True, on_disk=False))
+    assert node.take(link.Damaged) and not node.store.copies
+
+
+def test_stale_rows_of_a_catalogue_are_left_out():
+    newest = effects.Copy(5, MIB, CHECKSUM, disk=0)
+    same_key = effects.Copy(5, MIB, CHECKSUM + 1, disk=2 * MIB)
+    overlapping = effects.Copy(6, MIB, CHECKSUM, disk=MIB // 2)
+    past_the_limit = effects.Copy(7, MIB, CHECKSUM, disk=8 * MIB)
+    node = Node(found=[newest, same_key, overlapping, past_the_limit], spill_limit=8 * MIB)
+    assert node.store.copies == {5: newest}
+    assert node.take(effects.Punch)[0].offset == MIB

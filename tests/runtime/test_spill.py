@@ -1,0 +1,91 @@
+"""The spill file and its catalogue, on a real disk."""
+
+import os
+import random
+
+import pytest
+from xxhash import xxh3_64_intdigest
+
+from slackwater.config.limits import MIB
+from slackwater.config.settings import WorkerSettings
+from slackwater.core.worker.effects import Check, Copy
+from slackwater.core.worker.extents import MOST_PACKED, Extents
+from slackwater.protocol.base import as_checksum
+from slackwater.runtime.arena import Arena
+from slackwater.runtime.catalogue import MARK, Catalogue
+from slackwater.runtime.spill import SpillFile, batches
+
+
+@pytest.fixture
+def arena():
+    arena = Arena(256 * MIB)
+    yield arena
+    arena.punch(0, arena.span)
+    os.close(arena.descriptor)
+
+
+def write_some(arena, spill, count):
+    rng, memory, disk, contents = random.Random(0), Extents(arena.span), Extents(1 << 40), {}
+    for key in range(count):
+        data = rng.randbytes(rng.randint(1, rng.choice([100, MOST_PACKED, 5 * MOST_PACKED])))
+        size, checksum = len(data), as_checksum(xxh3_64_intdigest(data))
+        copy = Copy(key, size, checksum, offset=memory.pack(size), disk=disk.pack(size))
+        arena.view(copy.offset, size)[:] = contents[copy] = data
+    for work in [spill.write(batch) for batch in batches(list(contents), writing=True)]:
+        assert not any(work.result())
+    return contents
+
+
+def test_packed_and_large_copies_come_back_whole(arena, tmp_path):
+    spill = SpillFile(WorkerSettings(spill_dir=str(tmp_path), slots=8), arena)
+    contents = write_some(arena, spill, 1_000)
+    arena.punch(0, arena.span)
+    some = random.Random(1).sample(list(contents), 600)
+    assert all(all(spill.read(batch).result()) for batch in batches(some, writing=False))
+    assert all(arena.view(copy.offset, copy.size) == contents[copy] for copy in some)
+
+
+def test_a_check_finds_one_changed_byte_in_either_place(arena, tmp_path):
+    spill = SpillFile(WorkerSettings(spill_dir=str(tmp_path)), arena)
+    for copy, data in write_some(arena, spill, 12).items():
+        check, wrong = Check(copy, copy.offset, copy.disk), bytes([data[-1] ^ 1])
+        assert spill.check(check).result() == (True, True)
+        with open(spill.path, "r+b") as file:
+            file.seek(copy.disk + copy.size - 1)
+            file.write(wrong)
+        assert spill.check(check).result() == (True, False)
+        arena.view(copy.offset + copy.size - 1, 1)[:] = wrong
+        assert spill.check(check).result() == (False, False)
+
+
+def write_catalogue(path):
+    catalogue = Catalogue(path)
+    catalogue.load()
+    for key in range(1, 5):
+        catalogue.add(Copy(key, 100, 7, 8, index_digest=1 << 63), 4096 * key, scheduler=9)
+    catalogue.remove(4096 * 2)
+    catalogue.add(Copy(5, 100, 7), 0, scheduler=9)
+    catalogue.close(keep=True)
+
+
+def test_a_catalogue_lists_what_is_left_newest_first_start_after_start(tmp_path):
+    write_catalogue(path := tmp_path / "catalogue")
+    for _ in range(2):
+        found = Catalogue(path).load()
+        assert [copy.key for copy in found] == [5, 4, 3, 1]
+    first = found[-1]
+    assert (first.disk, first.basis, first.recorded_by, first.index_digest) == (4096, 8, 9, 1 << 63)
+
+
+def test_a_damaged_row_costs_only_its_own_copy(tmp_path):
+    write_catalogue(path := tmp_path / "catalogue")
+    content = bytearray(path.read_bytes())
+    content[100] ^= 1
+    path.write_bytes(content[:-3])
+    assert [copy.key for copy in Catalogue(path).load()] == [5, 3]
+
+
+def test_a_catalogue_of_another_version_lists_nothing(tmp_path):
+    write_catalogue(path := tmp_path / "catalogue")
+    path.write_bytes(path.read_bytes().replace(MARK, MARK[:-1] + b"2"))
+    assert Catalogue(path).load() == []
