@@ -171,7 +171,7 @@ class MeasuredWorld(World):
     def _prepare_scheduler(self) -> None:
         if not self._trusting:
             return
-        trust_counts(self.scheduler.machine.arbiter)
+        trust_counts(self.scheduler.machine.engine.arbiter)
         watch = self.scheduler.watch
         check = watch.check_drops
 

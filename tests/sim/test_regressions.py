@@ -216,7 +216,7 @@ def test_a_task_that_is_tied_to_an_unreadable_worker_does_not_wait_for_it_to_be_
 
     def program(client):
         yield from client.sleep(1.0)
-        members = world.scheduler.machine.membership
+        members = world.scheduler.machine.engine.membership
         members.shun(world.scheduler.machine.cluster.workers["a"])
         yield from persist(client, [client.task("tied", options=on("a"))])
         assert world.clock.now < 5.0
