@@ -1,5 +1,6 @@
 """The futures interface, on a real cluster."""
 
+import collections
 import concurrent.futures
 import os
 import pickle
@@ -12,6 +13,7 @@ from collections import namedtuple
 from operator import add, neg, truediv
 from types import SimpleNamespace
 
+import dask
 import numpy as np
 import pytest
 
@@ -353,3 +355,24 @@ def test_a_client_alone_starts_and_stops_its_own_cluster():
     assert client.cluster.status == "closed"
     with pytest.raises(ValueError, match="no default client"):
         slackwater.get_client()
+
+
+def test_arguments_that_share_an_object_still_do(client):
+    rows, one = [[1]], client.submit(abs, 1)
+    assert client.submit(lambda a, n, b: a[0] is b and n, rows, one, b=rows[0]).result() == 1
+    assert client.submit(lambda a, b: a is b, *[[one]] * 2).result()
+    assert all(client.gather(client.map(lambda _, a, b: a is b, range(2), a=rows, b=rows)))
+    assert client.compute(dask.delayed(lambda a, n, b: a is b)(rows, 1, rows)).result()
+
+
+def test_scatter_looks_only_into_plain_containers(client):
+    pair = collections.namedtuple("Pair", "a b")(1, 2)
+    assert client.gather(client.scatter(pair)) == pair and client.scatter(pair).b.result() == 2
+    assert client.scatter(collections.Counter("aab")).result() == {"a": 2, "b": 1}
+
+
+def test_as_completed_yields_a_cancelled_future_with_its_error(client):
+    future = client.submit(time.sleep, 30, pure=False)
+    results = as_completed([future], with_results=True)
+    future.cancel()
+    assert [type(result) for _, result in results] == [CancelledError]

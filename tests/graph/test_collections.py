@@ -16,6 +16,7 @@ import xarray as xr
 import zarr
 from dask.utils import SerializableLock
 
+from slackwater.dask_compat.exchanges import declaring
 from slackwater.graph import DASK_CONFIG, GraphError
 from slackwater.protocol.clients import Options
 
@@ -273,3 +274,15 @@ def test_a_layered_graph_keeps_its_annotations(machine):
         array = noise(2)
     machine.get(array.dask, array.__dask_keys__(), annotations={"workers": None})
     assert [task.options for task in machine.tasks] == [Options(retries=4)]
+
+
+@pytest.mark.parametrize("mode", ["r", "r+"])
+def test_a_mapped_file_is_sent_block_by_block(machine, tmp_path, mode):
+    data = np.arange(40_000.0).reshape(40, -1)
+    np.save(tmp_path / "x.npy", data)
+    mapped = np.load(tmp_path / "x.npy", mmap_mode=mode)
+    with declaring():
+        x = da.from_array(mapped, chunks=(10, -1))
+    assert np.shares_memory(x.dask[x.name, 1, 0], mapped) == (mode == "r")
+    assert np.array_equal(x.cumsum(axis=0).compute(), data.cumsum(axis=0))
+    assert max(task.literal.size for task in machine.tasks if task.literal) < data.nbytes / 3

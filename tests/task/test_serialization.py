@@ -138,6 +138,9 @@ from slackwater.serialization import Bundle, serialize
 class Point:
     x = 4
 def double(x): return 2 * x
+import typing
+T = typing.TypeVar("T")
+assert b"cloudpickle" in serialize(T).tobytes()
 sys.stdout.buffer.write(serialize([Point(), double]).tobytes())
 """)
     point, double = deserialize(memoryview(data))

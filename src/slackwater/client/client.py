@@ -222,11 +222,11 @@ class Client(Operations, Sharing):
         self.wait_for_workers(1, self.timeout if timeout is None else timeout)
         if isinstance(data, range | Iterator):
             data = list(data)
-        many = type(data) in (list, tuple, set, frozenset)
+        many = type(data) in (list, tuple, set, frozenset) or is_namedtuple_instance(data)
         count = None if broadcast else DURABLE_COPIES
         among = None if workers is None else worker_names(workers)
         copies = {"n": count, "workers": among and self._addresses(among)}
-        if isinstance(data, dict):
+        if type(data) is dict:
             futures = work.submit_literals(self, data.items(), reuse=False, copies=copies)
         else:
             named = (
@@ -235,9 +235,9 @@ class Client(Operations, Sharing):
             )
             futures = work.submit_literals(self, named, reuse=True, copies=copies)
         self.replicate(futures, count, among)
-        if isinstance(data, dict):
+        if type(data) is dict:
             return dict(zip(data, futures, strict=True))
-        return type(data)(futures) if many else futures[0]
+        return getattr(data, "_make", type(data))(futures) if many else futures[0]
 
     def get_executor(
         self,

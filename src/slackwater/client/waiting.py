@@ -164,8 +164,8 @@ class as_completed:
         try:
             return future, future.result()
         except Exception as error:
-            if self.raise_errors:
-                raise
             if future.cancelled():
                 return future, error
+            if self.raise_errors:
+                raise
             return future, (type(error), error, error.__traceback__)

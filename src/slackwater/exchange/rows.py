@@ -103,10 +103,11 @@ class Chunks:
     def cut(self, order: Numbers, bounds: Numbers) -> list[list[memoryview]]:
         items = [self.items[row] for row in order.tolist()]
         lengths = np.fromiter(map(len, items), _LENGTH, len(items))
-        return [
-            _slices(lengths, bounds * _LENGTH.itemsize),
-            _slices(_end_to_end(items), _offsets(lengths)[bounds]),
-        ]
+        pieces = (
+            items[start] if end - start == 1 else b"".join(items[start:end])
+            for start, end in pairwise(bounds.tolist())
+        )
+        return [_slices(lengths, bounds * _LENGTH.itemsize), [memoryview(each) for each in pieces]]
 
     @classmethod
     def join(cls, count: int, buffers: Sequence[Sequence[Bytes]]) -> Chunks:

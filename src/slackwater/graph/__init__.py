@@ -5,6 +5,8 @@ A graph passes through `columns`, `topology` (numbering), `hazards`, `fusion`, `
 """
 
 from slackwater.dask_compat import exchanges as _exchanges
+from slackwater.dask_compat import mapped_files
+from slackwater.dask_compat.imports import after_import
 from slackwater.dask_compat.rechunking import take_over_planning
 from slackwater.graph.batch import Batch, GraphError, Handle
 from slackwater.graph.calls import compile_calls, compile_literals
@@ -23,4 +25,5 @@ __all__ = [
 ]
 
 _exchanges.install()
+after_import("dask.array.core", mapped_files.install)
 take_over_planning()  # which changes nothing until DASK_CONFIG applies

@@ -7,10 +7,13 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
+from slackwater.config.limits import MAX_BATCH_TASKS, MIB
 from slackwater.protocol.clients import TaskSpec
 
 if TYPE_CHECKING:
     from slackwater.serialization import Serialized
+
+BATCH_BYTES = 2 * MIB
 
 Reserve = Callable[[int], int]  # returns the first of n fresh consecutive cluster keys
 # Set while pickling an object whose handles no task will look at.
@@ -73,3 +76,33 @@ class Batch:
     # Requested keys defined here, for the client to want or hold. Aliases may share a value.
     outputs: dict[Hashable, int] = field(default_factory=dict)
     uploads: list[tuple[int, Serialized]] = field(default_factory=list)
+
+
+def split(batch: Batch) -> list[Batch]:
+    """Cuts up a batch whose last task brought a great many literals with it."""
+    pieces = [Batch(batch.groups)]
+    uploads = dict(batch.uploads)
+    outputs: dict[int, list[Hashable]] = {}
+    for name, key in batch.outputs.items():
+        outputs.setdefault(key, []).append(name)
+    size = 0
+    for task in batch.tasks:
+        if len(pieces[-1].tasks) >= MAX_BATCH_TASKS or size >= BATCH_BYTES:
+            pieces.append(Batch(batch.groups))
+            size = 0
+        size += len(task.payload)
+        pieces[-1].tasks.append(task)
+        pieces[-1].outputs.update(dict.fromkeys(outputs.get(task.key, ()), task.key))
+        if task.key in uploads:
+            pieces[-1].uploads.append((task.key, uploads[task.key]))
+    held, last = set(batch.hold), pieces[-1]
+    for piece in pieces[:-1]:
+        piece.hold = [key for key in _result_keys(piece) if key not in outputs]
+        last.release += [key for key in piece.hold if key not in held]
+    last.hold = [key for key in _result_keys(last) if key in held]
+    last.release += batch.release
+    return pieces
+
+
+def _result_keys(batch: Batch) -> list[int]:
+    return [task.key + at for task in batch.tasks for at in range(len(task.sections) or 1)]

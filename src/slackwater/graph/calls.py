@@ -9,7 +9,6 @@ from slackwater.graph.batch import Batch, Reserve
 from slackwater.graph.encoding import Encoder, Scope, unpicklable
 from slackwater.graph.groups import group_of
 from slackwater.graph.nodes import name_of
-from slackwater.program import CALL
 from slackwater.protocol.clients import Options
 from slackwater.serialization import serialize
 
@@ -18,7 +17,7 @@ Call = tuple[Hashable, Sequence[Any], Mapping[str, Any]]  # name, arguments, key
 
 def compile_calls(
     function: Callable[..., Any],
-    calls: Iterable[Call],
+    calls: Sequence[Call],
     reserve: Reserve,
     options: Options | None = None,
 ) -> Iterator[Batch]:
@@ -28,14 +27,11 @@ def compile_calls(
             yield from encoder.flush(last=False)
         name, scope = name_of(key), Scope()
         try:
-            parts = [encoder.value(v, scope) for v in (function, *arguments, *keywords.values())]
+            values = function, *arguments, *keywords.values()
+            call = encoder.call(values, tuple(keywords), scope, together=len(calls) == 1)
         except Exception as error:
             raise unpicklable(name, error) from error
-        step = (
-            name,
-            range(len(scope.positions)) if scope.positions else (),
-            (CALL, tuple(keywords), *parts),
-        )
+        step = name, range(len(scope.positions)) if scope.positions else (), call
         number = encoder.batch.outputs[key] = reserve(1)
         encoder.add_task(number, group_of(key), [step], scope, 0, options)
     if encoder.batch.tasks:

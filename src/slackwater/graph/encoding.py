@@ -5,7 +5,9 @@ from __future__ import annotations
 import pickle
 from collections import OrderedDict
 from collections.abc import Callable, Hashable, Sequence
+from contextlib import suppress
 from contextvars import copy_context
+from operator import getitem
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -20,8 +22,8 @@ from slackwater.config.limits import (
     MIB,
 )
 from slackwater.graph import hazards
-from slackwater.graph.batch import UNUSED_HANDLES, Batch, BuriedHandle, GraphError, Handle, Reserve
-from slackwater.graph.nodes import ATOMS, MEMO_ENTRIES, TRANSPARENT, Layout, Reader, is_fused
+from slackwater.graph.batch import BATCH_BYTES, split, UNUSED_HANDLES, Batch, BuriedHandle, GraphError, Handle, Reserve
+from slackwater.graph.nodes import ATOMS, INERT, MEMO_ENTRIES, TRANSPARENT, Layout, Reader, is_fused
 from slackwater.program import (
     CACHED,
     CALL,
@@ -40,7 +42,6 @@ EMBEDDED_ARGUMENT_BYTES = 4 * KIB  # a larger argument or function becomes a lit
 SHORT_TEXT = 256
 FEW_ITEMS = 8
 FIRST_BATCH_TASKS = 128  # batches double from here, so that the cluster starts at once
-BATCH_BYTES = 2 * MIB
 BATCH_UPLOAD_BYTES = 4 * MIB  # so that workers fetch one batch while the next is uploaded
 KEY_BYTES = 9
 MAX_INPUTS = 1_000_000  # their keys, and what is said about each, must fit in one frame
@@ -118,7 +119,7 @@ class Encoder:
         self._groups, self._new_literals = {}, []
         self._room = min(2 * self._room, MAX_BATCH_TASKS)
         self._bytes = self._upload_bytes = 0
-        return _split(batch) if oversized else [batch]
+        return split(batch) if oversized else [batch]
 
     def add_task(
         self,
@@ -188,17 +189,18 @@ class Encoder:
                 arguments = (*node.args, *keywords.values())
             else:
                 parts, arguments = [CALL, (), function], node.args
+            others = 0
             for argument in arguments:
                 kind = type(argument)
                 if kind is TaskRef:
                     parts.append(resolve(scope, argument.key))
                 elif kind in ATOMS:
                     parts.append(argument)
-                elif entry := small.get(id(argument)):
-                    parts.append(entry[0])
                 else:
-                    parts.append(self.node(argument, scope))
-            return tuple(parts)
+                    others += 1
+                    entry = small.get(id(argument))
+                    parts.append(entry[0] if entry else self.node(argument, scope))
+            return tuple(parts) if others < 2 else loading_once(parts, arguments)
         if kind in TRANSPARENT:
             items = [self.node(argument, scope) for argument in node.args]
             return self._container(node.klass, items, scope)
@@ -244,6 +246,26 @@ class Encoder:
             if kind not in _REBUILDABLE and not hasattr(kind, "_make"):
                 raise
             return self._container(kind, items, scope)
+
+    def call(
+        self, values: Sequence[Any], keywords: tuple[str, ...], scope: Scope, together: bool
+    ) -> Expression:
+        """Encodes a function and its arguments, of which the last have `keywords`.
+
+        Pickled `together`, the arguments still share what they refer to, as a model and its
+        optimiser do. But then no other call can share an argument's pickle.
+        """
+        objects = [at for at, v in enumerate(values) if together and _may_share(v)]
+        if len(objects) > 1:
+            with suppress(BuriedHandle):
+                whole = self._serialised([values[at] for at in objects], scope, "", 0)
+                rest = [at for at in range(len(values)) if at not in objects]
+                take = CALL, (), self.value(getitem, scope), (INPUT, 0)
+                parts: dict[int, Expression] = {at: (*take, place) for place, at in enumerate(objects)}
+                parts |= {at: (INPUT, place) for place, at in enumerate(rest, 1)}
+                body = [(-1, (CALL, keywords, *map(parts.get, range(len(values)))), ())]
+                return SUBGRAPH, body, whole, *[self.value(values[at], scope) for at in rest]
+        return loading_once([CALL, keywords, *[self.value(v, scope) for v in values]], values[1:])
 
     def _serialised(self, value: Any, scope: Scope, name: str, uses: int) -> Expression:
         data = serialize(hazards.guarded(value))
@@ -315,6 +337,23 @@ class Encoder:
 _REBUILDABLE = frozenset({list, tuple, set, frozenset, dict, OrderedDict})
 
 
+def loading_once(call: Sequence[Expression], arguments: Sequence[Any]) -> Expression:
+    """A CALL, in which an object that is given twice is still one object."""
+    if len(set(map(id, arguments))) == len(arguments):
+        return tuple(call)
+    _, keywords, function, *parts = call
+    places: dict[int, int] = {}
+    distinct, inputs = [function], []
+    for argument, part in zip(arguments, parts, strict=True):
+        is_object = type(argument) not in INERT and not isinstance(argument, GraphNode | TaskRef)
+        place = places.setdefault(id(argument), len(distinct)) if is_object else len(distinct)
+        distinct += [part] if place == len(distinct) else []
+        inputs.append((INPUT, place))
+    if len(distinct) > len(parts):
+        return tuple(call)
+    return SUBGRAPH, [(-1, (CALL, keywords, (INPUT, 0), *inputs), ())], *distinct
+
+
 def _is_plain(value: Any, nested: bool = False) -> bool:
     """Small and immutable, like most indexes, shapes and names: it can be written as it is."""
     kind = type(value)
@@ -327,6 +366,13 @@ def _is_plain(value: Any, nested: bool = False) -> bool:
     return kind in ATOMS
 
 
+def _may_share(value: Any) -> bool:
+    """Whether it is an object that a task could change."""
+    if _is_plain(value) or _is_function(value):
+        return False
+    return not isinstance(value, str | bytes | Handle)
+
+
 def _is_function(value: Any) -> bool:
     """Other callables, such as partials and bound methods, carry data that a call may change."""
     return isinstance(value, FunctionType | type) or (
@@ -334,31 +380,3 @@ def _is_function(value: Any) -> bool:
     )
 
 
-def _split(batch: Batch) -> list[Batch]:
-    """Cuts up a batch whose last task brought a great many literals with it."""
-    pieces = [Batch(batch.groups)]
-    uploads = dict(batch.uploads)
-    outputs: dict[int, list[Hashable]] = {}
-    for name, key in batch.outputs.items():
-        outputs.setdefault(key, []).append(name)
-    size = 0
-    for task in batch.tasks:
-        if len(pieces[-1].tasks) >= MAX_BATCH_TASKS or size >= BATCH_BYTES:
-            pieces.append(Batch(batch.groups))
-            size = 0
-        size += len(task.payload)
-        pieces[-1].tasks.append(task)
-        pieces[-1].outputs.update(dict.fromkeys(outputs.get(task.key, ()), task.key))
-        if task.key in uploads:
-            pieces[-1].uploads.append((task.key, uploads[task.key]))
-    held, last = set(batch.hold), pieces[-1]
-    for piece in pieces[:-1]:
-        piece.hold = [key for key in _result_keys(piece) if key not in outputs]
-        last.release += [key for key in piece.hold if key not in held]
-    last.hold = [key for key in _result_keys(last) if key in held]
-    last.release += batch.release
-    return pieces
-
-
-def _result_keys(batch: Batch) -> list[int]:
-    return [task.key + at for task in batch.tasks for at in range(len(task.sections) or 1)]

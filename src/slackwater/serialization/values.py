@@ -14,7 +14,7 @@ import pickle
 import struct
 import sys
 from collections.abc import Callable
-from types import FunctionType, NoneType
+from types import NoneType
 from typing import Any
 
 from xxhash import xxh3_64, xxh3_64_intdigest
@@ -277,12 +277,9 @@ class _PlainPickler(pickle.Pickler):
     output: _Output
 
     def reducer_override(self, value: Any) -> Any:
-        kind = type(value)
-        if kind is not FunctionType and not issubclass(kind, type):
-            return self.output.reduce(value)
-        if value.__module__ == "__main__":
+        if getattr(value, "__module__", None) == "__main__":
             raise pickle.PicklingError("another process has another __main__")
-        return NotImplemented
+        return self.output.reduce(value)
 
 
 @functools.cache
