@@ -15,9 +15,7 @@ ROOT = Path(__file__).parents[2]
 def test_only_one_package_imports_private_names():
     private = re.compile(r"^\s*(from|import) (dask|distributed|joblib)\S*(\._| import .*\b_)", re.M)
     users = {path for path in (ROOT / "src").rglob("*.py") if private.search(path.read_text())}
-    assert {path.relative_to(ROOT).parts[2] for path in users if path.name != "datasets.py"} == {
-        "dask_compat"
-    }
+    assert {path.relative_to(ROOT).parts[2] for path in users} == {"dask_compat"}
 
 
 def test_the_declared_versions_are_the_checked_ones():

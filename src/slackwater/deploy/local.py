@@ -1,3 +1,0 @@
-from slackwater.client.local_cluster import LocalCluster
-
-__all__ = ["LocalCluster"]
