@@ -4,7 +4,7 @@ KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 PAGE = 4096
 
 INLINE_BYTES = KIB  # a result this small travels inside control messages

@@ -1,0 +1,49 @@
+"""What a worker's state machine and a process's gate tell each other.
+
+An allowance is the most memory that a task process and its children may hold together. The gate
+(system/native) makes them wait at that limit. These messages never cross the process's link:
+the driver reads them from, and writes them to, the page that it shares with the process.
+"""
+
+from __future__ import annotations
+
+from enum import IntEnum
+
+from slackwater.protocol.base import Message
+
+
+class Stage(IntEnum):
+    LOADING = 0  # none of the user's task has run yet
+    RUNNING = 1
+    STORING = 2
+
+
+class Holding(Message):
+    """The limit has been lowered to what the process holds.
+
+    Answers a Recount, and comes before each message in which the process ends or pauses its work.
+    """
+
+    size: int
+    peak: int  # the most that it has held since its latest task began
+
+
+class NeedMemory(Message):
+    """Threads or children are waiting. A later one replaces this, and may ask for less."""
+
+    wanted: int  # in all, with blocks that are allocated but untouched
+    least: int  # in all, if such blocks are only watched
+    stage: Stage = Stage.RUNNING
+
+
+class Allow(Message):
+    allowance: int
+    tight: bool = False  # until its next task, the process must make do with its `least`
+
+
+class Recount(Message):
+    """Takes back what the process does not use."""
+
+
+FromGate = Holding | NeedMemory
+ToGate = Allow | Recount
