@@ -11,7 +11,7 @@ from simulator.world import default_policies
 from slackwater.config.limits import KIB, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.core.scheduler.records import DONE, Batch, Group, Job, Session, Task
+from slackwater.core.state.records import NO_RESULT, Batch, Group, Job, Result, Session, Task
 from slackwater.protocol.views import GroupReport
 from slackwater.protocol.workers import Health, Register
 
@@ -35,11 +35,12 @@ class State:
 
     def result(self, size, holders):
         key = next(self._keys)
-        task = Task(key, f"part-{key}", self._group, Batch(key), (), b"", 0, 1, None, state=DONE)
-        task.size, self.machine.cluster.tasks[key] = size, task
+        task = Task(key, f"part-{key}", self._group, Batch(key), (), b"", 1, None, NO_RESULT)
+        result = task.result = Result(key, task, self._group, ready=True, size=size)
+        self.machine.cluster.tasks[key] = task
         for worker in holders:
-            self.machine.cluster.record(task, worker, key)
-        return task
+            self.machine.cluster.record(result, worker, key)
+        return result
 
     def fill(self, workers, small):
         for worker in workers:

@@ -14,7 +14,7 @@ from slackwater.client.session import pieces
 from slackwater.config.limits import GIB, MAX_BATCH_TASKS, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.core.scheduler.records import Worker
+from slackwater.core.state.records import Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
 
@@ -118,7 +118,7 @@ def chain_lost(run, size):
     keys = run.submit([[], *([FIRST_KEY + number] for number in range(size))])
     run.release(keys[:-1])
     run.finish()
-    (holder,) = run.machine.cluster.tasks[keys[-1]].holders
+    (holder,) = run.machine.cluster.tasks[keys[-1]].result.holders
     run.time("a lost worker", lambda: run.machine.worker_left(holder))
     run.settle()
 

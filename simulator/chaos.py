@@ -24,7 +24,8 @@ from slackwater.core.replicas.interface import (
     Suggestion,
     View,
 )
-from slackwater.core.scheduler import chores, lifecycle, turns
+from slackwater.core.scheduler import chores, transitions
+from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state import keymap
 from slackwater.protocol.clients import Unpublish
 
@@ -107,9 +108,9 @@ def _thin_slices(seed: int) -> ExitStack:
         (chores, "TASKS_AT_ONCE", [1, 2, 3, 8]),
         (chores, "INPUTS_AT_ONCE", [1, 2, 5, 30]),
         (keymap, "PAGE_BITS", [0, 1, 3]),
-        (lifecycle, "CROWD", [0, 2, 30]),
-        (turns, "WORKERS_AT_ONCE", [1, 2, 128]),
-        (turns, "WORKERS_WHEN_BEHIND", [1, 2]),
+        (transitions, "CROWD", [0, 2, 30]),
+        (tuning, "WORKERS_AT_ONCE", [1, 2, 128]),
+        (tuning, "WORKERS_WHEN_BEHIND", [1, 2]),
     ):
         patches.enter_context(patch.object(module, name, random.choice(values)))
     return patches

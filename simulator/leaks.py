@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from operator import attrgetter
 from typing import TYPE_CHECKING
 
-from slackwater.core.scheduler.history import Shelf
+from slackwater.core.state.history import Shelf
 
 if TYPE_CHECKING:
     from simulator.world import World
@@ -18,18 +18,25 @@ _SCHEDULER = [
     "cluster.largest",
     "cluster.requested_copies",
     "cluster.recovering",
-    "arbiter.coming",
-    "arbiter.dropping",
-    "transfers._trees",
-    "transfers._tried",
-    "placement._active_sessions",
-    "placement._lanes.sessions",
-    "orders._short",
+    "engine.arbiter.coming",
+    "engine.arbiter.dropping",
+    "engine.transfers._trees",
+    "engine.transfers._tried",
+    "cluster.further_results",
+    "cluster.meanings",
+    "cluster.stored",
+    "engine.placement.in_use",
+    "engine.generations.unsettled",
+    "engine.failures._missing",
+    "engine.states._exchanges_of",
+    "engine.room._held_back",
+    "engine.orders._short",
 ]
 _RECORD = [
     "held",
     "on_disk",
     "in_memory",
+    "stored",
     "assigned",
     "incoming",
     "asked",

@@ -118,12 +118,11 @@ class WorkerWatch:
 class SchedulerWatch:
     def __init__(self, cluster: Cluster) -> None:
         self.processes: dict[records.Worker, Worker] = {}
-        self.excused: set[tuple[records.Worker, int]] = set()  # copies that are out of reach
         self._cluster = cluster
         self._heard: dict[records.Worker, dict[int, int]] = {}
         self._touched: list[tuple[records.Worker, int]] = []
         self._vouched: set[tuple[records.Worker, int, int]] = set()
-        self._orphaned: list[tuple[records.Task, int, records.Worker]] = []
+        self._orphaned: list[tuple[records.Result, int, records.Worker]] = []
         self._strike = cluster.strike
         cluster.strike = self._judge_strike  # type: ignore[method-assign]
         self._discard = cluster.discard
@@ -157,12 +156,11 @@ class SchedulerWatch:
             self._touched.append((record, key))
 
     def check_drops(self) -> None:
-        for task, checksum, worker in self._orphaned:
-            if checksum and task.checksum == checksum and task.state < records.FAILED:
-                raise Violation(f"promise 1: {worker.name} dropped the last copy of {task.name}")
+        for result, checksum, worker in self._orphaned:
+            if result.checksum == checksum:  # or else a new generation has taken its place
+                raise Violation(f"promise 1: {worker.name} dropped the last copy of {result.name}")
         self._orphaned.clear()
         self._vouched.clear()
-        self.excused.clear()
 
     def check_record(self) -> None:
         if self._cluster.recovering:
@@ -176,15 +174,15 @@ class SchedulerWatch:
                     raise Violation(f"promise 4: {text}")
         self._touched.clear()
 
-    def _judge_strike(self, task: records.Task, worker: records.Worker) -> None:
-        holders = task.holders or {}
-        if task.refs and task.data is None and not task.literal and worker.alive:
-            real = self._heard[worker].get(task.key) == holders[worker]
-            if real and (worker, task.key) not in self.excused:
-                others = (each for each in holders.items() if each[0] is not worker)
-                if not any(self._stands_in(task.key, *other) for other in others):
-                    self._orphaned.append((task, task.checksum, worker))
-        self._strike(task, worker)
+    def _judge_strike(self, result: records.Result, worker: records.Worker) -> None:
+        holders = result.holders or {}
+        only_on_workers = result.data is None and not result.literal
+        real = worker.alive and self._heard[worker].get(result.key) == holders[worker]
+        if result.refs and result.checksum and only_on_workers and real:
+            others = (each for each in holders.items() if each[0] is not worker)
+            if not any(self._stands_in(result.key, *other) for other in others):
+                self._orphaned.append((result, result.checksum, worker))
+        self._strike(result, worker)
 
     def _judge_discard(self, worker: records.Worker, key: int, copy: int) -> None:
         if self._cluster.recovering:

@@ -35,10 +35,12 @@ from slackwater.config.settings import SchedulerSettings, WorkerSettings
 from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.policies import BUILT_IN
 from slackwater.core.scheduler.machine import TICK_SECONDS
+from slackwater.core.scheduler.reachability import HOPELESS_SECONDS
 from slackwater.protocol.base import Cause
 
 FIRST_PORT = 9000
 LOOPBACK_RATE = 5e9
+VALIDATION_SECONDS = 0.2
 
 
 @dataclass(frozen=True)
@@ -90,10 +92,12 @@ class World:
         self.clients: list[Client] = []
         self.faults = 0  # while there has been none, no finished task may run again
         self.short_of_room = False  # a disk was full or limited, so NO_ROOM is a fair failure
+        self.unreadable_seconds = 0.0  # for which workers' data ports are blocked, in all
         self.rehire_after: float | None = None  # seconds until a retired worker is started again
         self.behind = 0.0  # the share of its turns in which the scheduler has reports waiting
         self._rates = disk_rate, link_rate
         self.scheduler = Scheduler(self)
+        self.after(0.0, self._validate)
 
     def host(self, name: str) -> Host:
         if name not in self.hosts:
@@ -159,6 +163,8 @@ class World:
             self.run_for(self.pace.heartbeat)
 
     def may_fail(self, cause: Cause) -> bool:
+        if cause is Cause.LOST:
+            return self.unreadable_seconds > HOPELESS_SECONDS
         return cause is Cause.NO_ROOM and self.short_of_room
 
     def finished(self, key: int) -> None:
@@ -175,6 +181,14 @@ class World:
             worker.socket.close()
         if self.rehire_after is not None:
             self.after(self.rehire_after, self.restart, worker.name)
+
+    def _validate(self) -> None:
+        """Less often for large graphs, so that it stays a small part of a run's time."""
+        machine = self.scheduler.machine
+        if self.scheduler.alive:
+            machine.engine.validate()
+        size = len(machine.cluster.tasks) + len(machine.cluster.workers)
+        self.after(VALIDATION_SECONDS * (1 + size / 100), self._validate)
 
     def _remains(self) -> str:
         return "\n  ".join(islice(leaks(self), 40))

@@ -8,8 +8,9 @@ import pytest
 from simulator import chaos
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler import chores, turns
+from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state import keymap
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
@@ -107,7 +108,7 @@ def test_a_job_is_run_and_forgotten_in_slices(small_slices, shape):
 def test_a_cancellation_spreads_in_slices(small_slices, shape):
     driver = Driver(*shape)
     driver.say(clients.Cancel(2, [FIRST]))
-    assert all(task.failure for task in driver.session.held.values())
+    assert all(result.error for result in driver.session.held.values())
     driver.check_tidy()
 
 
@@ -132,21 +133,8 @@ def test_faults_between_the_thinnest_slices_break_no_promise(monkeypatch, seed):
     monkeypatch.setattr(chores, "TASKS_AT_ONCE", 1 + seed % 3)
     monkeypatch.setattr(chores, "INPUTS_AT_ONCE", 1 + seed % 5)
     monkeypatch.setattr(keymap, "PAGE_BITS", seed % 4)
-    monkeypatch.setattr(turns, "WORKERS_AT_ONCE", 1 + seed % 2)
+    monkeypatch.setattr(tuning, "WORKERS_AT_ONCE", 1 + seed % 2)
     chaos.run(chaos.build(seed))
-
-
-def test_hungry_workers_are_served_in_the_order_that_they_asked():
-    queue, count = turns.Turns(), turns.WORKERS_AT_ONCE + 2 * turns.WORKERS_WHEN_BEHIND
-    hungry = dict.fromkeys(range(count))
-    queue.admit(hungry, 0.0, behind=True)
-    served = list(hungry)
-    assert len(served) == turns.WORKERS_WHEN_BEHIND
-    for asking in ([0, count - 1], []):
-        hungry = dict.fromkeys(asking)
-        queue.admit(hungry, 1.0, behind=False)
-        served += hungry
-    assert served == [*range(count), 0] and not queue.waiting
 
 
 def test_a_key_map_agrees_with_a_dict(small_slices):

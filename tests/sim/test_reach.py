@@ -3,19 +3,20 @@
 from collections import Counter
 
 from simulator import Client, chaos
+from slackwater.core.scheduler.failures import Failures
+from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.membership import Membership
-from slackwater.core.scheduler.outcomes import Outcomes
-from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.placement.dispatch import Placement
+from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.spilling import Spilling
 from slackwater.core.worker.store import Store
 
 
-def has_hint_for_a_freed_result(members):
-    held = {held.key for _, held in members._claims}
-    tasks = (members._cluster.tasks.get(key) for key, _, _ in members.hints if key not in held)
-    return any(task and not task.checksum for task in tasks)
+def has_hint_for_a_freed_result(recovery):
+    held = {key for key, _, _ in recovery._claims.postponed()}
+    results = (recovery._cluster.result(key) for key, _, _ in recovery.hints if key not in held)
+    return any(result and not result.checksum for result in results)
 
 
 MECHANISMS = {
@@ -31,15 +32,16 @@ MECHANISMS = {
         "_take_reply",
         lambda _, reply: not getattr(reply, "final", True),
     ),
-    "a hint after a restart": (Membership, "end_recovery_if_ready", has_hint_for_a_freed_result),
+    "a hint after a restart": (Recovery, "_end", has_hint_for_a_freed_result),
     "a paused worker's backlog": (
         Placement,
         "closed",
         lambda placement, worker: worker.worth_waiting_for and placement._backlogs[worker].queues,
     ),
     "a task seen through a pause": (WorkerMachine, "_hand_back", lambda _, keep=0: keep),
-    "a new generation": (Lifecycle, "_new_generation", lambda *_: True),
-    "a copy out of reach": (Outcomes, "_lose", lambda *arguments: "reached" in arguments[-1]),
+    "a new generation": (Generations, "_replace", lambda *_: True),
+    "a copy out of reach": (Lifecycle, "remake", lambda *_: True),
+    "an original that returns": (Failures, "clear", lambda *_: True),
 }
 
 

@@ -4,66 +4,104 @@ from __future__ import annotations
 
 from array import array
 from collections.abc import Callable
+from operator import attrgetter
 
 from slackwater.config.limits import INLINE_BYTES
-from slackwater.core.scheduler.history import History
+from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.placement import HOT_USES
+from slackwater.core.scheduler.placement import HOT_USES, Placement
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.keymap import KeyMap
-from slackwater.core.state.records import DONE, Batch, Group, Job, Result, Session, Task
+from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.history import History
+from slackwater.core.state.records import (
+    NO_RESULT,
+    Batch,
+    Exchange,
+    Group,
+    Job,
+    Result,
+    Session,
+    Task,
+)
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.views import GroupReport
 
 MOST_GROUPS = 1_000  # of one job; tasks with further names share one group
 
 
-class _NewTasks(dict[int, Task]):
-    """One batch's tasks. Most inputs are among them, and are found with no call in Python."""
+class _NewResults(dict[int, Result]):
+    """One batch's results. Most inputs are among them, and are found with no call in Python."""
 
-    def __init__(self, earlier: KeyMap[Task]) -> None:
-        self._earlier = earlier
+    def __init__(self, cluster: Cluster) -> None:
+        self._find = cluster.result
 
-    def __missing__(self, key: int) -> Task:
-        return self._earlier[key]
+    def __missing__(self, key: int) -> Result:
+        if (result := self._find(key)) is None:
+            raise KeyError(key)
+        return result
 
 
 class Batches:
     """Adds tasks to the graph, in the same way when they are submitted and after a restart."""
 
-    def __init__(self, cluster: Cluster, history: History, lifecycle: Lifecycle) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        history: History,
+        facts: Facts,
+        lifecycle: Lifecycle,
+        forgetting: Forgetting,
+        placement: Placement,
+    ) -> None:
         self._cluster = cluster
         self._history = history
+        self._facts = facts
         self._lifecycle = lifecycle
+        self._forgetting = forgetting
+        self._placement = placement
 
     def add(
         self, session: Session, submit: Submit, batch: Batch, hold: Callable[[Result, bool], None]
     ) -> bool:
-        """False if some tasks were left out, because an input of theirs is forgotten."""
-        cluster, new = self._cluster, _NewTasks(self._cluster.tasks)
+        """False if some tasks were left out, because an input of theirs is forgotten.
+
+        `hold` is called for each key that the batch holds, with whether its end is wanted too.
+        """
+        cluster, results = self._cluster, _NewResults(self._cluster)
         job = self._job(session, submit)
         groups = [self._group(job, name) for name in submit.groups]
-        hot_uses = max(HOT_USES, 4 * len(cluster.workers))
-        find, shared = new.__getitem__, set()
+        find, tasks, shared = results.__getitem__, {}, set()
         for spec in submit.tasks:
             try:
                 deps = tuple(map(find, spec.deps)) if spec.deps else ()
             except KeyError:
                 continue
-            group = groups[spec.group]
-            task = new[spec.key] = Task(
-                spec.key,
+            key, group = spec.key, groups[spec.group]
+            task = tasks[key] = Task(
+                key,
                 spec.name,
                 group,
                 batch,
                 deps,
                 spec.payload,
-                spec.uses,
                 spec.steps,
                 spec.options,
+                NO_RESULT,
             )
-            if spec.divided:
-                task.divided = True
+            task.result = results[key] = Result(
+                key, task, group, spec.uses, spec.literal is not None, spec.divided
+            )
+            if spec.sections:
+                further = {
+                    k: Result(k, task, group) for k in range(key + 1, key + len(spec.sections))
+                }
+                task.exchange = Exchange(spec.sections, [task.result, *further.values()])
+                results.update(further)
+                cluster.further_results.add_all(further)
+            elif (literal := spec.literal) is not None:
+                self._facts.assume(task.result, Fact.CHECKSUM, literal.checksum)
+                data = spec.payload if literal.size <= INLINE_BYTES else None
+                self._lifecycle.supply(task, literal.size, data)
             for dep in deps:
                 dep.children += 1
                 if dep.dependents is None:
@@ -72,45 +110,26 @@ class Batches:
                     dep.dependents.append(task)
                     if dep.children >= HOT_USES or dep.uses >= HOT_USES:
                         shared.add(dep)
-            if spec.literal is not None:
-                task.literal, task.state = True, DONE
-                task.size, task.checksum = spec.literal.size, spec.literal.checksum
-                task.data = spec.payload if task.size <= INLINE_BYTES else None
-                job.finished += spec.steps
             group.live += 1
-            group.last_key = spec.key
+            group.last_key = key
             job.received += spec.steps
-        cluster.tasks.add_all(new)
-        added = new.values()
-        batch.live, batch.keys = len(added), array("q", new)
-        job.live += len(added)
-        session.tasks += len(added)
-        if not added:
+        cluster.tasks.add_all(tasks)
+        batch.live, batch.keys = len(tasks), array("q", tasks)
+        job.live += len(tasks)
+        session.tasks += len(tasks)
+        if not tasks:
             self._history.emptied(batch)
         for keys, wanted in ((submit.hold, False), (submit.want, True)):
             for result in filter(None, map(cluster.result, keys)):
                 hold(result, wanted)
-        # In order, so that they are queued in order, and then by need alone.
-        for task in added:
-            if task.refs:
-                self._lifecycle.activate(task)
-        self._lifecycle.unneeded.extend([task for task in added if not task.refs])
-        for dep in sorted(shared, key=lambda each: each.key):
-            # Partitions that many rounds read are not hot: their tasks should stay with them.
-            uses = max(dep.uses, dep.refs)
-            if dep.literal or uses >= max(hot_uses, 16 * dep.group.live):
-                cluster.mark_hot(dep)
-        return len(added) == len(submit.tasks)
+        self._lifecycle.added(tasks.values())
+        self._placement.shared(sorted(shared, key=attrgetter("key")))
+        return len(tasks) == len(submit.tasks)
 
     def drop(self, batch: Batch) -> None:
         """Forgets what is left of a batch that the journal has deleted, while recovering."""
-        self._lifecycle.drop(
-            [
-                task
-                for key in batch.keys
-                if (task := self._cluster.tasks.get(key)) and task.batch is batch
-            ]
-        )
+        found = filter(None, map(self._cluster.tasks.get, batch.keys))
+        self._forgetting.drop([task for task in found if task.batch is batch])
 
     def _job(self, session: Session, submit: Submit) -> Job:
         if (job := session.jobs.get(submit.job)) is None:

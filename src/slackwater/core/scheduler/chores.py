@@ -16,8 +16,14 @@ INPUTS_AT_ONCE = 20_000  # of those tasks, though one task's are never divided
 
 
 class Chores:
+    """Generators that each get one slice in turn."""
+
     def __init__(self) -> None:
         self.pending: deque[Chore] = deque()
+
+    @property
+    def busy(self) -> bool:
+        return bool(self.pending)
 
     def start(self, chore: Chore) -> None:
         """Does the first slice now, which is all that most have."""

@@ -5,10 +5,12 @@ from __future__ import annotations
 from dataclasses import dataclass
 
 from slackwater.core.scheduler.chores import Chore
-from slackwater.core.scheduler.history import History
+from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import DONE, Session, Task, Watcher
+from slackwater.core.state.facts import Facts
+from slackwater.core.state.history import History
+from slackwater.core.state.records import FORGOTTEN, Result, Session
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, basis_of
 
@@ -16,124 +18,157 @@ VALUES_AT_ONCE = 10_000
 _RELEASED = Failure(Cause.LOST, "it or an input was released, or belongs to another cluster")
 
 
-def _watch(task: Task, watcher: Watcher) -> None:
-    if task.watchers is None:
-        task.watchers = [watcher]
-    elif watcher not in task.watchers:
-        task.watchers.append(watcher)
-
-
 @dataclass(slots=True, eq=False)
 class _Reporter:
+    """Sends one connection its Finished and Failed messages, with many keys in each."""
+
     cluster: Cluster
     session: Session
+    unsettled: set[Result]
+    postponed: list[tuple[Session, Result]]
 
-    def ended(self, task: Task) -> None:
-        outbox = self.session.outbox
+    def ended(self, result: Result) -> None:
+        outbox, error = self.session.outbox, result.error
         latest = outbox[-1] if outbox else None
-        if task.failure is None:
-            if isinstance(latest, link.Finished):
-                latest.keys.append(task.key)
+        if error is not None:
+            if isinstance(latest, link.Failed) and latest.failure is error:
+                latest.keys.append(result.key)
             else:
-                self.cluster.reply(self.session, link.Finished([task.key]))
-        elif isinstance(latest, link.Failed) and latest.failure is task.failure:
-            latest.keys.append(task.key)
+                self.cluster.reply(self.session, link.Failed([result.key], error))
+        elif result in self.unsettled:
+            self.postponed.append((self.session, result))
+        elif isinstance(latest, link.Finished):
+            latest.keys.append(result.key)
         else:
-            self.cluster.reply(self.session, link.Failed([task.key], task.failure))
+            self.cluster.reply(self.session, link.Finished([result.key]))
 
 
 @dataclass(slots=True, eq=False)
 class _Collection:
     session: Session
     request: int
-    tasks: list[Task]
+    results: list[Result]
     fetched: int
-    ripe: list[_Collection]
+    due: list[_Collection]  # where it puts itself once it may be answerable
     unfinished: int = 0
 
-    def ended(self, task: Task) -> None:
+    def ended(self, result: Result) -> None:
         self.unfinished -= 1
-        if not self.unfinished or task.failure is not None:
-            self.ripe.append(self)
+        if not self.unfinished or result.error is not None:
+            self.due.append(self)
 
 
 class Delivery:
-    def __init__(self, cluster: Cluster, history: History, lifecycle: Lifecycle) -> None:
+    """A collection is answered from one moment, so its results are all of one generation.
+
+    They count as delivered from the final answer on, which comes once the client has the bytes.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        history: History,
+        facts: Facts,
+        lifecycle: Lifecycle,
+        generations: Generations,
+    ) -> None:
         self._cluster = cluster
         self._history = history
+        self._facts = facts
         self._lifecycle = lifecycle
+        self._unsettled = generations.unsettled
         self._reporters: dict[Session, _Reporter] = {}
         self._open: dict[Session, dict[int, _Collection]] = {}
-        self._ripe: list[_Collection] = []
+        self._due: list[_Collection] = []
+        # Both wait for what was made from an older generation to be redone.
+        self._postponed_ends: list[tuple[Session, Result]] = []
+        self._postponed_collections: list[_Collection] = []
 
     def connected(self, session: Session) -> None:
-        self._reporters[session] = _Reporter(self._cluster, session)
+        self._reporters[session] = _Reporter(
+            self._cluster, session, self._unsettled, self._postponed_ends
+        )
         self._open[session] = {}
         self._lifecycle.chores.start(self._report_wanted(session))
-
-    def _report_wanted(self, session: Session) -> Chore:
-        for tasks in session.wanted.pages():
-            for task in tasks:
-                self.report_end(session, task)
-            yield
 
     def disconnected(self, session: Session) -> None:
         self._reporters.pop(session, None)
         self._open.pop(session, None)
 
-    def report_end(self, session: Session, task: Task) -> None:
-        if (reporter := self._reporters.get(session)) is None:
-            return
-        if task.state >= DONE:
-            reporter.ended(task)
-        else:
-            _watch(task, reporter)
+    def report_end(self, session: Session, result: Result) -> None:
+        """Tells a client when a result is ready or has failed. Also called on a restart."""
+        result.watched = True
+        if (reporter := self._reporters.get(session)) is not None:
+            self._lifecycle.watch(result, reporter)
 
     def collect(self, session: Session, collect: link.Collect) -> None:
         self._open[session].pop(collect.request, None)
-        tasks = [task for key in collect.keys if (task := self._cluster.tasks.get(key))]
-        if len(tasks) < len(collect.keys):
+        results = list(filter(None, map(self._cluster.result, collect.keys)))
+        if len(results) < len(collect.keys):
             self._cluster.reply(session, link.Collected(collect.request, [], failure=_RELEASED))
-        elif tasks:
-            collection = _Collection(session, collect.request, tasks, collect.fetched, self._ripe)
+        elif results:
+            collection = _Collection(session, collect.request, results, collect.fetched, self._due)
             self._open[session][collect.request] = collection
-            self._ripe.append(collection)
+            self._due.append(collection)
 
     def advance(self) -> None:
-        while self._ripe:
-            collection = self._ripe.pop()
+        if not self._unsettled:
+            while self._postponed_ends:
+                session, result = self._postponed_ends.pop()
+                if result.key in session.wanted:
+                    self.report_end(session, result)
+            self._due += self._postponed_collections
+            self._postponed_collections.clear()
+        while self._due:
+            collection = self._due.pop()
             if self._open.get(collection.session, {}).get(collection.request) is collection:
                 self._examine(collection)
 
-    def _examine(self, collection: _Collection) -> None:
-        """Looks at every task at one moment, since any may have been lost or redone meanwhile."""
-        session, request, tasks = collection.session, collection.request, collection.tasks
-        unfinished = dict.fromkeys(task for task in tasks if task.state != DONE)
-        ended = next((task for task in unfinished if task.state > DONE), None)
-        if unfinished and ended is None:
-            collection.unfinished = len(unfinished)
-            for task in unfinished:
-                _watch(task, collection)
-            return
-        del self._open[session][request]
-        if ended is not None:
-            failure = ended.failure or _RELEASED
-            self._cluster.reply(session, link.Collected(request, [], failure=failure))
-            return
-        inline = all(task.data is not None for task in tasks)
-        final = inline or collection.fetched == basis_of(task.checksum for task in tasks)
-        for task in tasks if final else ():
-            self._lifecycle.deliver(task)
-        # After a crash, a client can vouch only for what it saw, not for what that was made from.
-        entangled = final and len(session.held) > len(tasks) and any(task.deps for task in tasks)
-        reply = self._history.reply_when_durable if entangled else self._cluster.reply
-        for start in range(0, len(tasks), VALUES_AT_ONCE):
-            values = [self._value(task) for task in tasks[start : start + VALUES_AT_ONCE]]
-            more = start + VALUES_AT_ONCE < len(tasks)
-            reply(session, link.Collected(request, values, more, final=final))
+    def _report_wanted(self, session: Session) -> Chore:
+        for results in session.wanted.pages():
+            for result in results:
+                self.report_end(session, result)
+            yield
 
-    def _value(self, task: Task) -> link.Value:
-        source = ""
-        if task.data is None and task.holders:
-            source = max(task.holders, key=lambda worker: worker.heard).address
-        return link.Value(task.key, task.size, task.checksum, task.data, source)
+    def _examine(self, collection: _Collection) -> None:
+        """Looks at every result again, since any may have been lost or redone meanwhile."""
+        session, request, results = collection.session, collection.request, collection.results
+        unfinished = dict.fromkeys(r for r in results if not r.ready or r.cancelled)
+        ended = next((r for r in unfinished if r.error or r.task.state == FORGOTTEN), None)
+        if ended is not None:
+            del self._open[session][request]
+            failure = ended.error or _RELEASED
+            self._cluster.reply(session, link.Collected(request, [], failure=failure))
+        elif unfinished:
+            collection.unfinished = len(unfinished)
+            for result in unfinished:
+                self._lifecycle.watch(result, collection)
+        elif self._unsettled and not self._unsettled.isdisjoint(results):
+            self._postponed_collections.append(collection)
+        else:
+            del self._open[session][request]
+            self._answer(collection)
+
+    def _answer(self, collection: _Collection) -> None:
+        session, results = collection.session, collection.results
+        inline = all(result.data is not None for result in results)
+        final = inline or collection.fetched == basis_of(result.checksum for result in results)
+        for result in results if final else ():
+            self._facts.deliver(result)
+        # After a crash a client can say what it saw, but not what that was made from. That
+        # matters only if it holds other keys, which may share those ancestors.
+        needs_durable_reply = (
+            final and len(session.held) > len(results) and any(r.task.deps for r in results)
+        )
+        reply = self._history.reply_when_durable if needs_durable_reply else self._cluster.reply
+        for start in range(0, len(results), VALUES_AT_ONCE):
+            values = [_value(result) for result in results[start : start + VALUES_AT_ONCE]]
+            more = start + VALUES_AT_ONCE < len(results)
+            reply(session, link.Collected(collection.request, values, more, final=final))
+
+
+def _value(result: Result) -> link.Value:
+    source = ""
+    if result.data is None and result.holders:
+        source = max(result.holders, key=lambda w: (not w.unreachable, w.heard)).address
+    return link.Value(result.key, result.size, result.checksum, result.data, source)

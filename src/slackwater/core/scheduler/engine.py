@@ -11,20 +11,30 @@ from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.manager import Guard, Manager
 from slackwater.core.replicas.orders import Orders
 from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.scheduler import invariants
 from slackwater.core.scheduler.batches import Batches
+from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.delivery import Delivery
-from slackwater.core.scheduler.history import History
+from slackwater.core.scheduler.exchanges import Exchanges
+from slackwater.core.scheduler.failures import Failures
+from slackwater.core.scheduler.forgetting import Forgetting
+from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.outcomes import Outcomes
 from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.reachability import Reachability
+from slackwater.core.scheduler.recovery import Recovery
+from slackwater.core.scheduler.room import Room
 from slackwater.core.scheduler.runs import describe
-from slackwater.core.scheduler.stealing import Stealing
-from slackwater.core.scheduler.turns import Turns
+from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Worker
+from slackwater.core.state.facts import Facts
+from slackwater.core.state.history import History
+from slackwater.core.state.records import Task, Worker
 from slackwater.protocol import workers
-from slackwater.protocol.base import Output
+from slackwater.protocol.base import Failure, Output
+from slackwater.protocol.exchanges import SectionSizes
 
 REMEMBERED_JOBS = 1_000
 SAMPLED_RATES = 64  # workers whose measured network rate stands for the cluster's
@@ -50,25 +60,51 @@ class Engine:
         self.arbiter = arbiter = Arbiter(cluster, transfers)
         self.manager = manager = Manager(cluster, arbiter, policies, guard)
         self.placement = placement = Placement(cluster, by_memory=bool(policies))
-        self.turns = Turns()
-        self.stealing = Stealing(cluster, placement)
-        self.lifecycle = lifecycle = Lifecycle(cluster, history, placement, transfers.gone)
-        self.delivery = Delivery(cluster, history, lifecycle)
-        self.batches = Batches(cluster, history, lifecycle)
-        self.membership = members = Membership(
-            cluster, history, lifecycle, placement, transfers, arbiter
+        self.facts = facts = Facts(cluster, history.fact)
+        self.states = states = Transitions(cluster, placement, transfers.gone)
+        self.failures = failures = Failures(cluster, facts, states)
+        forgetting = Forgetting(cluster, history, facts, states)
+        self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
+        self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)
+        self.exchanges = states.exchanges = Exchanges(cluster, self)
+        self.delivery = Delivery(cluster, history, facts, lifecycle, generations)
+        self.batches = Batches(cluster, history, facts, lifecycle, forgetting, placement)
+        self.room = room = Room(cluster, states, lifecycle, placement)
+        self.claims = claims = Claims(
+            cluster, states, lifecycle, failures, generations, placement, transfers
         )
+        self.recovery = Recovery(cluster, lifecycle, generations, forgetting, claims)
+        self.membership = members = Membership(
+            cluster,
+            history,
+            lifecycle,
+            failures,
+            claims,
+            placement,
+            transfers,
+            [arbiter.left, transfers.left, self.exchanges.left],
+        )
+        self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
         self.orders = Orders(cluster, history, arbiter, members.reinstate)
         self.outcomes = Outcomes(
-            cluster, history, lifecycle, placement, members, transfers, arbiter, manager
+            cluster,
+            history,
+            states,
+            lifecycle,
+            generations,
+            claims,
+            room,
+            transfers,
+            arbiter,
+            manager,
         )
 
     @property
     def busy(self) -> bool:
-        hungry = self.placement.hungry or self.turns.waiting
-        return not self.cluster.recovering and (self.lifecycle.busy or bool(hungry))
+        return not self.cluster.recovering and (self.lifecycle.busy or self.placement.busy)
 
     def worker_joined(self, hello: workers.Register) -> Worker:
+        self.recovery.joined(hello)
         return self.membership.join(hello)
 
     def worker_left(self, worker: Worker) -> None:
@@ -80,7 +116,7 @@ class Engine:
         outcomes = self.outcomes
         self.membership.hear(worker)
         if self.cluster.recovering:
-            self.membership.overhear(worker, messages)
+            self.claims.withdraw(worker, messages)
         for message in messages:
             match message:
                 case workers.Done():
@@ -89,16 +125,15 @@ class Engine:
                     if message != worker.health or not worker.open:
                         self.membership.health(worker, message)
                 case workers.Locate():
-                    outcomes.locate(worker, message)
+                    if not self.exchanges.locate(worker, message):
+                        self.reachability.locate(worker, message)
                 case workers.Fetched():
                     outcomes.fetched(worker, message)
                     self.copies_settled |= not self.arbiter.coming
                 case workers.Spilled():
                     outcomes.spilled(worker, message)
                 case workers.Returned():
-                    for task in filter(None, map(worker.assigned.get, message.keys)):
-                        self.placement.unassign(task, worker)
-                        self.stealing.returned(task)
+                    outcomes.returned(worker, message)
                 case workers.Describe():
                     # Always answered, as the worker's whole queue waits behind it.
                     described = worker.assigned.get(message.key)
@@ -114,38 +149,58 @@ class Engine:
                     outcomes.erred(worker, message)
                 case workers.Damaged():
                     outcomes.damaged(worker, message)
+                case SectionSizes():
+                    self.exchanges.measured(worker, message)
                 case Output():
                     if printing := worker.assigned.get(message.key):
                         self.cluster.reply(printing.group.session, message)
+
+    def finish_exchange(self, task: Task, sizes: list[int]) -> None:
+        self.generations.finish_exchange(task, sizes)
+
+    def fail(self, task: Task, failure: Failure) -> None:
+        self.failures.fail(task, failure)
 
     def advance(self, behind: bool = False) -> None:
         """`behind` means that the driver has further reports waiting."""
         if self.cluster.recovering:
             return
         self.lifecycle.advance()
-        self.turns.admit(self.placement.hungry, self.cluster.now, behind)
-        self.placement.dispatch()
-        if not self.turns.waiting:  # or tasks would be moved for a delay that is the scheduler's
-            self.stealing.balance()
+        self.outcomes.start(self.placement.assignments(behind))
+        self.placement.steal()
         self.delivery.advance()
         self.arbiter.advance()
 
+    def validate(self) -> None:
+        """Checks the invariants, unless work that would restore them is still queued."""
+        if not (self.cluster.recovering or self.lifecycle.busy):
+            invariants.validate(self.cluster)
+
     def tick(self) -> None:
         cluster = self.cluster
-        if not cluster.recovering:
+        if cluster.recovering:
+            self.recovery.end_if_ready()
+        else:
             self.orders.tick(cluster.weakened.values())
             self.manager.changed.extend(cluster.weakened.values())
             cluster.weakened.clear()
-        self.membership.end_recovery_if_ready()
 
     def cycle(self, elapsed: float) -> None:
         cluster = self.cluster
         self.membership.tick(elapsed)
+        if (excess := len(cluster.jobs) - REMEMBERED_JOBS) > 0:
+            for job in list(islice((job for job in cluster.jobs.values() if not job.live), excess)):
+                del cluster.jobs[job.id], job.session.jobs[job.number]
         if cluster.recovering:
+            self.recovery.pass_time(elapsed)
             return
         self.arbiter.tick()
-        self.outcomes.tick(elapsed)
-        self.placement.spread_idle()
+        self.lifecycle.tick()
+        self.failures.tick()
+        self.reachability.tick()
+        self.exchanges.tick()
+        self.room.tick(elapsed)
+        self.placement.tick()
         rates = (worker.health.network_rate for worker in cluster.workers.values())
         if measured := list(islice(filter(None, rates), SAMPLED_RATES)):
             cluster.network_rate = median(measured)
@@ -153,6 +208,3 @@ class Engine:
             cluster.room = sum(worker.health.room for worker in cluster.workers.values())
             cluster.room += cluster.idle_replica_bytes()
         self.manager.cycle()
-        if (excess := len(cluster.jobs) - REMEMBERED_JOBS) > 0:
-            for job in list(islice((job for job in cluster.jobs.values() if not job.live), excess)):
-                del cluster.jobs[job.id], job.session.jobs[job.number]

@@ -9,7 +9,7 @@ from itertools import islice
 
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.state.keymap import KeyMap
-from slackwater.core.state.records import Job, Result, Session, Task, Worker
+from slackwater.core.state.records import NO_RESULT, Job, Meaning, Result, Session, Task, Worker
 from slackwater.core.state.users import Users
 from slackwater.protocol.clients import ToClient
 from slackwater.protocol.views import Totals
@@ -22,25 +22,31 @@ ASSUMED_NETWORK_RATE = 250e6
 
 
 class Cluster:
+    """Indexes the records and carries mail. Only its methods change who holds what."""
+
     def __init__(self, settings: SchedulerSettings, now: float) -> None:
         self.settings = settings
         self.now = self.started = now
         self.recovering = False
         self.tasks: KeyMap[Task] = KeyMap()
+        self.further_results: KeyMap[Result] = KeyMap()  # all but each task's first
+        self.meanings: dict[int, Meaning] = {}
         self.workers: dict[str, Worker] = {}  # by name
         self.addresses: dict[str, Worker] = {}
         self.hosts: Counter[str] = Counter()
         self.retiring: dict[Worker, None] = {}
         self.slots = 0
         self.in_memory = 0  # bytes of results, on all workers
-        self.room = 0  # for them, as of the last policy cycle; 0 with policies off
+        self.stored = 0  # the same, with those on disk
+        self.capacity = 0  # for those, short of pausing workers
+        self.room = 0  # for results in memory, as of the last policy cycle; 0 with policies off
         self.sessions: dict[int, Session] = {}
         self.users = Users()
         self.jobs: dict[str, Job] = {}
-        self.hot: dict[int, Task] = {}
-        self.largest: dict[int, Task] = {}
+        self.hot: dict[int, Result] = {}
+        self.largest: dict[int, Result] = {}
         self.requested_copies: dict[int, int] = {}  # what users asked `replicate` for
-        self.weakened: dict[int, Task] = {}  # hot or replicated results that lost a holder
+        self.weakened: dict[int, Result] = {}  # hot or replicated results that lost a holder
         self.network_rate = ASSUMED_NETWORK_RATE
         self.totals = Totals()
         self.lag = 0.0  # how late the scheduler has lately been, which any move suffers too
@@ -56,7 +62,27 @@ class Cluster:
         return len(self.workers) - len(self.retiring)
 
     def result(self, key: int) -> Result | None:
-        return self.tasks.get(key)
+        task = self.tasks.get(key)
+        return self.further_results.get(key) if task is None else task.result
+
+    def remove(self, task: Task) -> None:
+        """Takes a forgotten task and its results out of every index and count."""
+        del self.tasks[task.key]
+        for result in task.results:
+            if result.key != task.key:
+                del self.further_results[result.key]
+            if result.hot:
+                del self.hot[result.key]
+            if self.requested_copies:
+                self.requested_copies.pop(result.key, None)
+        if self.meanings:
+            self.meanings.pop(task.key, None)
+        task.deps, task.payload, task.result, task.exchange = (), b"", NO_RESULT, None
+        group = task.group
+        group.live -= 1
+        group.job.live -= 1
+        group.session.tasks -= 1
+        task.batch.live -= 1
 
     def tell(self, worker: Worker, message: ToWorker) -> None:
         worker.outbox.append(message)
@@ -67,10 +93,12 @@ class Cluster:
             session.outbox.append(message)
             self.client_mail[session] = None
 
-    def note(self, action: str, task: Task | None, worker: Worker | None, reason: str) -> None:
-        names = task.name if task else "", worker.name if worker else ""
+    def note(
+        self, action: str, about: Task | Result | None, worker: Worker | None, reason: str
+    ) -> None:
+        names = about.name if about else "", worker.name if worker else ""
         self.decisions.append((self.now, action, *names, reason))
-        if task is None:
+        if about is None:
             self.on_decision(action, names[1], reason)
 
     def find_workers(self, names: list[str]) -> list[Worker]:
@@ -89,63 +117,76 @@ class Cluster:
         latest = self.workers.get(worker.name, worker)
         return latest if latest.process == worker.process else worker
 
-    def record(self, task: Task, worker: Worker, copy: int) -> None:
+    def record(self, result: Result, worker: Worker, copy: int) -> None:
         """From here on the copy counts: promise 1."""
-        if task.holders is None:
-            task.holders = {}
-            if task.size > self._least_large:
-                self._track_large(task)
-        if worker not in task.holders:
-            worker.held[task.key] = task
-            task.group.job.held += task.size
-            self._count_in_memory(task, worker, task.size)
-        task.holders[worker] = copy
+        if result.holders is None:
+            result.holders = {}
+            if result.size > self._least_large:
+                self._track_large(result)
+        if worker not in result.holders:
+            worker.held[result.key] = result
+            result.group.job.held += result.size
+            worker.stored += result.size
+            self.stored += result.size
+            self._count_in_memory(result, worker, result.size)
+        result.holders[worker] = copy
 
-    def strike(self, task: Task, worker: Worker) -> None:
+    def strike(self, result: Result, worker: Worker) -> None:
         """Takes a copy off the record for good, and has it deleted."""
-        assert task.holders is not None
-        key, size = task.key, task.size
-        self.discard(worker, key, task.holders.pop(worker))
+        assert result.holders is not None
+        key, size = result.key, result.size
+        self.discard(worker, key, result.holders.pop(worker))
         del worker.held[key]
         if key in worker.on_disk:
             worker.on_disk.remove(key)
         else:
-            self._count_in_memory(task, worker, -size)
-        task.group.job.held -= size
-        if not task.holders:
-            task.holders = None
+            self._count_in_memory(result, worker, -size)
+        result.group.job.held -= size
+        worker.stored -= size
+        self.stored -= size
+        if not result.holders:
+            result.holders = None
             if self.largest.pop(key, None) and len(self.largest) < TRACKED_LARGEST // 4:
                 self._least_large = 0
+
+    def strike_all(self, result: Result) -> None:
+        for worker in list(result.holders or ()):
+            self.strike(result, worker)
 
     def discard(self, worker: Worker, key: int, copy: int) -> None:
         """Has a copy that is not on record deleted."""
         worker.struck.append((key, copy))
         self.worker_mail[worker] = None
 
-    def spilled(self, task: Task, worker: Worker, on_disk: bool) -> None:
-        if on_disk and task.key not in worker.on_disk:
-            worker.on_disk.add(task.key)
-            self._count_in_memory(task, worker, -task.size)
-        elif not on_disk and task.key in worker.on_disk:
-            worker.on_disk.remove(task.key)
-            self._count_in_memory(task, worker, task.size)
+    def spilled(self, result: Result, worker: Worker, on_disk: bool) -> None:
+        if on_disk and result.key not in worker.on_disk:
+            worker.on_disk.add(result.key)
+            self._count_in_memory(result, worker, -result.size)
+        elif not on_disk and result.key in worker.on_disk:
+            worker.on_disk.remove(result.key)
+            self._count_in_memory(result, worker, result.size)
 
     def idle_replica_bytes(self) -> int:
         """Memory in further copies of hot results that no task wants, which drops will free."""
         latest = islice(reversed(self.hot.values()), SAMPLED_HOT)
         return sum(
-            task.size * max(len(task.holders) - self.requested_copies.get(task.key, 1), 0)
-            for task in latest
-            if task.holders and not task.waiter_count
+            result.size * max(len(result.holders) - self.requested_copies.get(result.key, 1), 0)
+            for result in latest
+            if result.holders and not result.waiter_count
         )
 
-    def mark_hot(self, task: Task) -> None:
-        if not task.divided:
-            task.hot = True
-            self.hot[task.key] = task
+    def weaken_replicated(self) -> None:
+        """Has every count of copies that a user asked for looked at again."""
+        for result in filter(None, map(self.result, self.requested_copies)):
+            self.weakened[result.key] = result
 
-    def _count_in_memory(self, task: Task, worker: Worker, change: int) -> None:
-        group = task.group
+    def mark_hot(self, result: Result) -> None:
+        if not result.divided:
+            result.hot = True
+            self.hot[result.key] = result
+
+    def _count_in_memory(self, result: Result, worker: Worker, change: int) -> None:
+        group = result.group
         job = group.job
         self.in_memory += change
         worker.in_memory += change
@@ -156,8 +197,8 @@ class Cluster:
         if job.in_memory > job.peak:
             job.peak = job.in_memory
 
-    def _track_large(self, task: Task) -> None:
-        self.largest[task.key] = task
+    def _track_large(self, result: Result) -> None:
+        self.largest[result.key] = result
         if len(self.largest) > 2 * TRACKED_LARGEST:
             kept = nlargest(TRACKED_LARGEST, self.largest.values(), key=lambda each: each.size)
             self.largest = {each.key: each for each in kept}

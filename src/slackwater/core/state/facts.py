@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from enum import IntEnum
+from functools import partial
 
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Result
+from slackwater.core.state.records import Meaning, Result
 from slackwater.protocol.base import Failure
 
 
@@ -20,16 +22,55 @@ class Fact(IntEnum):
     DELIVERED = 5
     FAILED = 6
     COPIES = 7  # that a user asked for
+    CANCELLED = 8
+    CLEARED = 9  # its failure is taken back
+    MEANING = 10  # a digest that leaves out bytes which carry no value
+    EQUIVALENT = 11  # an earlier checksum with the same meaning
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure) -> None:
     """Used as a fact is journalled and as it is read back. Holds are applied by their owner."""
+    task = result.task
     if isinstance(value, Failure):
-        result.failure = value
-    elif fact == Fact.CHECKSUM:
-        result.group.job.finished += result.steps * (bool(value) - bool(result.checksum))
+        if fact == Fact.CANCELLED:
+            result.cancelled = value
+        else:
+            task.failure = value
+    elif not fact:  # CHECKSUM, which every task has
+        if result is task.result:
+            task.group.job.finished += task.steps * (bool(value) - bool(result.checksum))
         result.checksum = value
+        if value:
+            task.made = True
+        else:
+            cluster.meanings.pop(result.key, None)
     elif fact == Fact.DELIVERED:
         result.delivered = True
     elif fact == Fact.COPIES:
         cluster.requested_copies[result.key] = value
+    elif fact == Fact.CLEARED:
+        task.failure = None
+    elif fact == Fact.MEANING:
+        cluster.meanings[result.key] = Meaning(value)
+    elif fact == Fact.EQUIVALENT:
+        cluster.meanings[result.key].checksums.append(value)
+
+
+class Facts:
+    """Applies facts and journals them. `assume` only applies one that a restart can work out."""
+
+    def __init__(
+        self, cluster: Cluster, journal: Callable[[Result, int, int | Failure], None]
+    ) -> None:
+        self._cluster = cluster
+        self._journal = journal
+        self.assume = partial(apply, cluster)
+
+    def record(self, result: Result, fact: int, value: int | Failure) -> None:
+        self._journal(result, fact, value)
+        apply(self._cluster, result, fact, value)
+
+    def deliver(self, result: Result) -> None:
+        """A user has this result, or something that was made from it."""
+        if not result.delivered:
+            self.record(result, Fact.DELIVERED, 1)

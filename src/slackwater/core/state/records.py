@@ -1,10 +1,14 @@
-"""The scheduler's records. Tasks are untracked structs, so the garbage collector skips them."""
+"""The scheduler's records.
+
+The garbage collector skips tasks and results, of which there are millions.
+"""
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Final, Protocol
+from itertools import chain
+from typing import Final, Protocol, cast
 
 from msgspec import Struct
 
@@ -15,86 +19,167 @@ from slackwater.protocol.clients import Options, ToClient
 from slackwater.protocol.views import GroupReport
 from slackwater.protocol.workers import Health, ToWorker
 
-# A task's states. Plain integers, because they are compared several times for each event.
-IDLE: Final = 0  # not needed now; kept so that its descendants can be recomputed
+# A task's states, which `core.scheduler.transitions` explains. They are plain integers in this
+# order because they are compared several times for each event.
+IDLE: Final = 0
 WAITING: Final = 1
-QUEUED: Final = 2
-RUNNING: Final = 3  # sent to a worker
-DONE: Final = 4
-FAILED: Final = 5
-FORGOTTEN: Final = 6
-STATE_NAMES = ("released", "waiting", "queued", "running", "finished", "failed", "forgotten")
+MISSING: Final = 2
+HELD_BACK: Final = 3
+QUEUED: Final = 4
+RUNNING: Final = 5
+DONE: Final = 6
+FAILED: Final = 7
+FORGOTTEN: Final = 8
+STATE_NAMES = (
+    *("released", "waiting", "missing", "held back", "queued", "running"),
+    *("finished", "failed", "forgotten"),
+)
 
 UNKNOWN_SECONDS = 0.1  # assumed of a group until one of its tasks has finished
 
 
 class Watcher(Protocol):
-    def ended(self, task: Task) -> None: ...
+    def ended(self, result: Result) -> None: ...
 
 
-class Task(Struct, gc=False, eq=False):
+class Result(Struct, gc=False, eq=False):
+    """What a task makes. Tasks depend on results, clients hold them, and workers keep copies."""
+
     key: int
-    name: str
+    task: Task
     group: Group
-    batch: Batch
-    deps: tuple[Task, ...]
-    payload: bytes
-    uses: int
-    steps: int
-    options: Options | None
-    literal: bool = False
-    state: int = IDLE
-    refs: int = 0  # holds, and dependents that are waiting, queued or running
+    uses: int = 0  # tasks of the whole graph that take it, where the client knows
+    literal: bool = False  # supplied by a client, and kept in the state folder
+    divided: bool = False  # its dependents only cut pieces out of it, so it is not worth copying
+    ready: bool = False  # it can be read: from its holders, from the scheduler, or by assembly
+    size: int = 0
+    checksum: int = 0  # outlives the bytes, so that a different recomputation is noticed
+    data: bytes | None = None  # the bytes themselves, if they are tiny
+    holders: dict[Worker, int] | None = None  # with the numbers of their copies
+    hot: bool = False
+    refs: int = 0  # who needs it: its holds unless it is cancelled, and its active dependents
     holds: int = 0  # by sessions and names
     children: int = 0  # dependents that are not forgotten
     dependents: list[Task] | None = None
-    waiters: list[Task] | None = None  # a waiting task is listed under one unfinished input
-    unchecked: int = 0  # how many of its deps are not yet known to be finished
+    waiters: list[Task] | None = None  # waiting tasks that are checked once it is ready
     watchers: list[Watcher] | None = None
-    worker: Worker | None = None  # where it is queued or running
-    size: int = 0
-    checksum: int = 0  # outlives the result, so that a different recomputation is noticed
-    data: bytes | None = None
-    holders: dict[Worker, int] | None = None  # copy numbers
-    hot: bool = False
-    divided: bool = False  # its dependents only cut pieces out of it, so it is not worth copying
-    delivered: bool = False  # a user has seen it, or something made from it
-    failure: Failure | None = None
+    watched: bool = False  # a client has asked to hear of its end
+    delivered: bool = False  # a user has it, or something made from it
+    cancelled: Failure | None = None
+
+    @property
+    def name(self) -> str:
+        task = self.task
+        return task.name if task.exchange is None else f"{task.name}[{self.key - task.key}]"
+
+    @property
+    def batch(self) -> Batch:
+        return self.task.batch
+
+    @property
+    def error(self) -> Failure | None:
+        """What a client that asks for it is told instead."""
+        return self.cancelled or self.task.failure
 
     @property
     def waiter_count(self) -> int:
-        return self.refs - self.holds
+        return self.refs if self.cancelled else self.refs - self.holds
+
+    def __repr__(self) -> str:
+        return f"<Result {self.name if self.key else None}>"
+
+
+# Stands in before a task's result is built, and after it is forgotten. The collector does not see
+# these records, so a task and its result must not be left referring to each other.
+NO_RESULT = Result(0, cast("Task", None), cast("Group", None))
+
+
+class Task(Struct, gc=False, eq=False):
+    """A step of a graph. It has one result, unless it is an exchange."""
+
+    key: int  # also that of its first result
+    name: str
+    group: Group
+    batch: Batch
+    deps: tuple[Result, ...]
+    payload: bytes
+    steps: int
+    options: Options | None
+    result: Result  # its first
+    exchange: Exchange | None = None
+    state: int = IDLE
+    unchecked: int = 0  # how many of its deps are not yet known to be ready
+    worker: Worker | None = None  # where it is queued or running
+    made: bool = False  # it has finished at some time
+    failure: Failure | None = None
+
+    @property
+    def results(self) -> Sequence[Result]:
+        return (self.result,) if self.exchange is None else self.exchange.results
+
+    @property
+    def sections(self) -> Sequence[int]:
+        return () if self.exchange is None else self.exchange.sections
 
     @property
     def active(self) -> bool:
-        """Needed and not yet ended, so it keeps its inputs."""
-        return WAITING <= self.state <= RUNNING
+        return IDLE < self.state < DONE
 
     @property
-    def ready(self) -> bool:
-        return self.state == DONE
+    def needed(self) -> bool:
+        if self.exchange is None:
+            return self.result.refs > 0
+        return self.exchange.has(_is_needed)
 
     @property
-    def task(self) -> Task:
-        return self
-
-    @property
-    def result(self) -> Result:
-        return self
-
-    @property
-    def results(self) -> tuple[Result, ...]:
-        return (self,)
+    def referenced(self) -> bool:
+        """Whether its record must stay."""
+        if self.exchange is None:
+            return _is_referenced(self.result)
+        return self.exchange.has(_is_referenced)
 
     def __repr__(self) -> str:
         return f"<Task {self.name} {STATE_NAMES[self.state]}>"
 
 
-Result = Task
+def _is_needed(result: Result) -> bool:
+    return result.refs > 0
+
+
+def _is_referenced(result: Result) -> bool:
+    return bool(result.refs or result.holds or result.children)
+
 
 # A Struct's own setter is there for the collector's sake, and makes each store three times slower.
 for _method in ("__setattr__", "__delattr__"):
     setattr(Task, _method, getattr(object, _method))
+    setattr(Result, _method, getattr(object, _method))
+
+
+@dataclass(slots=True, eq=False, repr=False)
+class Exchange:
+    """The results of a task that runs in no slot: the i-th is `sections[i]` of every input."""
+
+    sections: list[int]
+    results: list[Result]
+    _found: dict[Callable[[Result], bool], int] = field(default_factory=dict)
+
+    def has(self, test: Callable[[Result], bool]) -> bool:
+        """Searches on from the last match, so asking as each result goes is not quadratic."""
+        start = self._found.get(test, 0)
+        for index in chain(range(start, len(self.results)), range(start)):
+            if test(self.results[index]):
+                self._found[test] = index
+                return True
+        return False
+
+
+@dataclass(slots=True)
+class Meaning:
+    """Tells that results are equal although bytes that carry no value differ."""
+
+    digest: int
+    checksums: list[int] = field(default_factory=list)  # earlier ones, of equal results
 
 
 @dataclass(slots=True, eq=False)
@@ -120,7 +205,6 @@ class Group:
     last_key: int = 0
     in_memory: int = 0
     seconds: float = UNKNOWN_SECONDS
-    depth: int = 2  # how many a slot is sent ahead
     size: int = 0
     scratch: int = 0
     writes_inputs: bool = False
@@ -131,7 +215,6 @@ class Group:
         self.seconds = seconds
         if size != self.size:
             self.size = max(size, self.size - (self.size >> 3))
-        self.depth = 2 + int(0.06 / seconds) if seconds > 0.004 else 16
         if self.scratch:
             self.scratch -= self.scratch >> 8  # one giant must not slow its siblings for ever
 
@@ -157,17 +240,8 @@ class Job:
 
 
 @dataclass(slots=True, eq=False, repr=False)
-class Lane:
-    """Ready tasks that belong on no worker in particular and take the same hot inputs."""
-
-    hot: tuple[Task, ...]
-    orders: list[int] = field(default_factory=list)  # a heap
-    added: int = 0
-
-
-@dataclass(slots=True, eq=False, repr=False)
 class Session:
-    """One client. Slots are shared among sessions."""
+    """One client, for as long as its work is kept."""
 
     number: int
     user: str
@@ -176,14 +250,11 @@ class Session:
     joined: float = 0.0
     absent: float = 0.0  # seconds since it was last connected
     outbox: list[ToClient] = field(default_factory=list)
-    held: KeyMap[Task] = field(default_factory=KeyMap)
-    wanted: KeyMap[Task] = field(default_factory=KeyMap)
+    held: KeyMap[Result] = field(default_factory=KeyMap)
+    wanted: KeyMap[Result] = field(default_factory=KeyMap)
     jobs: dict[int, Job] = field(default_factory=dict)
     latest_groups: dict[str, Group] = field(default_factory=dict)
-    lanes: dict[tuple[Task, ...], Lane] = field(default_factory=dict)
-    running: int = 0
     tasks: int = 0
-    prioritised: bool = False
     principal: User = field(default_factory=lambda: User(""))
 
 
@@ -208,12 +279,12 @@ class Worker:
     unreachable: bool = False  # the scheduler has lately failed to read from it
     outbox: list[ToWorker] = field(default_factory=list)
     struck: list[tuple[int, int]] = field(default_factory=list)  # not yet sent
-    held: dict[int, Task] = field(default_factory=dict)  # oldest first
+    held: dict[int, Result] = field(default_factory=dict)  # oldest first
     on_disk: set[int] = field(default_factory=set)
     in_memory: int = 0
+    stored: int = 0  # bytes of results, in memory or on disk
+    capacity: int = 0  # for those, short of pausing
     assigned: dict[int, Task] = field(default_factory=dict)
-    backlog: dict[Session, list[int]] = field(default_factory=dict)  # heaps of orders
-    due: float = 0.0  # when a slot is expected to come free
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered
     asked_bytes: int = 0
@@ -230,7 +301,3 @@ class Worker:
     def worth_waiting_for(self) -> bool:
         """Open, or paused only until its disk catches up."""
         return self.alive and not (self.retiring or self.shunned or self.health.out_of_room)
-
-    @property
-    def queued(self) -> int:
-        return len(self.assigned) + sum(map(len, self.backlog.values()))

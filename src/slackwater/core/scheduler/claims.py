@@ -1,0 +1,119 @@
+"""Judges the copies and running tasks that workers report without having been asked."""
+
+from __future__ import annotations
+
+from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.scheduler.failures import Failures
+from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
+from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import FAILED, IDLE, MISSING, QUEUED, WAITING, Task, Worker
+from slackwater.protocol import workers as link
+from slackwater.protocol.base import Cause
+
+
+class Claims:
+    """Puts a copy on record if it is needed and of the current generation, or else has it deleted.
+
+    While the scheduler recovers, claims are only collected, so that nothing is deleted early.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        states: Transitions,
+        lifecycle: Lifecycle,
+        failures: Failures,
+        generations: Generations,
+        placement: Placement,
+        transfers: Transfers,
+    ) -> None:
+        self._cluster = cluster
+        self._states = states
+        self._lifecycle = lifecycle
+        self._failures = failures
+        self._generations = generations
+        self._placement = placement
+        self._transfers = transfers
+        self._postponed: list[tuple[Worker, link.Held]] = []
+        self._running: dict[Worker, list[int]] = {}
+
+    def holds(self, worker: Worker, held: link.Held) -> None:
+        if self._cluster.recovering:
+            self._postponed.append((worker, held))
+        else:
+            self._judge(worker, held, needs_known=True)
+
+    def runs(self, worker: Worker, keys: list[int]) -> None:
+        """These tasks outlived a broken link. Those that are still to do may finish there."""
+        self._running[worker] = keys
+        if not self._cluster.recovering:
+            self.settle_tasks()
+
+    def withdraw(self, worker: Worker, messages: list[link.FromWorker]) -> None:
+        """While recovering, drops the claims that these later messages make untrue."""
+        ended = {each.key for each in messages if isinstance(each, link.Done | link.Erred)}
+        ended.update(*(each.keys for each in messages if isinstance(each, link.Returned)))
+        self._running[worker] = [key for key in self._running[worker] if key not in ended]
+
+    def damaged(self, worker: Worker, key: int) -> None:
+        self._postponed = [(w, h) for w, h in self._postponed if w is not worker or h.key != key]
+
+    def postponed(self) -> list[link.Made]:
+        return [(h.key, h.checksum, h.basis) for worker, h in self._postponed if worker.alive]
+
+    def settle_copies(self) -> None:
+        """At the end of recovery, before it is known which results are needed."""
+        postponed, self._postponed = self._postponed, []
+        for worker, held in sorted(postponed, key=lambda claim: claim[1].key):
+            if worker.alive:
+                self._judge(worker, held, needs_known=False)
+
+    def settle_tasks(self) -> None:
+        running, self._running = self._running, {}
+        for worker, keys in running.items():
+            for key in keys if worker.alive else ():
+                task = self._cluster.tasks.get(key)
+                if task is not None and task.state in (WAITING, QUEUED):
+                    self._placement.adopt(task, worker)
+                    self._states.run(task)
+                else:
+                    self._cluster.tell(worker, link.Recall([key], stop=_is_abandoned(task)))
+
+    def _judge(self, worker: Worker, held: link.Held, needs_known: bool) -> None:
+        cluster = self._cluster
+        task = cluster.tasks.get(held.key)
+        if task is None or (task.state == IDLE and needs_known) or not _is_current(task, held):
+            cluster.discard(worker, held.key, held.copy)
+            return
+        result = task.result
+        if result.ready:
+            cluster.record(result, worker, held.copy)
+            self._transfers.gained(result, worker)
+            if not result.refs:
+                self._states.unneeded.append(result)
+        else:
+            if task.state in (MISSING, FAILED):
+                cluster.note("keep", result, worker, "the original is back")
+                self._failures.clear(task)
+            self._generations.accept(task, held.checksum)
+            self._states.recall(task, stop=False)
+            self._lifecycle.finish(task, worker, held.copy, held.size)
+        if held.on_disk:
+            cluster.spilled(result, worker, True)
+
+
+def _is_current(task: Task, held: link.Held) -> bool:
+    if task.exchange is not None or (task.failure and task.failure.cause is Cause.CANCELLED):
+        return False
+    if task.result.checksum:
+        return task.result.checksum == held.checksum
+    return task.failure is None and made_from_current_inputs(task, held.basis)
+
+
+def _is_abandoned(task: Task | None) -> bool:
+    """Whether it may have been cancelled, or have lost its client, while its link was down."""
+    error = task.result.error if task else None
+    return task is None or (error is not None and error.cause is Cause.CANCELLED)

@@ -1,0 +1,179 @@
+"""Fails tasks and what waits for them, and takes a failure back when the original turns up."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.records import FAILED, MISSING, RUNNING, Result, Task
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.clients import JobFailed
+
+
+@dataclass(slots=True, eq=False)
+class _Absence:
+    """A worker that left with last copies, and may be back with them."""
+
+    until: float
+    keys: list[int] = field(default_factory=list)
+
+
+class Failures:
+    """A task that has been made before does not fail while its original can still be had.
+
+    If a copy is still on record, that copy is used. If one left with a worker a moment ago, the
+    task is MISSING until the worker returns or is given up. Even after that, the original's
+    return clears the failure.
+    """
+
+    def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
+        self._cluster = cluster
+        self._facts = facts
+        self._states = states
+        self.spreading: deque[tuple[Iterator[Task], Result, Failure]] = deque()
+        self._absences: dict[str, _Absence] = {}  # by worker's name
+        self._absent: dict[int, _Absence] = {}  # by key
+        self._missing: dict[Task, tuple[Failure, bool]] = {}  # with whether it is the task's own
+        self._cleared: list[Task] = []
+
+    @property
+    def busy(self) -> bool:
+        return bool(self.spreading or self._cleared)
+
+    def fail(self, task: Task, failure: Failure) -> None:
+        """A task fails in its own right, which is remembered across restarts."""
+        if task.state < FAILED:
+            failure.task = failure.task or task.name
+            self._states.recall(task, stop=False)
+            if not self._spared(task, failure, own=True):
+                self.condemn(task, failure)
+
+    def condemn(self, task: Task, failure: Failure) -> None:
+        """Fails a task whatever copies there are."""
+        if task.state < FAILED:
+            failure.task = failure.task or task.name
+            self._facts.record(task.result, Fact.FAILED, failure)
+            self._enter_failed(task, failure)
+
+    def inherit(self, task: Task, failure: Failure) -> None:
+        """An active task fails with its input. After a restart that is worked out again."""
+        if not self._spared(task, failure, own=False):
+            self._facts.assume(task.result, Fact.FAILED, failure)
+            self._enter_failed(task, failure)
+
+    def inherit_cancellation(self, task: Task) -> None:
+        if task.active and not task.made:
+            self._states.recall(task, stop=True)
+            self.inherit(task, next(filter(None, (dep.cancelled for dep in task.deps))))
+
+    def cancel(self, result: Result, failure: Failure) -> None:
+        failure.task = failure.task or result.name
+        self._facts.record(result, Fact.CANCELLED, failure)
+        if not result.task.made:
+            self._report(result.task, failure)
+        self._spread_from(result, failure)
+        self._states.notify(result)
+
+    def spread(self) -> None:
+        """Takes failures one slice further."""
+        inputs = 0
+        for _ in range(chores.TASKS_AT_ONCE):
+            if not self.spreading or inputs >= chores.INPUTS_AT_ONCE:
+                return
+            dependents, result, failure = self.spreading[0]
+            stands = failure is result.cancelled or failure is result.task.failure
+            if not stands or (task := next(dependents, None)) is None:
+                self.spreading.popleft()
+            elif task.active:
+                inputs += len(task.deps)
+                if failure is result.cancelled:
+                    self.inherit_cancellation(task)
+                elif task.state not in (MISSING, RUNNING):  # a running one may have its inputs
+                    self.inherit(task, failure)
+
+    def clear(self, task: Task) -> None:
+        """The original of a missing or failed task has turned up. Its caller finishes it next."""
+        failure = task.failure or self._missing.pop(task)[0]
+        if task.failure is not None:
+            self._facts.record(task.result, Fact.CLEARED, 1)
+        stack = [task]
+        while stack:
+            for each in [t for result in stack.pop().results for t in result.dependents or ()]:
+                if each.state == FAILED and each.failure is failure:
+                    self._facts.assume(each.result, Fact.CLEARED, 1)
+                    self._states.idle(each)
+                    self._cleared.append(each)
+                    stack.append(each)
+                elif each.state == MISSING and self._missing[each][0] is failure:
+                    self._states.wait_again(each)
+
+    def take_cleared(self) -> list[Task]:
+        """Idle tasks whose failure was taken back, which must run if they are needed."""
+        cleared, self._cleared = self._cleared, []
+        return cleared[::-1]
+
+    def await_return(self, worker: str, keys: list[int], seconds: float) -> None:
+        """These last copies have left with a worker that may be back within this time."""
+        absence = self._absences.setdefault(worker, _Absence(0.0))
+        absence.until = self._cluster.now + seconds
+        absence.keys += keys
+        self._absent.update(dict.fromkeys(keys, absence))
+
+    def returned(self, worker: str) -> None:
+        """Whatever it still has is on record by now, so the rest is waited for no longer."""
+        if absence := self._absences.pop(worker, None):
+            for key in absence.keys:
+                if self._absent.get(key) is absence:
+                    del self._absent[key]
+
+    def tick(self) -> None:
+        now = self._cluster.now
+        for name in [name for name, each in self._absences.items() if each.until < now]:
+            self.returned(name)
+        for task, (failure, own) in list(self._missing.items()):
+            if task.state != MISSING:
+                del self._missing[task]
+            elif not (task.key in self._absent and task.result.checksum):
+                del self._missing[task]
+                (self.fail if own else self.inherit)(task, failure)
+
+    def _spared(self, task: Task, failure: Failure, own: bool) -> bool:
+        result = task.result
+        if not (task.active and result.checksum):
+            return False
+        if result.holders:
+            self._cluster.note("keep", result, next(iter(result.holders)), "it can't be made again")
+            self._states.finish(task)
+        elif task.key in self._absent and task.needed:
+            if task.state != MISSING:
+                self._states.set_aside(task, MISSING)
+            self._missing[task] = failure, own
+        else:
+            return False
+        return True
+
+    def _enter_failed(self, task: Task, failure: Failure) -> None:
+        self._cluster.strike_all(task.result)
+        # An ancestor that can't be made again fails no job until that reaches something wanted.
+        if not task.made or task.result.holds:
+            self._report(task, failure)
+        self._states.fail(task)
+        for result in task.results:
+            self._spread_from(result, failure)
+            if not result.refs:
+                self._states.unneeded.append(result)
+
+    def _spread_from(self, result: Result, failure: Failure) -> None:
+        if result.dependents:
+            self.spreading.append((iter(result.dependents), result, failure))
+
+    def _report(self, task: Task, failure: Failure) -> None:
+        job = task.group.job
+        if job.number and not job.outcome:
+            job.outcome = "cancelled" if failure.cause is Cause.CANCELLED else "failed"
+            self._cluster.reply(job.session, JobFailed(job.number, failure))

@@ -1,0 +1,137 @@
+"""Removes tasks from the graph once nothing could need them again."""
+
+from __future__ import annotations
+
+from collections import deque
+
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.chores import Chore, consume, some_of
+from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Facts
+from slackwater.core.state.history import History
+from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Task
+
+
+class Forgetting:
+    """A task goes when its results have no holds and no dependents left.
+
+    What it has done can then no longer be redone. So if a user saw its result or was told that it
+    finished, and may have kept what it wrote, its inputs count as delivered.
+    """
+
+    def __init__(
+        self, cluster: Cluster, history: History, facts: Facts, states: Transitions
+    ) -> None:
+        self._cluster = cluster
+        self._history = history
+        self._facts = facts
+        self._states = states
+        self._candidates: deque[Task] = deque()
+        self._compacting: set[Result] = set()
+        self._may_have_run: set[Task] = set()
+        self.consider = self._candidates.append
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._candidates)
+
+    def advance(self) -> None:
+        if self._candidates:
+            for task in some_of(self._candidates):
+                if task.state not in (RUNNING, FORGOTTEN) and not task.referenced:
+                    self._forget(task)
+
+    def restarted(self) -> None:
+        """Notes the tasks whose end a user may have heard of just before it was written down."""
+        self._may_have_run = {
+            task
+            for task in self._cluster.tasks.values()
+            if task.result.watched and not task.made and all(dep.checksum for dep in task.deps)
+        }
+
+    def drop(self, tasks: list[Task]) -> None:
+        """Forgets these and their dependents, which the journal no longer has, while recovering."""
+        doomed, stack = dict.fromkeys(tasks), list(tasks)
+        while stack:
+            for result in stack.pop().results:
+                for each in result.dependents or ():
+                    if each.state != FORGOTTEN and each not in doomed:
+                        doomed[each] = None
+                        stack.append(each)
+        for task in doomed:
+            for dep in task.deps:
+                dep.children -= 1
+                if dep.dependents and len(dep.dependents) > 2 * dep.children:
+                    dep.dependents = [each for each in dep.dependents if _stays(each, doomed)]
+        for task in doomed:
+            self._remove(task)
+
+    def drop_waiters(self, result: Result) -> None:
+        waiters, result.waiters = result.waiters, None
+        self._throw_away(waiters or [])
+
+    def _forget(self, task: Task) -> None:
+        if task.exchange is None:
+            result = task.result
+            seen = result.delivered or (
+                result.watched and (result.checksum or task in self._may_have_run)
+            )
+            if result.holders:
+                self._cluster.strike_all(result)
+        else:
+            seen = any(result.delivered for result in task.results)
+        if task.active or (task.exchange is not None and task.result.ready):
+            self._states.idle(task)
+        for dep in task.deps:
+            if seen and not dep.delivered:
+                self._facts.deliver(dep)
+            dep.children -= 1
+            if not dep.children:
+                dependents, dep.dependents = dep.dependents, None
+                self._throw_away(dependents or [])
+                if not dep.refs:
+                    self._candidates.append(dep.task)
+            elif dep.dependents and len(dep.dependents) > 16 * dep.children + 64:
+                self._states.chores.start(self._compact(dep, dep.dependents))
+        if task.result.literal:
+            self._history.dead_literals.append(task.key)
+        self._remove(task)
+        if not task.batch.live:
+            self._history.emptied(task.batch)
+
+    def _remove(self, task: Task) -> None:
+        self._states.forget(task)
+        if self._may_have_run:
+            self._may_have_run.discard(task)
+        for result in task.results:
+            if result.waiters:
+                self.drop_waiters(result)
+            result.watchers = None
+        self._cluster.remove(task)
+
+    def _compact(self, result: Result, dependents: list[Task]) -> Chore:
+        """Leaves the forgotten out of a result's dependents, which may gain more meanwhile."""
+        if result in self._compacting:
+            return
+        self._compacting.add(result)
+        kept, start = [], 0
+        while result.dependents is dependents:
+            piece = dependents[start : start + chores.TASKS_AT_ONCE]
+            kept += [each for each in piece if each.state != FORGOTTEN]
+            start += len(piece)
+            if start < len(dependents):
+                yield
+            else:
+                result.dependents = kept
+                self._throw_away(dependents)
+        self._compacting.remove(result)
+
+    def _throw_away(self, tasks: list[Task]) -> None:
+        """A list may be the last to refer to millions of tasks, and freeing those takes long."""
+        if len(tasks) > chores.TASKS_AT_ONCE:
+            self._states.chores.pending.append(None for _ in consume(tasks))
+
+
+def _stays(task: Task, doomed: dict[Task, None]) -> bool:
+    return task.state != FORGOTTEN and task not in doomed

@@ -1,0 +1,168 @@
+"""Keeps two versions of one result from ever meeting in what users get.
+
+A result's *generation* is its checksum. A lost result may be recomputed as other bytes. Then all
+that was made from the old generation is redone, unless a user already has some of it.
+"""
+
+from __future__ import annotations
+
+from slackwater.core.scheduler.failures import Failures
+from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.records import FAILED, FORGOTTEN, RUNNING, Result, Task
+from slackwater.protocol.base import Cause, Failure, basis_of
+
+DISPUTED = -1  # in place of a checksum, so that no copy matches: users have seen two generations
+_CHECKSUM = int(Fact.CHECKSUM)
+
+
+def made_from_current_inputs(task: Task, basis: int) -> bool:
+    checksums = [dep.checksum for dep in task.deps]
+    return basis == basis_of(checksums) and 0 not in checksums
+
+
+def _diverged() -> Failure:
+    text = "was lost, and came out differently when recomputed after its first version was used"
+    return Failure(Cause.DIVERGED, f"{text} in a delivered result")
+
+
+def _derived(result: Result) -> dict[Task, None]:
+    """Every task that has made something, or is making something, from this generation."""
+    derived: dict[Task, None] = {}
+    stack = [result]
+    while stack:
+        for task in stack.pop().dependents or ():
+            made = task.result.checksum or task.state == RUNNING
+            if made and task.state != FORGOTTEN and task not in derived:
+                derived[task] = None
+                stack += task.results
+    return derived
+
+
+class Generations:
+    """Decides whether a new result may be taken, and undoes what came from the one it replaces.
+
+    A task that a user was told had finished may have written files. If it is undone, it is *owed*:
+    it runs again even if nobody needs it. Until none is owed, users don't hear of anything made
+    from the new generation, so they never find its output beside the old one's.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        facts: Facts,
+        states: Transitions,
+        lifecycle: Lifecycle,
+        failures: Failures,
+    ) -> None:
+        self._cluster = cluster
+        self._facts = facts
+        self._states = states
+        self._lifecycle = lifecycle
+        self._failures = failures
+        self._owed: set[Result] = set()
+        self.unsettled: set[Result] = set()  # of a new generation, while tasks are owed
+
+    def accept(self, task: Task, checksum: int, meaning: int = 0) -> bool:
+        """Judges a result made from current inputs. If False, the task has been dealt with."""
+        result = task.result
+        if result.checksum != checksum:
+            if not result.checksum:
+                pass
+            elif meaning and meaning == self._meaning(result) and not result.holders:
+                self._facts.record(result, Fact.EQUIVALENT, result.checksum)
+            elif not self._replace(result):
+                return False
+            self._facts.record(result, _CHECKSUM, checksum)
+        if meaning and meaning != self._meaning(result):
+            self._facts.record(result, Fact.MEANING, meaning)
+        if self.unsettled and any(dep in self.unsettled for dep in task.deps):
+            self.unsettled.add(result)
+        return True
+
+    def finish_exchange(self, task: Task, sizes: list[int]) -> None:
+        """A running exchange's results are ready, with these sizes and no holders."""
+        self.learn_exchange(task)
+        for result, size in zip(task.results, sizes, strict=True):
+            result.size = size
+        if self.unsettled and any(dep in self.unsettled for dep in task.deps):
+            self.unsettled.update(task.results)
+        self._states.finish(task)
+
+    def learn(self, task: Task, checksum: int, basis: int) -> None:
+        """Fills in a checksum that a restart missed, if it comes from the current inputs."""
+        if not task.result.checksum and made_from_current_inputs(task, basis):
+            self._facts.record(task.result, _CHECKSUM, checksum)
+
+    def learn_exchange(self, task: Task) -> None:
+        """An exchange only rearranges bytes, so its checksums follow from those of its inputs."""
+        if all(dep.checksum for dep in task.deps):
+            basis = basis_of(dep.checksum for dep in task.deps)
+            for index, result in enumerate(task.results):
+                if result.checksum != (checksum := basis_of([basis, index]) or 1):
+                    self._facts.record(result, _CHECKSUM, checksum)
+
+    def seen_as(self, result: Result, checksum: int) -> None:
+        """A user has seen this generation of a result, whatever the record says."""
+        known = self._cluster.meanings.get(result.key)
+        if not result.checksum:
+            self._facts.record(result, _CHECKSUM, checksum)
+        elif checksum != result.checksum and not (known and checksum in known.checksums):
+            for task in (result.task, *_derived(result)):
+                self._states.recall(task, stop=True)
+                self._failures.condemn(task, _diverged())
+                self._facts.record(task.result, _CHECKSUM, DISPUTED)
+        self._facts.deliver(result)
+
+    def restore(self) -> None:
+        """After a restart, finds the tasks that were undone and have not run again."""
+        for task in self._cluster.tasks.values():
+            if task.made and not task.result.checksum and self._owe(task):
+                self.unsettled.update(task.deps)
+
+    def ended(self, result: Result) -> None:
+        """An owed task has run again, or never will."""
+        self._owed.remove(result)
+        self._lifecycle.let_go(result)
+        if not self._owed:
+            self.unsettled.clear()
+
+    def _meaning(self, result: Result) -> int:
+        known = self._cluster.meanings.get(result.key)
+        return known.digest if known else 0
+
+    def _replace(self, result: Result) -> bool:
+        """Undoes all that came from a result's earlier bytes. False if it is too late for that."""
+        derived = _derived(result)
+        affected = [result, *(each for task in derived for each in task.results)]
+        # A copy that a user holds, and that is only out of reach, is never given up for another.
+        if any(r.delivered or (r.holds and r.holders and not r.ready) for r in affected):
+            self._failures.fail(result.task, _diverged())
+            return False
+        reason = f"it came out differently, so {len(derived)} tasks made from it are redone"
+        self._cluster.note("recompute", result, None, reason)
+        self._cluster.strike_all(result)
+        for each in affected:
+            if each.checksum:
+                self._facts.record(each, _CHECKSUM, 0)
+        for task in derived:
+            self._lifecycle.undo(task)
+        for task in derived:
+            self._owe(task)
+        for task in derived:
+            self._lifecycle.activate(task.result)
+        if self._owed:
+            self.unsettled.add(result)
+        return True
+
+    def _owe(self, task: Task) -> bool:
+        result = task.result
+        runs = task.state != FAILED and result.cancelled is None
+        if not (task.made and result.watched and runs) or result in self._owed:
+            return False
+        self._owed.add(result)
+        self._lifecycle.hold(result)
+        self._lifecycle.watch(result, self)
+        return True

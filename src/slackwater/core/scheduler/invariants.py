@@ -1,0 +1,89 @@
+"""What is true of the scheduler's records whenever it has nothing left to do.
+
+Checking it visits every task, so only the simulator and tests do.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import (
+    DONE,
+    FAILED,
+    FORGOTTEN,
+    IDLE,
+    QUEUED,
+    RUNNING,
+    WAITING,
+    Result,
+    Task,
+)
+
+
+def validate(cluster: Cluster) -> None:
+    """Raises AssertionError, naming the record, if the graph or the copies are inconsistent."""
+    tasks = list(cluster.tasks.values())
+    results = [result for task in tasks for result in task.results]
+    children = Counter(dep for task in tasks for dep in task.deps)
+    users = Counter(dep for task in tasks if _keeps_inputs(task) for dep in task.deps)
+    listed = {task for result in results if not result.ready for task in result.waiters or ()}
+    for task in tasks:
+        _check_task(task)
+        assert task.state != WAITING or task in listed, f"{task} waits for nothing"
+    for result in results:
+        assert result.children == children[result], f"{result} miscounts its dependents"
+        held = result.holds if result.cancelled is None else 0
+        assert result.refs == held + users[result], f"{result} miscounts who needs it"
+        _check_result(cluster, result)
+    active = Counter(task.group for task in tasks if task.active)
+    for group in {task.group for task in tasks}:
+        assert group.active == active[group], f"{group.report.name} miscounts its active tasks"
+    _check_workers(cluster)
+
+
+def _keeps_inputs(task: Task) -> bool:
+    return task.active or (task.state == DONE and task.exchange is not None)
+
+
+def _check_task(task: Task) -> None:
+    state = task.state
+    assert state != FORGOTTEN, f"{task} is still listed"
+    assert task.referenced or state == RUNNING, f"{task} should have been forgotten"
+    assert (state == FAILED) == (task.failure is not None), f"{task} has failure {task.failure}"
+    if task.needed:
+        assert state != IDLE, f"{task} is needed"
+    else:
+        assert state in (IDLE, RUNNING, FAILED) or task.result.literal, f"{task} is not needed"
+    if state == RUNNING and task.exchange is None:
+        worker = task.worker
+        assert worker and worker.alive and task.key in worker.assigned, f"{task} runs nowhere"
+    elif state != QUEUED:
+        assert task.worker is None, f"{task} has a worker"
+    if task.exchange is not None and state in (RUNNING, DONE):
+        assert all(dep.ready for dep in task.deps), f"{task} lacks a block"
+
+
+def _check_result(cluster: Cluster, result: Result) -> None:
+    task = result.task
+    assert cluster.result(result.key) is result, f"{result} can't be found"
+    assert result.ready == (task.state == DONE), f"{result} disagrees with {task}"
+    if result.ready:
+        kept = result.holders or result.data is not None or result.literal
+        assert result.checksum and (kept or task.exchange is not None), f"{result} is nowhere"
+    elif result.holders:
+        assert task.active, f"{result} has copies, and is neither ready nor being made again"
+    for worker in result.holders or ():
+        assert worker.alive and worker.held.get(result.key) is result, f"{result} has a bad holder"
+
+
+def _check_workers(cluster: Cluster) -> None:
+    for worker in cluster.workers.values():
+        held = worker.held.values()
+        assert all(worker in (result.holders or ()) for result in held), worker.name
+        assert worker.stored == sum(result.size for result in held), worker.name
+        in_memory = sum(result.size for result in held if result.key not in worker.on_disk)
+        assert worker.in_memory == in_memory, worker.name
+        for task in worker.assigned.values():
+            assert task.state == RUNNING and task.worker is worker, f"{worker.name} has {task}"
+    assert cluster.stored == sum(worker.stored for worker in cluster.workers.values())

@@ -1,0 +1,252 @@
+"""The table of task states, and the only code that changes a task's state.
+
+    IDLE       not needed now; its record stays so that what was made from it can be made again
+    WAITING    needed, and its inputs are not all known to be ready
+    MISSING    could not be made again, but a worker that had its result may be about to return
+    HELD_BACK  could run, but the cluster has no room for its result
+    QUEUED     with placement
+    RUNNING    sent to a worker or, for an exchange, being measured
+    DONE       its results are ready
+    FAILED     it or an input failed
+    FORGOTTEN  gone from the graph
+
+A task from WAITING to RUNNING is *active*. An active task keeps its inputs needed, and so does a
+finished exchange, whose results are only ways to read them.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable
+from typing import Protocol
+
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.chores import Chore, Chores, consume
+from slackwater.core.scheduler.placement import Placement
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import (
+    DONE,
+    FAILED,
+    FORGOTTEN,
+    HELD_BACK,
+    IDLE,
+    MISSING,
+    QUEUED,
+    RUNNING,
+    WAITING,
+    Result,
+    Task,
+)
+from slackwater.protocol.workers import Recall
+
+ALLOWED: dict[int, set[int]] = {
+    IDLE: {WAITING, DONE, FAILED, FORGOTTEN},
+    WAITING: {IDLE, MISSING, QUEUED, RUNNING, DONE, FAILED},
+    MISSING: {IDLE, WAITING, DONE, FAILED},
+    HELD_BACK: {IDLE, WAITING, MISSING, DONE, FAILED},
+    QUEUED: {IDLE, WAITING, MISSING, HELD_BACK, RUNNING, DONE, FAILED},
+    RUNNING: {IDLE, WAITING, MISSING, DONE, FAILED},
+    DONE: {IDLE, WAITING, FAILED, FORGOTTEN},
+    FAILED: {IDLE, DONE, FORGOTTEN},
+    FORGOTTEN: set(),
+}
+
+CROWD = 4_000  # tasks to check, past which new ones queue behind what follows from running work
+
+
+class Exchanges(Protocol):
+    """Finds the sizes of an exchange's results, and then has it finished or failed."""
+
+    def start(self, task: Task) -> None: ...
+
+    def end(self, task: Task) -> None:
+        """It is no longer running or finished."""
+
+
+def _move(task: Task, state: int) -> None:
+    assert state in ALLOWED[task.state], f"{task} can't go to state {state}"
+    task.state = state
+
+
+class Transitions:
+    """One method for each arrow's end. Each moves one task and does all that the move entails.
+
+    Nothing here cascades. What a move means for other tasks is left in the queues, which
+    `Lifecycle` works off.
+    """
+
+    exchanges: Exchanges
+
+    def __init__(
+        self, cluster: Cluster, placement: Placement, gone: Callable[[Result], None]
+    ) -> None:
+        """`gone` is told when a result stops being ready."""
+        self._cluster = cluster
+        self._placement = placement
+        self._gone = gone
+        self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
+        self.chores = Chores()
+        self.unchecked: deque[Task] = deque()  # waiting tasks whose inputs may all be ready
+        # The same for new tasks, and the crowd that a hot result wakes. What follows on from
+        # running work must not wait behind them, or the graph would run breadth first.
+        self.crowd: deque[Task] = deque()
+        self.doomed: deque[Task] = deque()  # waiting tasks that take a cancelled result
+        self.unneeded: deque[Result] = deque()  # results that may have lost their last reference
+
+    def wait(self, task: Task, idle_inputs: list[Task]) -> None:
+        """An idle task is needed. Those of its inputs that are idle too are added to the list."""
+        _move(task, WAITING)
+        self._count_active(task, +1)
+        task.unchecked = len(task.deps)
+        awaited, doomed = None, False
+        for dep in task.deps:
+            dep.refs += 1
+            if dep.cancelled is not None and not task.made:
+                doomed = True
+            elif not dep.ready:
+                awaited = dep
+                if dep.task.state == IDLE:
+                    idle_inputs.append(dep.task)
+        if doomed:
+            self.doomed.append(task)
+        elif awaited is None or awaited.task.state == FAILED:
+            (self.crowd if len(self.unchecked) > CROWD else self.unchecked).append(task)
+        else:
+            self.wait_for(task, awaited)
+
+    def wait_for(self, task: Task, result: Result) -> None:
+        """A waiting task is listed under one input only, so no event costs more as waiters grow."""
+        if result.waiters is None:
+            result.waiters = [task]
+        else:
+            result.waiters.append(task)
+
+    def wait_again(self, task: Task) -> None:
+        """A task that keeps its inputs starts over, by having them checked."""
+        if task.state == DONE:
+            self._count_active(task, +1)
+        self._leave(task)
+        _move(task, WAITING)
+        task.unchecked = len(task.deps)
+        self.unchecked.append(task)
+
+    def queue(self, task: Task) -> None:
+        _move(task, QUEUED)
+        self._placement.add([task])
+
+    def set_aside(self, task: Task, state: int) -> None:
+        """An active task becomes MISSING or HELD_BACK."""
+        self._leave(task)
+        _move(task, state)
+
+    def run(self, task: Task) -> None:
+        _move(task, RUNNING)
+        if task.exchange is not None:
+            for dep in task.deps:
+                self._exchanges_of.setdefault(dep, {})[task] = None
+            self.exchanges.start(task)
+
+    def recall(self, task: Task, stop: bool) -> None:
+        """Asks for a task back if a worker has it. Only with `stop` is it ended in mid-run."""
+        if task.state == RUNNING and task.worker is not None:
+            self._cluster.tell(task.worker, Recall([task.key], stop))
+
+    def finish(self, task: Task) -> None:
+        """Its results become ready. The caller has put their sizes and copies on record."""
+        if task.exchange is not None:
+            self._count_active(task, -1)
+        elif IDLE < task.state < DONE:
+            self._placement.remove(task)
+            self._let_inputs_go(task)
+            self._count_active(task, -1)
+        _move(task, DONE)
+        for result in task.results:
+            result.ready = True
+            if waiters := result.waiters:
+                result.waiters = None
+                if len(waiters) > chores.TASKS_AT_ONCE:
+                    self.chores.start(self._wake_crowd(waiters))
+                else:
+                    self.unchecked.extend(waiters)
+            if result.watchers:
+                self.notify(result)
+            if not (result.refs or self._cluster.recovering):
+                self.unneeded.append(result)
+
+    def idle(self, task: Task) -> None:
+        """Any copies of its result stay on record until the caller strikes them."""
+        self._end(task)
+        _move(task, IDLE)
+
+    def fail(self, task: Task) -> None:
+        """The caller has recorded the failure."""
+        self._end(task)
+        _move(task, FAILED)
+        for result in task.results:
+            self.notify(result)
+
+    def forget(self, task: Task) -> None:
+        if task.state == DONE:
+            self._leave(task)  # only a literal is still finished by now
+        _move(task, FORGOTTEN)
+
+    def unshare(self, literal: Result) -> None:
+        """A literal has lost its copies on workers, though it stays ready."""
+        self._gone(literal)
+
+    def notify(self, result: Result) -> None:
+        """Tells a result's watchers, once, that it is ready or never will be."""
+        watchers, result.watchers = result.watchers, None
+        for watcher in watchers or ():
+            watcher.ended(result)
+
+    def _end(self, task: Task) -> None:
+        active = IDLE < task.state < DONE
+        keeps_inputs = active or (task.state == DONE and task.exchange is not None)
+        self._leave(task)
+        if keeps_inputs:
+            self._let_inputs_go(task)
+        if active:
+            self._count_active(task, -1)
+
+    def _leave(self, task: Task) -> None:
+        """Undoes what is particular to being queued, running or finished."""
+        state = task.state
+        if state == DONE:
+            for result in task.results:
+                self._withdraw(result)
+        if task.exchange is None:
+            if state in (QUEUED, RUNNING):
+                self._placement.remove(task)
+        elif state in (RUNNING, DONE):
+            for dep in task.deps:
+                del self._exchanges_of[dep][task]
+                if not self._exchanges_of[dep]:
+                    del self._exchanges_of[dep]
+            self.exchanges.end(task)
+
+    def _withdraw(self, result: Result) -> None:
+        result.ready, result.data = False, None
+        self._gone(result)
+        if self._exchanges_of:
+            for exchange in list(self._exchanges_of.get(result, ())):
+                self.wait_again(exchange)
+
+    def _let_inputs_go(self, task: Task) -> None:
+        for dep in task.deps:
+            dep.refs -= 1
+            if not dep.refs:
+                self.unneeded.append(dep)
+
+    def _count_active(self, task: Task, change: int) -> None:
+        group = task.group
+        job = group.job
+        group.active += change
+        job.active += change
+        if not job.active:
+            job.ended = self._cluster.now
+
+    def _wake_crowd(self, waiters: list[Task]) -> Chore:
+        for piece in consume(waiters):
+            self.crowd.extend(piece)
+            yield

@@ -1,0 +1,154 @@
+"""Plays clients and workers against the scheduler's engine, one message at a time."""
+
+from itertools import count
+
+from slackwater.config.limits import GIB, MIB
+from slackwater.config.settings import SchedulerSettings
+from slackwater.core.scheduler.engine import Engine
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.history import History
+from slackwater.core.state.records import STATE_NAMES, Batch, Session
+from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Cause, Failure, basis_of
+
+
+class Rig:
+    """After each call the engine has settled, and its invariants have been checked."""
+
+    def __init__(self, *names, health=None):
+        self.cluster, self.history = Cluster(SchedulerSettings(), now=0.0), History()
+        self.engine = Engine(self.cluster, self.history, [])
+        self.numbers, self.health = count(1), health or workers.Health(room=GIB)
+        self.silent = set()
+        self.session = self.client("ann")
+        for name in names:
+            self.join(name)
+
+    # Clients
+
+    def client(self, user):
+        session = Session(next(self.numbers), user, principal=self.cluster.users.named(user))
+        session.connected, self.cluster.sessions[session.number] = True, session
+        self.engine.delivery.connected(session)
+        return session
+
+    def submit(self, *inputs, on=None, sections=(), group="f", session=None):
+        """Returns the new task's first result. The client holds all of them."""
+        session, key = session or self.session, 100 * next(self.numbers)
+        options = clients.Options(workers=[on]) if on else None
+        deps = [each.key for each in inputs]
+        spec = clients.TaskSpec(key, f"f-{key}", 0, deps, b"", options=options)
+        spec.sections = list(sections)
+        keys = list(range(key, key + max(len(sections), 1)))
+
+        def hold(result, wanted):
+            session.held[result.key] = session.wanted[result.key] = result
+            self.engine.lifecycle.hold(result)
+            self.engine.delivery.report_end(session, result)
+
+        submit = clients.Submit(0, 0, "job", 0, [group], [spec], keys)
+        self.engine.batches.add(session, submit, Batch(key), hold)
+        self.settle()
+        return self.cluster.result(key)
+
+    def made(self, *inputs, checksum=None, **options):
+        """Submits a task, and has its worker finish it."""
+        result = self.submit(*inputs, **options)
+        self.finish(result, checksum)
+        return result
+
+    def release(self, *results):
+        for result in results:
+            session = result.group.session
+            del session.held[result.key], session.wanted[result.key]
+            self.engine.lifecycle.let_go(result)
+        self.settle()
+
+    def cancel(self, result):
+        self.engine.lifecycle.cancel(result, Failure(Cause.CANCELLED, "was cancelled"))
+        self.settle()
+
+    def collect(self, *results):
+        """Asks as a client that has fetched the bytes. Returns the answer, if one is sent now."""
+        in_hand = basis_of(each.checksum for each in results)
+        request = clients.Collect(next(self.numbers), [each.key for each in results], in_hand)
+        self.engine.delivery.collect(self.session, request)
+        self.settle()
+        answers = sent(self.session, clients.Collected)
+        return next((each for each in answers if each.request == request.request), None)
+
+    # Workers
+
+    def join(self, name, holding=(), running=()):
+        """`holding` is what `copy_of` returned earlier."""
+        self.silent.discard(name)
+        hello = workers.Register(
+            name, f"{name}:1", hash(name), 1, 2 * GIB, {}, [], list(holding), [], self.health
+        )
+        hello.running = [each.key for each in running]
+        worker = self.engine.worker_joined(hello)
+        self.settle()
+        return worker
+
+    def say(self, worker, *messages):
+        self.engine.worker_said(worker, list(messages))
+        self.settle()
+
+    def finish(self, result, checksum=None, size=MIB, basis=None, meaning=0):
+        task = result.task
+        basis = basis_of(each.checksum for each in task.deps) if basis is None else basis
+        done = workers.Done(task.key, next(self.numbers), size, checksum or task.key, basis, 0.1)
+        done.meaning = meaning
+        self.say(task.worker, done)
+
+    def raise_in(self, result):
+        failure = Failure(Cause.RAISED, "OSError")
+        self.say(result.task.worker, workers.Erred(result.key, failure))
+
+    def kill(self, name):
+        self.engine.worker_left(self.cluster.workers[name])
+        self.settle()
+
+    def freeze(self, name):
+        """Returns once the scheduler has given it up."""
+        self.silent.add(name)
+        self.pass_time(self.cluster.settings.worker_timeout + 1)
+        assert name not in self.cluster.workers
+
+    def pass_time(self, seconds):
+        for _ in range(round(4 * seconds)):
+            self.cluster.now += 0.25
+            for worker in list(self.cluster.workers.values()):
+                if worker.name not in self.silent:
+                    self.engine.worker_said(worker, [])
+            self.engine.tick()
+            self.engine.cycle(0.25)
+            self.settle()
+
+    def settle(self):
+        self.engine.advance()
+        while self.engine.busy:
+            self.engine.advance()
+        self.engine.validate()
+
+
+def state(result):
+    return STATE_NAMES[result.task.state]
+
+
+def holders(result):
+    return {worker.name for worker in result.holders or ()}
+
+
+def copy_of(result):
+    """How its holder would list it in an inventory."""
+    basis = basis_of(each.checksum for each in result.task.deps)
+    return workers.Held(result.key, 1, result.size, result.checksum, basis, False)
+
+
+def sent(peer, kind):
+    return [message for message in peer.outbox if isinstance(message, kind)]
+
+
+def told_finished(session):
+    return [key for message in sent(session, clients.Finished) for key in message.keys]

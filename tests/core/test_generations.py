@@ -1,0 +1,181 @@
+"""Results that come out differently the second time, or can't be made again at all."""
+
+import pytest
+from core.graph_rig import Rig, copy_of, holders, sent, state, told_finished
+from msgspec.structs import replace
+
+from slackwater.core.scheduler.membership import RETURN_SECONDS
+from slackwater.core.scheduler.reachability import HOPELESS_SECONDS, PATIENCE_SECONDS
+from slackwater.protocol.base import Cause
+from slackwater.protocol.clients import Collected
+
+FIRST, SECOND = 111, 222  # two generations' checksums
+
+
+def model_on_a(checksum=FIRST):
+    rig = Rig("a")
+    model = rig.made(checksum=checksum)
+    rig.join("b")
+    return rig, model
+
+
+def test_a_result_made_from_stale_inputs_is_thrown_away_and_made_again():
+    rig, model = model_on_a()
+    score = rig.submit(model, on="b")
+    rig.finish(score, basis=SECOND)
+    assert (state(score), score.checksum) == ("running", 0)
+    assert [key for key, _ in rig.cluster.workers["b"].struck] == [score.key]
+
+
+def test_a_copy_of_another_generation_is_not_put_on_record():
+    rig, model = model_on_a()
+    late = rig.join("c", holding=[replace(copy_of(model), checksum=SECOND)])
+    assert (holders(model), late.struck) == ({"a"}, [(model.key, 1)])
+    rig.join("d", holding=[copy_of(model)])
+    assert holders(model) == {"a", "d"}
+
+
+def test_an_answer_waits_for_the_disk_if_the_client_holds_other_keys():
+    rig, model = model_on_a()
+    score = rig.made(model)
+    assert rig.collect(score) is None
+    assert score.delivered
+    rig.history.take()
+    after_disk = rig.history.confirm(rig.history.taken)
+    assert any(isinstance(message, Collected) for _, message in after_disk)
+
+
+def test_an_answer_goes_at_once_if_the_client_holds_nothing_else():
+    rig, model = model_on_a()
+    assert rig.collect(model).final
+
+
+def test_what_came_from_an_old_generation_is_redone():
+    rig, model = model_on_a()
+    score = rig.made(model, on="b")
+    rig.kill("a")
+    rig.finish(model, SECOND)
+    assert (model.checksum, state(score), holders(score)) == (SECOND, "running", set())
+
+
+@pytest.mark.parametrize("how", ["collected", "waited for and released"])
+def test_a_new_generation_is_refused_once_a_user_has_something_of_the_old(how):
+    rig, model = model_on_a()
+    written = rig.made(model, on="b")
+    rig.collect(written) if how == "collected" else rig.release(written)
+    rig.kill("a")
+    rig.finish(model, SECOND)
+    rig.pass_time(rig.cluster.settings.worker_timeout + 1)
+    assert model.error.cause is Cause.DIVERGED
+
+
+def test_a_finished_task_that_is_undone_runs_again_even_if_it_is_released_meanwhile():
+    rig, model = model_on_a()
+    written = rig.made(model, on="b")
+    rig.join("c")
+    rig.kill("a")
+    rig.finish(model, SECOND)
+    rig.release(written)
+    later = rig.made(model, on="c")
+    # Or the user would find the later file beside the earlier one, from another model.
+    assert later.key not in told_finished(rig.session)
+    assert rig.collect(later) is None
+    rig.finish(written)
+    assert later.key in told_finished(rig.session)
+    assert later.delivered
+
+
+def test_other_bytes_with_the_same_meaning_are_no_new_generation():
+    rig = Rig("a")
+    rig.finish(masked := rig.submit(), FIRST, meaning=7)
+    rig.join("b")
+    rig.collect(total := rig.made(masked, on="b"))
+    rig.kill("a")
+    rig.finish(masked, SECOND, meaning=7)
+    rig.engine.generations.seen_as(masked, FIRST)
+    assert (masked.ready, masked.checksum, total.ready) == (True, SECOND, True)
+
+
+def test_a_generation_that_users_disagree_on_is_never_revived():
+    rig, model = model_on_a()
+    copy = copy_of(model)
+    rig.engine.generations.seen_as(model, SECOND)
+    rig.join("c", holding=[copy])
+    assert model.error.cause is Cause.DIVERGED
+
+
+@pytest.fixture(params=["differs", "raises"])
+def second_run(request):
+    return lambda rig, it: (
+        rig.finish(it, SECOND) if request.param == "differs" else rig.raise_in(it)
+    )
+
+
+def test_an_irreplaceable_result_waits_for_its_frozen_holder(second_run):
+    rig, model = model_on_a()
+    rig.collect(model)
+    original = copy_of(model)
+    rig.freeze("a")
+    second_run(rig, model)
+    assert (state(model), model.error) == ("missing", None)
+    back = rig.join("a", holding=[original])
+    assert (model.ready, model.checksum, back.struck) == (True, FIRST, [])
+
+
+def test_a_holder_that_returns_late_takes_the_failure_back(second_run):
+    rig, model = model_on_a()
+    rig.collect(model)
+    original = copy_of(model)
+    rig.freeze("a")
+    score = rig.submit(model)
+    second_run(rig, model)
+    rig.pass_time(RETURN_SECONDS + 1)
+    assert (state(model), state(score)) == ("failed", "failed")
+    rig.join("a", holding=[original])
+    assert (holders(model), model.error, state(score)) == ({"a"}, None, "running")
+
+
+def test_a_result_waits_for_its_holder_when_it_is_its_ancestor_that_can_not_be_made(second_run):
+    rig, data = model_on_a()
+    model = rig.made(data, on=None)
+    rig.release(data)
+    rig.collect(model)
+    original = copy_of(model)
+    rig.freeze("a")
+    second_run(rig, data)
+    assert state(model) == "missing"
+    rig.join("a", holding=[original])
+    assert holders(model) == {"a"}
+
+
+def fail_to_read(rig, result, seconds):
+    for _ in range(int(seconds / 4) + 1):
+        rig.engine.reachability.unreadable(rig.cluster.workers["a"], result.key)
+        rig.pass_time(4)
+
+
+def test_an_unreachable_last_copy_is_kept_while_another_is_made():
+    rig, model = model_on_a()
+    fail_to_read(rig, model, PATIENCE_SECONDS)
+    assert (model.task.worker.name, holders(model)) == ("b", {"a"})
+    rig.finish(model, FIRST)
+    assert holders(model) == {"a", "b"}
+    assert rig.collect(model).values[0].source == "b:1"
+
+
+def test_an_unreachable_original_stands_if_it_can_not_be_made_again(second_run):
+    rig, model = model_on_a()
+    fail_to_read(rig, model, PATIENCE_SECONDS)
+    second_run(rig, model)
+    assert (model.ready, model.checksum, holders(model)) == (True, FIRST, {"a"})
+    assert not rig.cluster.workers["a"].struck
+
+
+def test_a_result_is_not_made_again_on_top_of_its_only_copy():
+    rig = Rig("a", "b")
+    model = rig.made(on="a")
+    reader = rig.submit(model, on="b")
+    fail_to_read(rig, model, HOPELESS_SECONDS + 8)
+    assert (model.ready, rig.cluster.workers["a"].assigned) == (True, {})
+    assert reader.error.cause is Cause.LOST  # in the end its reader gives up, but the copy stays
+    assert not sent(rig.session, Collected)
