@@ -17,7 +17,7 @@ from simulator.worker import Worker
 from simulator.world import Host, Pace, World
 from slackwater.config.settings import SchedulerSettings, WorkerSettings
 from slackwater.core.replicas.arbiter import Arbiter
-from slackwater.core.scheduler import records
+from slackwater.core.state import records
 from slackwater.core.worker import events
 from slackwater.core.worker.effects import Copy
 from slackwater.policy import Drop, Policy, Suggestion, View

@@ -14,12 +14,12 @@ from simulator.network import Socket
 from simulator.promises import SchedulerWatch
 from simulator.transfers import Transfer
 from simulator.worker import Worker
-from slackwater.core.scheduler import events, records
+from slackwater.core.scheduler import events
 from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.core.scheduler.outcomes import MOST_SHUNS
+from slackwater.core.state import records
 from slackwater.core.state.stored import Row
 from slackwater.protocol import clients, workers
-from slackwater.protocol.base import Cause, Ping
+from slackwater.protocol.base import Ping
 
 if TYPE_CHECKING:
     from simulator.world import World
@@ -147,12 +147,6 @@ class Scheduler(Process):
         if intact:
             self._send(transfer, size)
             return
-        if holder := self.machine.cluster.addresses.get(address):
-            keys = holder.held if holder.shunned else [transfer.key]
-            self.watch.excused = {(holder, key) for key in keys}
-            made = self.world.work.tasks[transfer.key]
-            if made.options and made.options.workers and holder.times_shunned >= MOST_SHUNS:
-                made.excuse(Cause.LOST)
         self._handle(events.HolderUnreadable(address, transfer.key))
         transfer.sent(self, False)
 

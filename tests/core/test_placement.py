@@ -52,7 +52,10 @@ class Scene:
         kind.live += 1
         client.tasks += 1
         options = Options(**options) if options else None
-        task = Task(key, f"{group}-{key}", kind, Batch(key), inputs, b"", 0, 1, options)
+        task = Task(
+            key, f"{group}-{key}", kind, Batch(key), inputs, b"", 1, options, records.NO_RESULT
+        )
+        task.result = records.Result(key, task, kind)
         self.cluster.tasks[key] = task
         for each in inputs:
             each.refs += 1
@@ -61,7 +64,7 @@ class Scene:
 
     def result(self, worker, size, group="data"):
         task = self.task(group=group)
-        task.state, task.result.size = records.DONE, size
+        task.state, task.result.ready, task.result.size = records.DONE, True, size
         self.cluster.record(task.result, worker, 1)
         return task.result
 

@@ -55,7 +55,7 @@ class Stage(World):
         self.settle()
 
     def holders(self, task):
-        return {worker.name for worker in self.cluster.tasks[task.key].holders or ()}
+        return {worker.name for worker in self.cluster.tasks[task.key].result.holders or ()}
 
     def attempts_at(self, task):
         return [each for each in self.attempts if each.key == task.key]

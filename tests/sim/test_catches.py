@@ -6,9 +6,9 @@ from msgspec.structs import replace
 from simulator import Faults, Habits, Violation, World, chaos
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
-from slackwater.core.scheduler.history import History
-from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.membership import Membership
+from slackwater.core.state.history import History
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.slots import Slots
@@ -85,7 +85,7 @@ def ignore_inventories(self, hello, join=Membership.join):
 BREAKAGES = {
     "drops trust a count": (Arbiter, "drop", trust_the_count, "promise 1: .* dropped the last"),
     "a worker frees too much": (Store, "free", free_on_any_order, "promise 1: .* without an order"),
-    "generations mix": (Lifecycle, "_new_generation", lambda *_: True, "promise 2: .* mixed"),
+    "generations mix": (Generations, "_replace", lambda *_: True, "promise 2: .* mixed"),
     "inputs are not pinned": (Slots, "pin", overlook_pins, "promise 2: .* read other bytes"),
     "the ledger undercounts": (Ledger, "available", property(undercount), "promise 3: .* holds"),
     "freed pages are never punched": (Ledger, "settle", lambda _: None, "promise 3: .* holds"),

@@ -31,7 +31,9 @@ def on(name):
 
 
 def holders(world, task):
-    return {worker.name for worker in world.scheduler.machine.cluster.tasks[task.key].holders}
+    return {
+        worker.name for worker in world.scheduler.machine.cluster.tasks[task.key].result.holders
+    }
 
 
 def test_a_fetch_that_ends_during_recovery_may_be_the_last_copy():

@@ -146,7 +146,7 @@ class Clients:
             case link.Delivered():
                 for key, checksum in message.results:
                     if result := self._cluster.result(key):
-                        self._engine.lifecycle.seen_as(result, checksum)
+                        self._engine.generations.seen_as(result, checksum)
             case link.Ask():
                 self._questions.ask(Asker(session, operator=not connection.ticket), message)
             case link.Confirmed():

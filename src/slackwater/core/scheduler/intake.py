@@ -9,7 +9,7 @@ from slackwater.core.scheduler.names import Names
 from slackwater.core.scheduler.quota import Quota
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import History, encode
-from slackwater.core.state.records import DONE, Result, Session
+from slackwater.core.state.records import Result, Session
 from slackwater.core.state.stored import Shelf, StoredSession
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, session_of
@@ -88,10 +88,13 @@ class Intake:
                 for result in self._known(change.keys):
                     if result.group.session is session:
                         failure = Failure(Cause.CANCELLED, "was cancelled")
-                        self._lifecycle.cancel(result.task, failure)
+                        self._lifecycle.cancel(result, failure)
             case link.Detach():
                 for result in self._known(change.keys):
-                    if result.task.state < DONE and result.key not in self._holds.detached:
+                    if (
+                        not (result.ready or result.error)
+                        and result.key not in self._holds.detached
+                    ):
                         self._holds.commit(result, Fact.DETACHED, 1)
             case link.Publish():
                 if not change.override and change.name in self._durable.datasets:

@@ -157,14 +157,14 @@ class SchedulerMachine:
         self.history.confirm(self.history.taken)
 
     def _lead(self, event: Lead) -> None:
-        cluster, membership = self.cluster, self.engine.membership
+        cluster, recovery = self.cluster, self.engine.recovery
         cluster.started = self._cycled = cluster.now
         self.durable.end_replay()
         self.names.lead(event.instance)
         self.history.urgent, self._first_write = True, self.history.taken + 1
         self.links.identity = event
-        membership.await_workers(self.durable.roster)
-        membership.hints = event.hints if cluster.tasks else []
+        recovery.await_workers(self.durable.roster)
+        recovery.hints = event.hints if cluster.tasks else []
         cluster.recovering = bool(cluster.tasks or cluster.sessions)
 
     def _written(self, event: events.Written) -> None:
@@ -219,7 +219,7 @@ class SchedulerMachine:
 
     def _holder_unreadable(self, event: events.HolderUnreadable) -> None:
         if worker := self.cluster.addresses.get(event.address):
-            self.engine.outcomes.unreachable(worker, event.key)
+            self.engine.reachability.unreadable(worker, event.key)
 
     def _literal_damaged(self, event: events.LiteralDamaged) -> None:
         if (result := self.cluster.result(event.key)) and not result.holders:

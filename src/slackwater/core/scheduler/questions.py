@@ -187,7 +187,7 @@ class Questions:
 
     def _rebalance(self, question: q.Rebalance) -> Order:
         results = None if question.keys is None else self._results(question.keys)
-        while any(each.refs and each.task.state < DONE for each in results or ()):
+        while any(each.refs and each.task.active for each in results or ()):
             yield
         return (yield from self._engine.orders.rebalance(results, question.workers))
 
@@ -216,7 +216,7 @@ class Questions:
             for task in tasks:
                 unfinished = task.group.job is job and task.state < DONE
                 if unfinished and any(result.holds for result in task.results):
-                    self._engine.lifecycle.cancel(task, failure)
+                    self._engine.lifecycle.cancel(task.result, failure)
 
         return self._reports.scan(cancel)
 

@@ -16,7 +16,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.membership import SHUN_REASON
 from slackwater.core.scheduler.quota import Quota
-from slackwater.core.state.records import STATE_NAMES, Job, Task, Worker
+from slackwater.core.state.records import STATE_NAMES, Job, Result, Task, Worker
 from slackwater.protocol import views
 
 LISTED_AT_ONCE = 50_000  # results in one turn: about 5 ms
@@ -49,7 +49,7 @@ class Reports:
         largest = dict(cluster.largest)
         for worker in islice(cluster.workers.values(), 32):
             largest.update(islice(worker.held.items(), SHOWN))
-        hot = [task for task in islice(reversed(cluster.hot.values()), 500) if task.holders]
+        hot = [each for each in islice(reversed(cluster.hot.values()), 500) if each.holders]
         latest = list(islice(reversed(cluster.decisions), SHOWN_DECISIONS))[::-1]
         return views.Status(
             cluster.now,
@@ -112,6 +112,7 @@ class Reports:
         found: list[Task] = []
         yield from self.scan(lambda tasks: found.extend(t for t in tasks if matches(t.name)))
         decisions = [views.Decision(*each) for each in self._cluster.decisions if matches(each[2])]
+        found = [task for task in found if task.key in self._cluster.tasks]
         if decisions and wanted and not found:
             return [
                 views.Explanation(decisions[0].name, "", "", "forgotten", 0, [], 0, [], decisions)
@@ -126,16 +127,17 @@ class Reports:
             yield
 
     def _explanation(self, task: Task, decisions: list[views.Decision]) -> views.Explanation:
-        waiters = (each.name for each in task.dependents or () if each.active)
+        result = task.result
+        waiters = (each.name for each in result.dependents or () if each.active)
         return views.Explanation(
             task.name,
             task.group.session.user,
             task.group.job.id,
             STATE_NAMES[task.state],
-            task.size,
-            [views.Holder(w.name, task.key in w.on_disk) for w in task.holders or ()],
-            task.waiter_count,
-            list(islice(waiters, min(SHOWN, task.waiter_count))),
+            result.size,
+            [views.Holder(w.name, task.key in w.on_disk) for w in result.holders or ()],
+            result.waiter_count,
+            list(islice(waiters, min(SHOWN, result.waiter_count))),
             decisions,
         )
 
@@ -187,6 +189,6 @@ class Reports:
         )
 
     @staticmethod
-    def _result_view(task: Task) -> views.ResultView:
-        user, copies = task.group.session.user, len(task.holders or ())
-        return views.ResultView(task.name, user, task.size, copies, task.waiter_count)
+    def _result_view(result: Result) -> views.ResultView:
+        user, copies = result.group.session.user, len(result.holders or ())
+        return views.ResultView(result.name, user, result.size, copies, result.waiter_count)

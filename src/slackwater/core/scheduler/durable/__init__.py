@@ -162,7 +162,7 @@ class Durable:
             self.datasets[dataset.name] = row, dataset
             for result in results:
                 lifecycle.hold(result)
-                lifecycle.activate(result.task)
+                lifecycle.activate(result)
             user = self._cluster.users.named(dataset.user)
             self._quota.charge(Shelf.DATASET, row, user, len(dataset.description))
         for result in former:

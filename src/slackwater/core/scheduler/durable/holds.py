@@ -7,7 +7,7 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state import facts
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import History
-from slackwater.core.state.records import Result, Session, Task
+from slackwater.core.state.records import Result, Session
 from slackwater.protocol.base import Failure
 
 
@@ -33,12 +33,12 @@ class Holds:
                 self._let_go(session, result)
         elif fact != Fact.DETACHED:
             self.hold(self.session(value), result, fact == Fact.WANTED)
-            self._lifecycle.activate(result.task)
+            self._lifecycle.activate(result)
         elif value and result.key not in self.detached:
             self.detached[result.key] = result
             self._lifecycle.hold(result)
-            result.task.watchers = [*(result.task.watchers or ()), self]
-            self._lifecycle.activate(result.task)
+            self._lifecycle.watch(result, self)
+            self._lifecycle.activate(result)
         elif not value and result.key in self.detached:
             del self.detached[result.key]
             self._lifecycle.let_go(result)
@@ -62,11 +62,10 @@ class Holds:
                 self._let_go(session, result)
             yield
 
-    def ended(self, task: Task) -> None:
+    def ended(self, result: Result) -> None:
         """A detached task has run to its end."""
-        for result in task.results:
-            if result.key in self.detached:
-                self.commit(result, Fact.DETACHED, 0)
+        if result.key in self.detached:
+            self.commit(result, Fact.DETACHED, 0)
 
     def _let_go(self, session: Session, result: Result) -> None:
         if result.key in session.held:

@@ -21,8 +21,7 @@ from its backlog before the lanes, and in order of *rank* (`queues`). Four thing
 `Placement` is the whole interface. Every tuned number is in `tuning`, with its reason.
 """
 
-from slackwater.core.scheduler.placement.dispatch import Assignment
-from slackwater.core.scheduler.placement.former import Placement
+from slackwater.core.scheduler.placement.dispatch import Assignment, Placement
 from slackwater.core.scheduler.placement.tuning import HOT_USES
 
 __all__ = ["HOT_USES", "Assignment", "Placement"]

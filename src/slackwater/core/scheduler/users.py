@@ -1,5 +1,0 @@
-"""Moved."""
-
-from slackwater.core.state.users import User, Users
-
-__all__ = ["User", "Users"]
