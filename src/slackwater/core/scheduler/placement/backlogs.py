@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from collections import Counter
 from collections.abc import KeysView
 from dataclasses import dataclass, field
 
@@ -105,10 +104,11 @@ class Idle:
 
     def sort(self) -> None:
         """Puts the emptiest first, taking machines in turn."""
-        turn: Counter[str] = Counter()
+        tenths = {worker: int(10 * worker.load) for worker in self._workers}
+        turns: dict[str, int] = {}
         places = {}
-        for worker in sorted(self._workers, key=lambda each: round(each.load, 1)):
-            turn[worker.host] += 1
-            places[worker] = worker.load > FILLING / 2, turn[worker.host]
+        for worker in sorted(tenths, key=tenths.__getitem__):
+            turn = turns[worker.host] = turns.get(worker.host, 0) + 1
+            places[worker] = turn + len(tenths) * (tenths[worker] >= 10 * FILLING / 2)
         self._workers.clear()
         self._workers.update(dict.fromkeys(sorted(places, key=places.__getitem__)))

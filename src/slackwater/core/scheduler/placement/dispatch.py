@@ -213,7 +213,7 @@ class Placement:
                 continue
             if len(assigned) >= worker.slots * _depth(task.group.seconds):
                 return
-            if pacing.overfills_window(task, worker):
+            if ahead and pacing.overfills_window(task, worker):
                 return
             if len(queues) == 1 and not share.has_priorities and pacing.delays(task, worker):
                 if self._take_earlier_run(task, share, worker):
