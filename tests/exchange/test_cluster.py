@@ -1,0 +1,69 @@
+import numpy as np
+import pytest
+from dask.task_spec import Task, TaskRef
+
+from slackwater import Client, LocalCluster, TaskMemoryError
+from slackwater.exchange.declaring import declare
+from slackwater.exchange.rows import chunks, chunks_of
+from slackwater.graph import exchanges
+
+
+def piece(source, output, words):
+    return np.random.SFC64([source, output]).random_raw(words * (output % 3))
+
+
+def cut(source, outputs, words):
+    return chunks(range(outputs), [piece(source, output, words) for output in range(outputs)])
+
+
+def join(runs):
+    return np.frombuffer(b"".join(chunks_of(runs)), np.uint64)
+
+
+def is_right(joined, sources, output, words):
+    return np.array_equal(joined, np.concatenate([piece(at, output, words) for at in sources]))
+
+
+def exchange(sources, outputs, words):
+    cuts = [Task(None, cut, source, outputs, words) for source in range(sources)]
+    graph = declare("x", cuts, {at: (("x", at), join) for at in range(outputs)}, outputs)
+    keys = [("right", at) for at in range(outputs)]
+    for at, key in enumerate(keys):
+        graph[key] = Task(key, is_right, TaskRef(("x", at)), range(sources), at, words)
+    return graph, keys
+
+
+@pytest.fixture(scope="module")
+def small():
+    cluster = LocalCluster(n_workers=3, threads_per_worker=1, memory_limit="160MiB")
+    with cluster, Client(cluster, set_as_default=False) as client:
+        yield client
+
+
+@pytest.mark.parametrize("teams", [0, 4])
+@pytest.mark.parametrize("words", [3, 12_001])
+def test_outputs_are_in_source_order_from_memory_and_disk(small, monkeypatch, teams, words):
+    monkeypatch.setattr(exchanges, "count_teams", lambda *_: teams)
+    before = small.ask("status")["totals"]
+    assert all(small.get(*exchange(80, 60, words)))
+    after = small.ask("status")["totals"]
+    size, hops = 80 * 60 * 8 * words, 2 if teams else 1
+    assert after["tasks_recomputed"] == before["tasks_recomputed"]
+    if words > 3:
+        assert 1 <= (after["bytes_exchanged"] - before["bytes_exchanged"]) / (hops * size) < 1.1
+        assert after["bytes_spilled"] > before["bytes_spilled"]
+
+
+def test_pieces_larger_than_a_buffer(small):
+    assert all(small.get(*exchange(4, 3, 300_001)))
+
+
+def lopsided(source):
+    return chunks(range(9), [bytes(6 << 20 if output == 4 else 999) for output in range(9)])
+
+
+def test_an_output_that_fits_nowhere_is_called_skew(small):
+    cuts = [Task(None, lopsided, source) for source in range(16)]
+    graph = declare("x", cuts, {at: (("x", at), len) for at in range(9)}, 9)
+    with pytest.raises(TaskMemoryError, match=r"96 MiB.*skew"):
+        small.get(graph, [("x", at) for at in range(9)])
