@@ -45,10 +45,12 @@ class SchedulerSettings:
     client_grace: float = _setting(60.0, "seconds for which a vanished client's work is kept")
     recovery_wait: float = _setting(10.0, "most seconds to wait for workers after a restart")
     full_timeout: float = _setting(15.0, "seconds with no room anywhere before a job fails")
+    etcd: str = _setting("", "comma-separated URLs of etcd, to run with standbys")
+    cluster_name: str = _setting("default", "tells clusters apart in one etcd")
 
     def __post_init__(self) -> None:
         _check_numbers(self)
-        for name in ("host", "state_dir", "policies"):
+        for name in ("host", "state_dir", "policies", "cluster_name"):
             _require(self, name, bool(getattr(self, name)), "given")
         for name in ("policy_interval", "full_timeout"):
             _require(self, name, getattr(self, name) > 0, "above 0")
@@ -56,6 +58,7 @@ class SchedulerSettings:
         _require(self, "worker_timeout", self.worker_timeout >= least, f"at least {least:g} s")
         distinct = self.dashboard_port != self.port or not self.port
         _require(self, "dashboard_port", distinct, "different from port")
+        _require(self, "port", bool(self.port) or not self.etcd, "given when etcd is")
 
 
 @dataclass(frozen=True)
