@@ -63,7 +63,7 @@ def run_worker(address: str, settings: WorkerSettings, token: str) -> None:
         )
 
     async def main() -> None:
-        await Worker(links.format_address(*links.parse_address(address)), settings, token).run()
+        await Worker(address, settings, token).run()
 
     uvloop.run(main())
 
