@@ -16,6 +16,7 @@ from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.worker.store import COPY_BOOKKEEPING
 from slackwater.protocol import workers as link
+from slackwater.protocol.exchanges import Assemble, Directory
 
 if TYPE_CHECKING:
     from simulator.worker import Worker
@@ -30,6 +31,8 @@ class WorkerWatch:
         self._announced: dict[int, tuple[int, int]] = {}  # copy number and checksum
         self._tiny: dict[int, int] = {}
         self._tiny_bytes = 0
+        self._located: dict[int, int] = {}  # the checksum last asked for
+        self._directories: dict[int, Directory] = {}
         self._unwelcome: list[link.Run | link.Acquire] = []
 
     def has(self, key: int, number: int) -> bool:
@@ -50,6 +53,13 @@ class WorkerWatch:
         if isinstance(message, link.Free):
             for key, number in message.copies:
                 self._withdraw(key, number)
+        elif isinstance(message, Directory):
+            self._directories[message.exchange] = message
+        elif isinstance(message, Assemble):
+            holders = self._directories[message.exchange].holders
+            blocks = dict(block for _, held in holders for block in held)
+            checksum = self._located[message.key]
+            self._worker.world.work.gather(message.key, checksum, message.exchange, blocks)
         elif machine.health.paused and isinstance(message, link.Run | link.Acquire):
             known = machine.jobs if isinstance(message, link.Run) else machine.store.copies
             if message.key not in known:
@@ -64,6 +74,8 @@ class WorkerWatch:
                     self.disturbed.add(message.key)
                     if isinstance(message, link.Done):
                         self._worker.world.finished(message.key)
+                case link.Locate():
+                    self._located[message.key] = message.checksum
                 case link.Damaged():
                     self._withdraw(message.key, message.copy)
                 case link.Register():

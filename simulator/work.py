@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from simulator.clock import Violation
 from slackwater.config.limits import INLINE_BYTES
-from slackwater.protocol.base import Cause, as_checksum
+from slackwater.protocol.base import Cause, as_checksum, basis_of
 from slackwater.protocol.clients import Options
 
 LEAST_SIZE = 16  # of a result: its checksum and its key
@@ -30,6 +30,7 @@ class Habits(Struct, frozen=True, gc=False):
     unstable: bool = False  # every run gives a different result
     raises: int = 0  # in this many of its first runs
     crashes: int = 0  # likewise
+    sections: int = 1  # that its result is divided into, as a block of an exchange
 
 
 class Task(Struct, gc=False, eq=False):
@@ -45,6 +46,8 @@ class Task(Struct, gc=False, eq=False):
     excuses: int = 0  # a bit for each Cause with which it may fail in its own right
     runs: int = 0
     finishes: int = 0
+    sections: Sequence[int] = ()  # if it is an exchange
+    parts: Sequence[Task] = ()  # then its results, itself first
 
     def excuse(self, cause: Cause) -> None:
         self.excuses |= 1 << cause
@@ -71,6 +74,10 @@ def key_of(data: bytes) -> int:
     return int.from_bytes(data[8:LEAST_SIZE])
 
 
+def _gathered(blocks: list[int], index: int) -> int:
+    return basis_of([basis_of(blocks), index]) or 1
+
+
 class Work:
     def __init__(self) -> None:
         self.tasks: dict[int, Task] = {}
@@ -85,6 +92,21 @@ class Work:
             task.excuse(Cause.RAISED)
         self.tasks[task.key] = task
         return task
+
+    def add_exchange(self, parts: list[Task], sections: list[int]) -> None:
+        """Makes these tasks, which have the same inputs, the results of one exchange."""
+        parts[0].parts, parts[0].sections = parts, sections
+        inputs = [dep.expected for dep in parts[0].deps]
+        for index, part in enumerate(parts):
+            part.expected = 0 if 0 in inputs else _gathered(inputs, index)
+
+    def gather(self, key: int, checksum: int, exchange: int, blocks: dict[int, int]) -> None:
+        """A worker is to make up a result of an exchange from blocks with these checksums."""
+        inputs = [blocks[dep.key] for dep in self.tasks[key].deps]
+        if checksum != _gathered(inputs, key - exchange):
+            raise Violation(f"promise 2: {self.tasks[key]} is gathered from other blocks")
+        if not self.tasks[key].expected:
+            self._made_from[checksum] = inputs
 
     def compute(self, task: Task, inputs: Sequence[int]) -> int:
         """The checksum of a run's result, given those of the bytes that it really read."""
