@@ -21,11 +21,13 @@ __all__ = [
     "ResultDiverged",
     "SessionLost",
     "TaskMemoryError",
+    "WorkerPlugin",
     "as_completed",
     "default_client",
     "fire_and_forget",
     "futures_of",
     "get_client",
+    "get_worker",
     "progress",
     "wait",
 ]
@@ -52,12 +54,14 @@ if TYPE_CHECKING:
         progress,
         wait,
     )
+    from slackwater.task.worker import WorkerPlugin, get_worker
 else:
 
     def __getattr__(name: str) -> Any:
         if name not in __all__:
             raise AttributeError(f"module 'slackwater' has no attribute {name!r}")
-        return getattr(importlib.import_module("slackwater.client"), name)
+        home = "task.worker" if name in ("WorkerPlugin", "get_worker") else "client"
+        return getattr(importlib.import_module(f"slackwater.{home}"), name)
 
     def __dir__() -> list[str]:
         return sorted({*globals(), *__all__})

@@ -332,7 +332,6 @@ def test_the_cluster_describes_itself(client):
         ("asynchronous", lambda c: Client(c.address, asynchronous=True)),
         ("n_workers", lambda c: Client(c.address, n_workers=2)),
         ("nanny", lambda c: c.run(neg, 1, nanny=True)),
-        ("dask_worker", lambda c: c.run(lambda dask_worker: 1)),
         ("close_workers", lambda c: c.retire_workers(["x"], close_workers=False)),
         ("priority", lambda c: c.submit(neg, 1, priority="high")),
         ("run_on_scheduler", lambda c: c.run_on_scheduler(neg, 1)),

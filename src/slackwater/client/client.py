@@ -31,8 +31,8 @@ from slackwater.client.executor import ClientExecutor
 from slackwater.client.futures import Future, usable
 from slackwater.client.holds import Lease
 from slackwater.client.naming import call_token, token_of, unique_token
-from slackwater.client.operations import Operations
 from slackwater.client.results import collect
+from slackwater.client.setup import SettingUp
 from slackwater.client.waiting import await_ends
 from slackwater.dask_compat.collections import plan as plan_collections
 from slackwater.graph.compiler import collector_paused
@@ -43,16 +43,16 @@ T = TypeVar("T")
 DURABLE_COPIES = 2
 
 
-class Client(Operations, Sharing):
+class Client(SettingUp, Sharing):
     """A connection to a cluster, with dask.distributed's methods. Threads may share it."""
 
     _UNSUPPORTED: ClassVar[set[str]] = {
         *("amm", "benchmark_hardware", "call_stack", "dump_cluster_state", "forward_logging"),
         *("get_events", "get_metadata", "get_scheduler_logs", "get_task_stream", "log_event"),
         *("get_worker_logs", "loop", "nbytes", "normalize_collection", "processing", "profile"),
-        *("register_plugin", "register_worker_callbacks", "register_worker_plugin", "restart"),
+        *("restart",),
         *("restart_workers", "retry", "run_on_scheduler", "scheduler", "set_metadata", "start"),
-        *("story", "subscribe_topic", "sync", "unforward_logging", "unregister_worker_plugin"),
+        *("story", "subscribe_topic", "sync", "unforward_logging"),
         *("unregister_scheduler_plugin", "unsubscribe_topic", "write_scheduler_file"),
     }
 
