@@ -41,6 +41,7 @@ def test_its_functions_take_our_futures_and_give_our_client(default):
         assert find() is default
     assert distributed.get_client(default.address) is default
     assert da.ones(4).sum().compute(scheduler="distributed") == 4
+    assert type(dask.utils.get_scheduler_lock()) is dask.utils.SerializableLock
 
 
 def test_a_real_client_beside_ours_keeps_working(cluster):

@@ -47,10 +47,11 @@ def current_client() -> Any:
 
 
 def _client_for_caller() -> Any:
-    """A real client's own code asks for the default client too, and must get a real one."""
-    frame = sys._getframe(3)  # above the route and the diverted function
-    if frame.f_globals.get("__name__", "").startswith("distributed.") and has_distributed_client():
-        return None
+    caller = sys._getframe(3).f_globals.get("__name__", "")  # above the diverted function
+    if caller.startswith("distributed.") and has_distributed_client():
+        return None  # a real client's own code must get a real one
+    if caller == "dask.utils":
+        return None  # so `da.store` takes a lock whose tasks run in turn, and none waits in a slot
     return current_client()
 
 
