@@ -25,6 +25,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import MeasureSections
+from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot
 
 if TYPE_CHECKING:
@@ -98,7 +99,7 @@ class Worker(Peer):
             self.watch.hears(message)
             self.report(message)
 
-    def slot_said(self, index: int, message: FromSlot) -> None:
+    def slot_said(self, index: int, message: FromSlot | FromGate) -> None:
         if (trace := self.world.network.trace) is not None:
             trace(f"{self.name} slot {index} says {message!r}")
         self.report(events.SlotSaid(index, message))

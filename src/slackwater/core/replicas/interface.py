@@ -98,6 +98,12 @@ class Result:
         return self._record.hot
 
     @property
+    def block(self) -> bool:
+        """An exchange reads its sections where it is, so a copy would send them twice."""
+        dependents = self._record.dependents
+        return bool(dependents and dependents[0].sections)
+
+    @property
     def seconds(self) -> float:
         """What tasks like the one that made it take."""
         return self._record.group.seconds

@@ -29,7 +29,7 @@ def _is_precious(result: Result, view: View) -> bool:
     """Hot, or one of a few results that took far longer to make than to copy."""
     if result.hot:
         return result.size > KIB
-    if result.siblings > FEW or result.size <= KIB:
+    if result.siblings > FEW or result.size <= KIB or result.block:
         return False
     return result.seconds > max(COSTLY_SECONDS, 20 * result.size / view.network_rate)
 
@@ -141,7 +141,7 @@ class Relieve(Policy):
             for result in list(node.results(self.NEWEST, self.LEAST_SIZE))[:1:-1]:
                 if excess <= 0:
                     break
-                if result.hot or result.copies > 1:
+                if result.hot or result.copies > 1 or result.block:
                     continue
                 excess -= result.size
                 if result.coming or result.size > node.room // 4:

@@ -7,6 +7,7 @@ from msgspec import Struct
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.slot_effects import SlotEvent
 from slackwater.protocol.exchanges import SectionSizes
+from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot
 from slackwater.protocol.workers import ToWorker
 
@@ -111,7 +112,7 @@ class ReadBack(Struct, gc=False):
 
 class SlotSaid(Struct, gc=False):
     slot: int
-    message: FromSlot
+    message: FromSlot | FromGate
 
 
 class SlotDied(Struct, gc=False):

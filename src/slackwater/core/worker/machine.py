@@ -25,7 +25,6 @@ from slackwater.core.worker.vouching import Vouching
 from slackwater.core.worker.waits import Waits
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
-from slackwater.protocol.slots import FromSlot
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import File, ForgetFile, Recall, Run
 
@@ -251,11 +250,5 @@ class WorkerMachine:
         self._acquiring.decline_all()
         self.store.refuse_incoming()
 
-    def slot_said(self, index: int, message: FromSlot) -> None:
-        self.handle(events.SlotSaid(index, message), self.store.now)
-
     def slot_died(self, index: int, code: int, overran: bool = False) -> None:
         self.handle(events.SlotDied(index, code, overran), self.store.now)
-
-    def measured(self, overhead: int) -> None:
-        self.handle(events.Measured(overhead), self.store.now)
