@@ -87,7 +87,8 @@ class Client(Peer):
         for number, start in enumerate(range(0, len(tasks), batch)):
             some = tasks[start : start + batch]
             groups = {name: at for at, name in enumerate(dict.fromkeys(t.group for t in some))}
-            hold = [t.key for t in some if t not in wanted and last_use.get(t.key, 0) > number]
+            made = [part for task in some for part in task.parts or [task]]
+            hold = [t.key for t in made if t not in wanted and last_use.get(t.key, 0) > number]
             for key in hold:
                 releases.setdefault(last_use[key], []).append(key)
             specs = [self._spec(task, groups[task.group], uses[task.key]) for task in some]
@@ -299,6 +300,8 @@ class Client(Peer):
             task.habits.payload
         )
         deps, steps, divided = _keys(task.deps), task.habits.steps, task.habits.divided
-        return link.TaskSpec(
+        spec = link.TaskSpec(
             task.key, name, group, deps, payload, uses, steps, task.options, literal, divided
         )
+        spec.sections = list(task.sections)
+        return spec

@@ -147,8 +147,11 @@ class Scheduler(Process):
         if intact:
             self._send(transfer, size)
             return
-        self._handle(events.HolderUnreadable(address, transfer.key))
+        self.found_unreadable(address, transfer.key)
         transfer.sent(self, False)
+
+    def found_unreadable(self, address: str, key: int) -> None:
+        self._handle(events.HolderUnreadable(address, key))
 
     def _post(self, socket: Socket, mail: list[Any]) -> None:
         if record := self._records.get(socket):

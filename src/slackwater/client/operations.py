@@ -2,16 +2,11 @@
 
 from __future__ import annotations
 
-import inspect
 import os
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from dask.utils import funcname
-
-from slackwater.client import work
 from slackwater.client.arguments import (
     Timeout,
     Workers,
@@ -21,20 +16,17 @@ from slackwater.client.arguments import (
     worker_names,
 )
 from slackwater.client.connection import Connection, version_differences
-from slackwater.client.errors import ClusterError, LimitExceeded
-from slackwater.client.futures import Future, futures_of, usable
+from slackwater.client.errors import LimitExceeded
+from slackwater.client.futures import futures_of, usable
 from slackwater.client.holds import Lease
-from slackwater.client.naming import unique_token
 from slackwater.client.results import Deadline
 from slackwater.client.session import UNNUMBERED, pieces
-from slackwater.client.waiting import await_ends, fire_and_forget
+from slackwater.client.waiting import await_ends
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.config.versions import versions
-from slackwater.protocol.clients import Options, UploadFile
+from slackwater.protocol.clients import UploadFile
 
 LONGEST_POLL_SECONDS = 0.5
-ROLL_CALL_SECONDS = 2.0  # how often `run` checks that the workers it waits for are still there
-ON_ERROR = ("raise", "return", "ignore")
 
 
 def _url(address: str) -> str:
@@ -148,47 +140,6 @@ class Operations(Connection):
         self.ask("retire", workers=[each["address"] for each in leaving.values()], missing_ok=True)
         return leaving
 
-    def run(
-        self,
-        function: Callable[..., Any],
-        /,
-        *args: Any,
-        workers: Workers = None,
-        wait: bool = True,
-        on_error: str = "raise",
-        **kwargs: Any,
-    ) -> dict[str, Any]:
-        """Calls a function once on each worker, in the next slot to come free there."""
-        refuse("run", kwargs, ["nanny"])
-        if on_error not in ON_ERROR:
-            raise ValueError(f"on_error must be one of {ON_ERROR}, not {on_error!r}")
-        if inspect.isfunction(function) and (
-            "dask_worker" in inspect.signature(function).parameters and "dask_worker" not in kwargs
-        ):
-            raise TypeError("Slackwater's run does not support the parameter 'dask_worker'")
-        name = f"{funcname(function)}-{unique_token()}"
-        futures: dict[str, Future[Any]] = {}
-        for index, address in enumerate(self._addresses(workers)):
-            options = Options(workers=[address], urgent=True)
-            call = (f"{name}-{index}", args, kwargs)
-            (futures[_url(address)],) = work.submit_calls(self, function, [call], options)
-        if not wait:
-            fire_and_forget(futures)
-            return dict.fromkeys(futures)
-        self._await_present(futures)
-        results = {}
-        for url, future in futures.items():
-            try:
-                if not future.done():
-                    raise ClusterError(f"the worker {url} left before it ran {funcname(function)}")
-                results[url] = future.result()
-            except Exception as error:
-                if on_error == "raise":
-                    raise
-                if on_error == "return":
-                    results[url] = error
-        return results
-
     def upload_file(self, filename: str | os.PathLike[str], load: bool = True) -> None:
         """Puts a .py, .zip or .egg file on the import path of all workers, present and future.
 
@@ -224,14 +175,6 @@ class Operations(Connection):
             if (error := future.exception()) is not None:
                 raise error
         return {future.id: usable(future, session) for future in found}
-
-    def _await_present(self, futures: dict[str, Future[Any]]) -> None:
-        while futures:
-            try:
-                return await_ends(list(futures.values()), ROLL_CALL_SECONDS)
-            except TimeoutError:
-                present = self._workers()
-                futures = {url: future for url, future in futures.items() if url in present}
 
 
 def _names_of(worker: dict[str, Any]) -> set[str]:
