@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Generator, Iterable
-from signal import SIGABRT, SIGSEGV
 from typing import TYPE_CHECKING, Any
 
 from simulator.clock import Violation
@@ -12,6 +11,7 @@ from simulator.work import Task, checksum_of, tiny_bytes
 from slackwater.config.limits import MIB
 from slackwater.protocol import slots as link
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.memory import Allow, Holding, NeedMemory, Recount, Stage, ToGate
 
 if TYPE_CHECKING:
     from simulator.worker import Worker
@@ -20,9 +20,12 @@ FRESH_BYTES = 12 * MIB
 START_SECONDS = 0.05
 MESSAGE_SECONDS = 0.00005
 MEMORY_RATE = 5e9
+GROWTH_STEP = 8 * MIB
+SPARE_BYTES = MIB
+WORTH_FREEING = 16 * MIB
 
 # Yields seconds to wait, or a message whose answer it is then sent.
-Steps = Generator[float | link.FromSlot, Any, None]
+Steps = Generator[float | link.FromSlot | NeedMemory, Any, None]
 
 
 class _Exit(Exception):
@@ -38,16 +41,23 @@ class Slot:
         self._worker = worker
         self._index = index
         self._kept = FRESH_BYTES  # imports and leaks
-        self._allowance = 0
+        self._peak = 0
+        self._is_waiting = False  # for memory
         self._ended = False
         self._steps = self._serve()
         if predecessor:
             predecessor._ended = True
         worker.after(START_SECONDS, self.resume, None)
 
-    def resume(self, answer: link.ToSlot | None) -> None:
+    def resume(self, answer: link.ToSlot | ToGate | None) -> None:
         if self._ended:
             return
+        if isinstance(answer, Recount):
+            self._report_holding()
+            return
+        if isinstance(answer, Allow) and not self._is_waiting:
+            return
+        self._is_waiting = False
         try:
             event = self._steps.send(answer)
         except _Exit as end:
@@ -55,26 +65,37 @@ class Slot:
             return
         if isinstance(event, float):
             self._worker.after(event, self.resume, None)
-        else:
-            self._worker.slot_said(self._index, event)
+            return
+        self._is_waiting = isinstance(event, NeedMemory)
+        if not isinstance(event, NeedMemory):
+            self._report_holding()
+        self._worker.slot_said(self._index, event)
 
     def die(self, code: int) -> None:
         if not self._ended:
             self._ended, self.resident = True, 0
             self._worker.machine.slot_died(self._index, code)
 
+    @property
+    def _allowance(self) -> int:
+        """The real driver writes it to the gate's page at once, so it needs no message here."""
+        return self._worker.machine.slots.at(self._index).allowance
+
+    def _report_holding(self) -> None:
+        size = min(self.resident + SPARE_BYTES, self._allowance)
+        self._worker.slot_said(self._index, Holding(size, self._peak))
+        if self._is_waiting:
+            self._worker.after(MESSAGE_SECONDS, self.resume, Allow(size))
+
     def _serve(self) -> Steps:
         self._hold(self._kept)
-        order = yield link.Idle(self._usage())
+        order = yield link.Idle()
         while True:
             if isinstance(order, link.Shrink):
                 self._hold(self._kept)
-                order = yield link.Idle(self._usage())
+                order = yield link.Idle()
             elif isinstance(order, link.Execute):
-                self.task, self._allowance = (
-                    self._worker.world.work.tasks[order.key],
-                    order.allowance,
-                )
+                self.task, self._peak = self._worker.world.work.tasks[order.key], 0
                 outcome = yield from self._execute(self.task, order)
                 self.task = None
                 order = yield outcome
@@ -83,7 +104,7 @@ class Slot:
 
     def _execute(
         self, task: Task, order: link.Execute
-    ) -> Generator[float | link.FromSlot, Any, link.FromSlot]:
+    ) -> Generator[float | link.FromSlot | NeedMemory, Any, link.FromSlot]:
         habits, world = task.habits, self._worker.world
         options, settings = task.options, self._worker.settings
         tied = options.workers if options and not options.allow_other_workers else []
@@ -91,31 +112,34 @@ class Slot:
             raise Violation(f"{task} is tied to {tied}, and ran on {settings.name}")
         task.runs += 1
         run, read, tainted = task.runs, [0] * len(task.deps), False
-        if habits.forks:
-            yield from self._ask(link.NeedMemory(self._usage(), 0, False, unguarded=True))
         for step in range(habits.steps):
             positions, carried = task.positions(step), task.size if step else 0
             if order.inputs is not None:
                 placed = [order.inputs[position] for position in positions]
             elif positions:
-                need = link.NeedInputs(self._usage(carried), list(positions))
+                need = link.NeedInputs(list(positions))
                 placed = (yield from self._ask(need)).inputs
             else:
                 placed = []
             yield from self._load([each for each in placed if each.on_disk])
             self._verify(placed)
             shared = [each for each in placed if each.shared]
-            if shared and habits.writes_inputs:
-                raise _Exit(-SIGSEGV)
             tainted |= habits.taints and bool(shared)
-            copied = sum(each.size for each in placed if not each.shared)
-            wanted = copied + habits.scratch + habits.leak + task.size
-            if not (yield from self._find_memory(task, wanted, carried)):
-                return link.Raised(self._usage(), Failure(Cause.MEMORY, "MemoryError"), tainted)
-            self._hold(self._allowance if habits.greedy else self._kept + wanted)
+            copied = sum(each.size for each in placed if habits.writes_inputs or not each.shared)
+            stage = Stage.RUNNING if step or shared else Stage.LOADING
+            yield from self._grow(self._kept + carried + copied, stage)
+            if copied >= WORTH_FREEING and not shared and step == habits.steps - 1:
+                self._worker.slot_said(self._index, link.InputsCopied())
+                placed, inputs = [], placed
+            else:
+                inputs = placed
+            needed = self._kept + copied + habits.scratch + habits.leak + task.size
+            yield from self._grow(needed, Stage.RUNNING)
+            if habits.greedy:
+                self._hold(self._allowance)
             yield task.seconds / habits.steps + 0.0
             self._verify(placed)
-            for position, each in zip(positions, placed, strict=True):
+            for position, each in zip(positions, inputs, strict=True):
                 read[position] = each.checksum
             self._hold(self._kept + task.size + habits.leak)
         if run <= habits.crashes:
@@ -123,33 +147,30 @@ class Slot:
             raise _Exit(1)
         self._kept += habits.leak
         if run <= habits.raises:
-            return link.Raised(self._usage(), Failure(Cause.RAISED, "ValueError"), tainted)
+            return link.Raised(Failure(Cause.RAISED, "ValueError"), tainted)
         checksum = world.work.compute(task, read)
         if (data := tiny_bytes(task, checksum)) is None:
             yield from self._store(task, order, checksum)
         self._hold(self._kept + min(task.size, 4 * MIB))
-        return link.Result(self._usage(), task.size, checksum, task.seconds, data, tainted)
+        return link.Result(task.size, checksum, task.seconds, data, tainted)
 
-    def _find_memory(
-        self, task: Task, wanted: int, carried: int
-    ) -> Generator[float | link.FromSlot, Any, bool]:
-        while self._kept + wanted > (before := self._allowance):
-            self._hold(before)
-            yield task.seconds / 16
-            if task.habits.native:
-                raise _Exit((1, -SIGABRT, -SIGSEGV)[task.key % 3])
-            self._hold(self._kept + carried)
-            known = wanted - carried if task.key % 2 else 0  # only some libraries say how much
-            yield from self._ask(link.NeedMemory(self._usage(carried), known, True))
-            if self._allowance <= before:
-                self._hold(self._kept)
-                return False
-        return True
+    def _grow(self, size: int, stage: Stage) -> Steps:
+        """Half of all tasks ask for it at once. The rest find out as they go."""
+        assert self.task is not None
+        while size > self._allowance:
+            if self.task.key % 2:
+                yield NeedMemory(size, size, stage)
+            else:
+                self._hold(self._allowance)
+                step = min(self._allowance + GROWTH_STEP, size)
+                yield NeedMemory(step, step, stage)
+        self._hold(size)
+        self._peak = max(self._peak, size)
 
     def _store(self, task: Task, order: link.Execute, checksum: int) -> Steps:
         worker, offset, to_disk = self._worker, order.output_offset, False
-        if task.size > order.output_size:
-            granted = yield from self._ask(link.NeedOutput(self._usage(task.size), task.size))
+        if task.size > order.output_size or worker.machine.slots.at(self._index).tight:
+            granted = yield from self._ask(link.NeedOutput(task.size))
             offset, to_disk = granted.offset, granted.to_disk
         if to_disk and worker.disk_full:
             raise _Exit(link.DISK_FAILED_EXIT)
@@ -159,11 +180,12 @@ class Slot:
         yield worker.host.disk.carry(task.size) if to_disk else task.size / MEMORY_RATE
         worker.complete(space, offset, content, checksum)
 
-    def _ask(self, need: link.FromSlot) -> Generator[float | link.FromSlot, Any, link.Granted]:
+    def _ask(
+        self, need: link.FromSlot
+    ) -> Generator[float | link.FromSlot | NeedMemory, Any, link.Granted]:
         granted = yield need
         if not isinstance(granted, link.Granted):
             raise Violation(f"a task process of {self._worker.name} got {granted} for {need}")
-        self._allowance = granted.allowance
         return granted
 
     def _load(self, inputs: Iterable[link.Placed]) -> Steps:
@@ -190,6 +212,3 @@ class Slot:
     def _hold(self, size: int) -> None:
         self.resident = size
         self._worker.watch.check_memory()
-
-    def _usage(self, in_use: int = 0) -> link.Usage:
-        return link.Usage(self.resident, max(self.resident - self._kept - in_use, 0))

@@ -235,7 +235,7 @@ def in_a_named_segment(mib, folder):
     (folder / segment.name).touch()
     for start in range(0, mib * MIB, MIB):
         segment.buf[start : start + MIB] = b"\1" * MIB
-    segment.unlink()
+    hoard()
 
 
 def are_blocks(values):

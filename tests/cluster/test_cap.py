@@ -50,7 +50,7 @@ def test_a_result_of_most_of_the_cap_is_stored_used_and_gathered(full, kind, mib
     [
         ((chores.use, 200), 200),
         ((chores.in_a_fork, chores.use, 120, 0.1), 0),
-        ((chores.fork_while_holding, 70), 0),
+        ((chores.fork_while_holding, 150), 0),
         ((chores.in_a_subprocess, 150), 150),
         ((chores.in_a_pool, "fork", 50), [50, 50]),
         ((chores.in_a_pool, "spawn", 20), [20, 20]),
@@ -71,7 +71,6 @@ def test_a_task_gets_the_memory_that_it_needs(full, call, expected):
         (chores.use, 300),
         (chores.hoard,),
         (chores.in_a_fork, chores.hoard),
-        (chores.fork_while_holding, 150),
         (chores.in_a_subprocess, 400),
         (chores.in_shared_memory, 400),
         (chores.in_a_memory_file, 400),
@@ -98,7 +97,7 @@ def test_leaks_do_not_strand_the_worker(full, leak):
 
 def test_an_ended_tasks_shared_memory_is_removed(full, tmp_path):
     with pytest.raises(TaskMemoryError):
-        full.on("0", chores.in_a_named_segment, 400, tmp_path).result()
+        full.on("0", chores.in_a_named_segment, 100, tmp_path).result()
     names = os.listdir(tmp_path)
     assert names
     eventually(lambda: set(names).isdisjoint(os.listdir("/dev/shm")), 10)

@@ -1,12 +1,16 @@
 """The least that a task process needs of a worker, with a record of what was said."""
 
+import contextlib
 import itertools
 import os
 import pickle
+import select
+import signal
 import socket
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import cloudpickle
 import msgspec
@@ -19,19 +23,22 @@ from slackwater.protocol.slots import (
     Execute,
     FromSlot,
     Granted,
+    Idle,
     NeedInputs,
-    NeedMemory,
     NeedOutput,
     Placed,
     Raised,
     Result,
     Shrink,
 )
+from slackwater.runtime.gate import Gate
+from slackwater.runtime.measures import process_tree, shared_memory
 from slackwater.serialization import deserialize, serialize, unpack_exception
 from slackwater.system.linux import memfd_create
 from slackwater.task.environment import task_environment
 
 ARENA_BYTES = 16 * GIB
+CAP = GIB
 CARRIED = (program.CARRIED,)
 
 
@@ -58,34 +65,47 @@ class Died(Exception):
     pass
 
 
+class CannotFit(Exception):
+    pass
+
+
 class FakeWorker:
     def __init__(self, folder, most=200 * MIB):
-        self.most = most
+        self.most, self.tight = most, False
         self.files = Path(folder, "files")
         self.files.mkdir(exist_ok=True)
         self.spill = Path(folder, "spill")
         self.spill.touch()
-        self.arena = memfd_create("arena")
+        self.arena = memfd_create("slackwater-arena")
         os.ftruncate(self.arena, ARENA_BYTES)
         self.top = PAGE
         self.keys = itertools.count(1)
         self.link, theirs = socket.socketpair()
-        self.reader = self.link.makefile("rb")
         self.decoder = msgspec.msgpack.Decoder(FromSlot)
-        arguments = [theirs.fileno(), self.arena, ARENA_BYTES, self.spill, self.files, os.getpid()]
+        self.gate = Gate(CAP, 32 * MIB, self.arena)
+        self.heard, self.waits, self.overshoot = [], [], 0
+        descriptors = [theirs.fileno(), self.arena]
+        arguments = [descriptors[0], self.gate.path, self.arena, ARENA_BYTES, self.spill]
+        arguments += [self.files, os.getpid()]
         self.process = subprocess.Popen(
             [sys.executable, "-m", "slackwater.task", *map(str, arguments)],
-            pass_fds=arguments[:2],
+            pass_fds=descriptors,
             env=task_environment({**os.environ, "PYTHONPATH": str(self.files)}, 256 * MIB),
         )
         theirs.close()
-        self.usage = self.receive().usage
+        self.receive()
+
+    @property
+    def usage(self):
+        return SimpleNamespace(resident=self.held)
 
     def close(self):
-        self.reader.close()
         self.link.close()
-        self.process.kill()
+        for pid in list(process_tree(self.process.pid)):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
         self.process.wait()
+        self.gate.close()
         os.close(self.arena)
 
     def send(self, message):
@@ -93,10 +113,20 @@ class FakeWorker:
         self.link.sendall(len(body).to_bytes(4, "little") + body)
 
     def receive(self):
-        header = self.reader.read(4)
+        """Meanwhile it grants what is asked for, and not a byte more, up to `most`."""
+        while self.link not in (
+            ready := select.select([self.link, self.gate.bell], [], [], 0.002)[0]
+        ):
+            self.overshoot = max(self.overshoot, self.held_by_tree() - self.gate.limit)
+            if ready:
+                self._grant(self.gate.need(self.process.pid))
+        header = self.link.recv(4, socket.MSG_WAITALL)
         if not header:
             raise Died(self.process.wait())
-        return self.decoder.decode(self.reader.read(int.from_bytes(header, "little")))
+        body = self.link.recv(int.from_bytes(header, "little"), socket.MSG_WAITALL)
+        if isinstance(message := self.decoder.decode(body), Idle | Result | Raised):
+            self.held = self.gate.lower(self.process.pid).size
+        return message
 
     def reserve(self, size):
         offset, self.top = self.top, self.top + size + -size % PAGE
@@ -117,35 +147,39 @@ class FakeWorker:
 
     def shrink(self):
         self.send(Shrink())
-        self.usage = self.receive().usage
+        self.receive()
 
-    def anonymous_bytes(self):
-        status = Path(f"/proc/{self.process.pid}/status").read_text()
-        return int(status.split("RssAnon:")[1].split()[0]) << 10
+    def held_by_tree(self):
+        """As measured from outside, with a page that several processes share counted once."""
+        pids, total = list(process_tree(self.process.pid)), 0
+        for pid in pids:
+            with contextlib.suppress(OSError, IndexError):
+                file, field = ("smaps_rollup", "Pss_Anon:") if pids[1:] else ("status", "RssAnon:")
+                total += (
+                    int(Path(f"/proc/{pid}/{file}").read_text().split(field)[1].split()[0]) << 10
+                )
+        return total + shared_memory(pids, in_maps=False)
 
     def run(self, *steps, inputs=(), grant=4 * MIB, room=0, to_disk=False, staged=False):
         """Returns the value or the exception. The last message is in `end`."""
         steps = [step(each, *range(len(inputs))) if callable(each) else each for each in steps]
-        self.allowance = min(self.usage.resident - self.usage.reusable + grant, self.most)
-        self.allowance = max(self.allowance, self.usage.resident)
-        self.heard, self.overshoot = [], 0
+        allowance = self.held + grant
+        self.heard, self.waits, self.overshoot, self.tight = [], [], 0, False
+        self.gate.begin_task(allowance)
         source, offset = self.arena, self.reserve(room)
         placed = None if staged else list(inputs)
-        self.send(Execute(7, pickle.dumps(steps), placed, self.allowance, offset, room))
+        self.send(Execute(7, pickle.dumps(steps), placed, allowance, offset, room))
         stage = self.reserve(32 * MIB) if staged else 0
         while not isinstance(message := self.receive(), Result | Raised):
             self.heard.append(message)
-            self.overshoot = max(self.overshoot, self.anonymous_bytes() - self.allowance)
-            if isinstance(message, NeedMemory):
-                self.send(Granted(self._raise_allowance(message)))
-            elif isinstance(message, NeedInputs):
+            if isinstance(message, NeedInputs):
                 moved = self._move([inputs[position] for position in message.positions], stage)
-                self.send(Granted(self.allowance, moved))
+                self.send(Granted(moved))
             elif isinstance(message, NeedOutput):
                 offset = self.reserve(message.size)
                 source = self.spill if to_disk else source
-                self.send(Granted(self.allowance, [], offset, to_disk))
-        self.end, self.usage = message, message.usage
+                self.send(Granted([], offset, to_disk))
+        self.end = message
         if isinstance(message, Raised):
             return unpack_exception(message.failure.exception, message.failure.text)
         if message.data is not None:
@@ -157,22 +191,21 @@ class FakeWorker:
         assert as_checksum(xxhash.xxh3_64_intdigest(data)) == message.checksum
         return deserialize(memoryview(data))
 
-    def needs(self, kind=NeedMemory):
+    def needs(self, kind):
         return [message for message in self.heard if isinstance(message, kind)]
 
     def printed(self, stream):
         return [message.text for message in self.needs(Output) if message.stream == stream]
 
-    def _raise_allowance(self, need):
-        wanted = need.usage.resident + need.wanted + MIB
-        if need.unguarded:
-            wanted = self.most
-        elif need.failed and wanted <= self.most:
-            wanted = max(wanted, min(self.allowance * 3 // 2, self.most))
-        elif need.failed:
-            return self.allowance
-        self.allowance = max(self.allowance, min(wanted, self.most))
-        return self.allowance
+    def _grant(self, need):
+        self.waits.append(need)
+        if need.wanted <= self.most:
+            self.gate.allow(max(need.wanted + MIB, self.gate.limit), self.tight)
+        elif self.tight:
+            raise CannotFit(need.wanted)
+        else:
+            self.tight = True
+            self.gate.allow(self.gate.limit, tight=True)
 
     def _move(self, inputs, offset):
         """Puts each step's inputs over the last one's."""

@@ -6,12 +6,12 @@ import weakref
 
 import numpy as np
 import pytest
-from task.fake_worker import Died
 
 from slackwater.config.limits import GIB, MIB, PAGE
 from slackwater.serialization import serialize
 from slackwater.system import pages
 from slackwater.system.linux import memfd_create
+from slackwater.task import filling
 from slackwater.task.filling import fill
 
 WORDS = 8 * MIB + 3
@@ -25,7 +25,7 @@ def words(seed=0):
 def arena():
     descriptor = memfd_create("arena")
     os.ftruncate(descriptor, GIB)
-    yield descriptor, pages.map_shared(descriptor, GIB, 1)
+    yield descriptor
     os.ftruncate(descriptor, 0)
     os.close(descriptor)
 
@@ -37,11 +37,10 @@ def discarded(monkeypatch):
     return sizes
 
 
-def check(arena, result, helpers=2):
-    descriptor, address = arena
+def check(descriptor, result):
     expected, checksum, offset = result.tobytes(), result.checksum(), 3 * PAGE
     os.pwrite(descriptor, b"\xff" * (len(expected) + 2 * PAGE), offset - PAGE)
-    assert fill(address + offset, result, helpers) == checksum
+    assert fill(descriptor, offset, result) == checksum
     found = os.pread(descriptor, len(expected) + 2, offset - 1)
     assert found == b"\xff" + expected + b"\xff"
 
@@ -56,8 +55,10 @@ def check(arena, result, helpers=2):
         lambda: {"a": words(1), "b": "text", "c": words(2)[7:], "d": words(3)[::2]},
     ],
 )
-def test_the_bytes_and_checksum_are_those_of_the_value(arena, make, helpers):
-    check(arena, serialize(make()), helpers)
+def test_the_bytes_and_checksum_are_those_of_the_value(arena, make, helpers, monkeypatch):
+    monkeypatch.setattr(filling, "BYTES_A_HELPER", MIB)
+    monkeypatch.setattr(filling, "usable_cores", lambda: helpers + 1)
+    check(arena, serialize(make()))
 
 
 def test_an_array_that_only_the_result_holds_gives_up_its_pages(arena, discarded):
@@ -87,19 +88,17 @@ def test_a_task_keeps_what_it_cached(worker):
         assert (worker.run(cached) == np.arange(WORDS)).all()
 
 
-def test_a_stored_result_is_write_protected_again(worker):
-    def spoil(array):
-        array[WORDS // 2] = 0
-
+def test_a_large_result_is_safe_from_later_tasks(worker):
     offset = worker.top
     worker.run(lambda: np.arange(WORDS), room=72 * MIB)
     worker.top = offset
-    with pytest.raises(Died):
-        worker.run(spoil, inputs=[worker.place(np.arange(WORDS), shared=True)])
+    placed = worker.place(np.arange(WORDS), shared=True)
+    worker.run(lambda array: array.fill(0), inputs=[placed])
+    assert (worker.stored(placed) == np.arange(WORDS)).all()
 
 
 def test_a_result_that_takes_threads_stays_within_the_allowance(worker):
     worker.most = GIB
     result = worker.run(lambda: np.arange(35 * MIB), grant=320 * MIB)
     assert (result == np.arange(35 * MIB)).all()
-    assert not worker.needs()
+    assert not worker.waits

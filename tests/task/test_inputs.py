@@ -1,13 +1,12 @@
 import collections
-import signal
 import sys
 
 import numpy as np
 import pytest
-from task.fake_worker import CARRIED, Died, step
+from task.fake_worker import CARRIED, step
 
 from slackwater.config.limits import MIB
-from slackwater.protocol.slots import NeedInputs
+from slackwater.protocol.slots import InputsCopied, NeedInputs
 from slackwater.task.snapshot import Snapshot
 
 
@@ -27,7 +26,7 @@ def test_a_shared_input_costs_no_allowance_and_looks_writable(worker):
     worker.run(lambda: np.zeros(1))
     inputs = [worker.place(np.ones(4 * MIB), shared=True, hot=True)]
     assert worker.run(lambda x: (x.sum(), x.flags.writeable), inputs=inputs) == (4 * MIB, True)
-    assert not worker.needs()
+    assert not worker.waits
     assert not worker.end.tainted
 
 
@@ -36,19 +35,56 @@ def read_into(array):
         file.readinto(array)
 
 
-def read_into_quietly(array):
-    try:
-        read_into(array)
-    except OSError:
-        return "fallback"
+def in_a_thread(array):
+    from concurrent.futures import ThreadPoolExecutor
+
+    ThreadPoolExecutor(1).submit(array.fill, 0).result()
 
 
-@pytest.mark.parametrize("write", [increment, read_into, read_into_quietly])
-def test_writing_to_a_shared_input_ends_the_process(worker, write):
-    inputs = [worker.place(np.ones(10_000), shared=True)]
-    with pytest.raises(Died, match=str(-signal.SIGSEGV)):
-        worker.run(write, inputs=inputs)
+def one_element(array):
+    array[-1] = 0
+
+
+@pytest.mark.parametrize("write", [increment, read_into, in_a_thread, one_element])
+def test_a_write_to_a_shared_input_is_seen_by_that_task_alone(worker, runs, write):
+    def task(array):
+        runs.note()
+        write(array)
+        return (array == 1).all()
+
+    inputs = [worker.place(np.ones(MIB), shared=True)]
+    assert not worker.run(task, inputs=inputs)
+    assert worker.run(lambda array: (array == 1).all(), inputs=inputs)
     assert worker.stored(inputs[0]).all()
+    assert str(runs) == "x"
+
+
+def test_a_write_to_a_shared_input_waits_for_memory_and_gives_it_back(worker):
+    inputs = [worker.place(np.ones(12 * MIB), shared=True)]
+    worker.run(len, inputs=inputs)
+    before = worker.held
+    assert worker.run(increment, inputs=inputs) == 24 * MIB
+    assert worker.waits[-1].wanted > before + 80 * MIB and worker.overshoot < 16 * MIB
+    assert worker.held < before + 4 * MIB
+
+
+def test_a_later_step_does_not_see_a_write_to_a_shared_input(worker):
+    steps = step(increment, 0), step(lambda total, x: total + increment(x), CARRIED, 0)
+    assert worker.run(*steps, inputs=[worker.place(np.zeros(10_000), shared=True)]) == 20_000
+
+
+def test_a_view_that_one_step_keeps_survives_the_next_steps_inputs(worker):
+    inputs = [worker.place(np.full(10_000, n), shared=True) for n in (1, 20)]
+    steps = step(lambda x: setattr(sys, "kept", x), 0), step(lambda y: (sys.kept + y).max(), 1)
+    assert worker.run(*steps, inputs=inputs, staged=True) == 21
+    assert worker.end.tainted
+
+
+def test_the_stored_bytes_of_large_inputs_are_let_go_once_they_are_unpickled(worker):
+    worker.run(len, inputs=[worker.place("x" * 20 * MIB, shared=True)])
+    assert worker.needs(InputsCopied)
+    worker.run(len, inputs=[worker.place(np.ones(3 * MIB), shared=True)])
+    assert not worker.needs(InputsCopied)
 
 
 def test_a_result_may_be_a_view_of_an_input(worker):
@@ -99,9 +135,9 @@ def test_a_costly_hot_input_is_unpickled_once_and_stays_pristine(worker):
 def test_shrinking_drops_kept_inputs(worker):
     inputs = [worker.place(bytes(20 * MIB), hot=True)]
     assert worker.run(len, inputs=inputs) == 20 * MIB
-    before = worker.usage.resident
+    before = worker.held
     worker.shrink()
-    assert worker.usage.resident < before - 19 * MIB
+    assert worker.held < before - 19 * MIB
 
 
 class Model:
@@ -154,4 +190,4 @@ def test_a_step_that_only_reads_gets_arrays_in_place_and_the_rest_copied(worker)
     array, nested = worker.place(np.ones(2 * MIB)), worker.place([np.zeros(10_000)])
     reads = (*step(lambda x, y: x.sum() + increment(y[0]), 0, 1), True)
     assert worker.run(reads, inputs=[array, nested]) == 2 * MIB + 10_000
-    assert not worker.needs() and not worker.end.tainted
+    assert not worker.waits and not worker.end.tainted

@@ -1,125 +1,201 @@
+"""A task waits for memory at the gate, whichever way it takes it, and runs once."""
+
+import contextlib
+import ctypes
 import mmap
 import os
 import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from task.fake_worker import CARRIED, step
+from task.fake_worker import CannotFit
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.protocol.base import Cause
 
-
-def test_a_step_is_retried_with_more_and_earlier_ones_are_not(worker, runs):
-    def first():
-        runs.note("a")
-        return np.ones(1000)
-
-    def second(x):
-        runs.note("b")
-        return np.ones(8 * MIB).sum() + x.sum()
-
-    assert worker.run(step(first), step(second, CARRIED)) == 8 * MIB + 1000
-    assert str(runs) == "abb"
-    assert worker.needs()[-1].failed
-    assert worker.needs()[-1].wanted >= 64 * MIB
+SIZE = 96 * MIB
+SAMPLED = 24 * MIB  # by which memory that no call announces may pass the limit
+FILL = f"import time; x = [b'1' * 2**20 for _ in range({SIZE // MIB})]; time.sleep(0.05)"
 
 
-def test_a_retry_never_sees_a_changed_value(worker):
-    def spoil(carried, given):
-        carried += 1
-        given += 1
-        bytearray(64 * MIB)
-        return carried.max(), given.max()
-
-    steps = step(lambda: np.zeros(1000)), step(spoil, CARRIED, 0)
-    assert worker.run(*steps, inputs=[worker.place(np.zeros(1000))]) == (1, 1)
+def touch(block):
+    for at in range(0, len(block), mmap.PAGESIZE):
+        block[at] = 1
+    time.sleep(0.02)
 
 
-def test_loading_and_pickling_are_retried_without_the_task(worker, runs):
-    def task(text):
-        runs.note()
-        return np.broadcast_to(len(text), (6 * MIB,))
-
-    assert worker.run(task, inputs=[worker.place("x" * 20 * MIB)])[-1] == 20 * MIB
-    assert str(runs) == "x"
+def in_threads():
+    with ThreadPoolExecutor(4) as pool:
+        return len(list(pool.map(bytearray, [SIZE // 4] * 4)))
 
 
-def test_a_task_that_cannot_fit_fails_and_the_process_lives(worker):
-    def hoard():
-        pile = []
-        while True:
-            pile.append(str(len(pile)))
-
-    worker.most = 48 * MIB
-    assert isinstance(worker.run(hoard), MemoryError)
-    assert worker.end.failure.cause == Cause.MEMORY
-    assert worker.overshoot < MIB
-    assert worker.run(lambda: 1) == 1
+def in_a_fork():
+    if (child := os.fork()) == 0:
+        touch(bytearray(SIZE))
+        os._exit(0)
+    assert os.waitpid(child, 0)[1] == 0
 
 
-def swallow(allocate):
-    try:
-        allocate()
-    except Exception:
-        os.path.exists("/no/such/file")  # overwrites errno
-        return "fallback"
-    return "right"
+def copied_on_write(by_child):
+    block = bytearray(b"1") * (SIZE // 2)
+    done, finish = os.pipe()
+    if (child := os.fork()) == 0:
+        touch(block) if by_child else os.read(done, 1)
+        os._exit(0)
+    if not by_child:
+        touch(block)
+        os.write(finish, b"x")
+    assert os.waitpid(child, 0)[1] == 0
 
 
-def in_thread(function):
-    from concurrent.futures import ThreadPoolExecutor
+def on_a_stack():
+    def descend(depth):
+        return depth and next(map(descend, [depth - 1]))
 
+    sys.setrecursionlimit(10**6)
+    threading.stack_size(GIB)
     with ThreadPoolExecutor(1) as pool:
-        return pool.submit(function).result()
+        pool.submit(descend, 4000 if sys.version_info >= (3, 12) else 150_000)
+    touch(bytearray(SIZE))
 
 
-def wrapped():
-    try:
-        bytearray(40 * MIB)
-    except MemoryError:
-        raise RuntimeError("something else") from None
-    return "right"
+def in_a_file(write):
+    path = f"/dev/shm/slackwater-test-{os.getpid()}"
+    with open(path, "w+b", buffering=0) as file:
+        os.unlink(path)
+        write(file)
+        time.sleep(0.02)
 
 
-def compress():
-    import numcodecs
+def map_from_c(file):
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    file.truncate(SIZE)
+    address = libc.mmap(None, ctypes.c_size_t(SIZE), 3, mmap.MAP_SHARED, file.fileno(), None)
+    ctypes.memset(address, 1, SIZE)
 
-    numcodecs.Zstd(19).encode(bytes(4 * MIB))  # fails with a RuntimeError
-    return "right"
+
+def growing_text():
+    text = ""
+    for _ in range(SIZE // 8192):
+        text += "x" * 8192
 
 
-TASKS = {
-    "python": lambda: swallow(lambda: bytearray(40 * MIB)),
-    "numpy": lambda: swallow(lambda: np.ones(5 * MIB)),
-    "arrow": lambda: swallow(lambda: __import__("pyarrow").allocate_buffer(60 * MIB)),
-    "thread": lambda: in_thread(lambda: swallow(lambda: bytearray(40 * MIB))),
-    "wrapped": wrapped,
-    "library in a thread": lambda: in_thread(compress),
+WAYS = {
+    "numpy": lambda: np.ones(SIZE, "B").sum(),
+    "small objects": lambda: len([str(number) for number in range(SIZE // 64)]),
+    "realloc": growing_text,
+    "threads": in_threads,
+    "a thread's stack": on_a_stack,
+    "an allocator's reserve": lambda: touch(
+        memoryview(mmap.mmap(-1, 4 * GIB, mmap.MAP_PRIVATE))[:SIZE]
+    ),
+    "a fork": in_a_fork,
+    "pages that a fork copies": lambda: copied_on_write(by_child=True),
+    "pages that its parent copies": lambda: copied_on_write(by_child=False),
+    "a program": lambda: subprocess.run([sys.executable, "-c", FILL], check=True).returncode,
+    "a program without the gate": lambda: subprocess.check_call(
+        [sys.executable, "-c", FILL], env={}
+    ),
+    "a shared map": lambda: touch(mmap.mmap(-1, SIZE)),
+    "a shared map made in C": lambda: in_a_file(map_from_c),
+    "a file in memory": lambda: in_a_file(
+        lambda f: [f.write(bytes(4096)) for _ in range(SIZE // 4096)]
+    ),
 }
 
 
-@pytest.mark.parametrize("name", TASKS)
-def test_a_hidden_memory_error_does_not_change_the_answer(worker, name):
-    assert worker.run(TASKS[name]) == "right"
-    assert any(need.failed for need in worker.needs())
+@pytest.mark.parametrize("way", WAYS)
+def test_a_task_waits_for_memory_and_runs_once(worker, runs, way):
+    def task():
+        runs.note()
+        WAYS[way]()
+        return "done"
+
+    worker.run(lambda: np.zeros(1))
+    before, worker.most = worker.held, 300 * MIB
+    assert worker.run(task) == "done"
+    assert str(runs) == "x"
+    assert max(need.wanted for need in worker.waits) > before + SIZE - SAMPLED
+    assert worker.overshoot < SAMPLED
 
 
-def test_waiting_for_a_thread_that_ran_short_does_not_hang(worker):
-    def wait():
-        import queue
-        import threading
-
-        answers = queue.Queue()
-        threading.Thread(target=lambda: answers.put(len(bytearray(40 * MIB)))).start()
-        return answers.get()
-
-    assert worker.run(wait) == 40 * MIB
+@pytest.mark.parametrize("way", WAYS)
+def test_nothing_grows_while_the_worker_does_not_answer(worker, way):
+    worker.run(lambda: np.zeros(1))
+    worker.most = limit = worker.held + 56 * MIB
+    with pytest.raises(CannotFit):
+        worker.run(lambda: WAYS[way]() and None)
+    time.sleep(0.1)
+    assert worker.held_by_tree() < limit + SAMPLED
 
 
-def test_a_deliberate_probe_ends_sensibly(worker):
-    assert worker.run(lambda: swallow(lambda: np.empty(1000 * GIB))) == "fallback"
-    assert worker.run(lambda: swallow(lambda: bytearray(1000 * GIB))) == "fallback"
+def idle_threads():
+    with ThreadPoolExecutor(600) as pool:
+        return len(list(pool.map(time.sleep, [0.3] * 600)))
+
+
+def pool_of_forks():
+    import multiprocessing
+
+    held = np.ones(64 * MIB, "B")
+    with multiprocessing.get_context("fork").Pool(16) as pool:
+        return sum(pool.map(abs, range(10))) + int(held[0])
+
+
+RESERVES = {
+    "600 thread stacks": idle_threads,
+    "what 16 forks share": pool_of_forks,
+    "untouched arrays": lambda: len([np.zeros(100 * MIB, "B") for _ in range(20)]),
+    "an untouched map": lambda: len(mmap.mmap(-1, 16 * GIB, mmap.MAP_PRIVATE)),
+}
+
+
+@pytest.mark.parametrize("name", RESERVES)
+def test_what_is_reserved_and_not_touched_does_not_stop_a_task(worker, name):
+    assert worker.run(RESERVES[name]) > 0
+
+
+def test_what_an_ended_or_sleeping_child_has_freed_is_not_counted(worker):
+    def task():
+        code = f"import sys; x = b'1' * {SIZE}; del x; print(flush=True); sys.stdin.read()"
+        with contextlib.ExitStack() as children:
+            for _ in range(3):
+                subprocess.run([sys.executable, "-c", FILL], check=True)
+                child = subprocess.Popen([sys.executable, "-c", code], stdin=-1, stdout=-1)
+                children.enter_context(child).stdout.readline()
+        return "done"
+
+    assert worker.run(task) == "done"
+
+
+def test_a_thread_that_outlives_its_task_waits_too(worker):
+    def start():
+        threading.Timer(0.05, lambda: touch(bytearray(SIZE))).start()
+
+    worker.run(start, grant=150 * MIB)
+    time.sleep(0.3)
+    assert worker.gate.is_over and worker.held_by_tree() <= worker.held
+
+
+def test_an_import_waits_like_anything_else(worker, runs):
+    (worker.files / "heavy.py").write_text("table = b'x' * (60 << 20)")
+    assert worker.run(lambda: runs.note() or len(__import__("heavy").table)) == 60 * MIB
+    assert str(runs) == "x" and worker.overshoot < MIB
+
+
+def test_only_a_block_larger_than_the_cap_is_refused(worker):
+    def probe():
+        with contextlib.suppress(MemoryError):
+            return len(np.empty(2 * GIB, "B"))
+
+    assert worker.run(probe) is None
+    assert isinstance(worker.run(lambda: bytearray(2 * GIB)), MemoryError)
+    assert worker.end.failure.cause == Cause.MEMORY
 
 
 def test_a_memory_error_raised_by_hand_is_the_tasks_own(worker):
@@ -128,88 +204,29 @@ def test_a_memory_error_raised_by_hand_is_the_tasks_own(worker):
 
     assert str(worker.run(refuse)) == "too big for me"
     assert worker.end.failure.cause == Cause.RAISED
-    assert not any(need.failed for need in worker.needs())
 
 
-def test_an_error_that_merely_mentions_memory_is_not_retried(worker):
-    def refuse():
-        raise RuntimeError("the database is out of memory")
-
-    assert isinstance(worker.run(refuse), RuntimeError)
-    assert worker.end.failure.cause == Cause.RAISED
+def test_a_process_is_charged_only_for_what_it_touches_once_its_task_is_over(worker):
+    worker.run(lambda: __import__("scipy.linalg").linalg.inv(np.eye(200) @ np.eye(200)))
+    assert 0 <= worker.held - worker.held_by_tree() < 2 * MIB
 
 
-def test_untouched_memory_stays_charged_across_an_import(worker):
-    def reserve():
-        import sys
+def test_the_tick_interrupts_no_system_call(worker):
+    def task():
+        libc, spinning = ctypes.CDLL(None), [True]
+        threading.Thread(target=lambda: all(iter(lambda: spinning[0], False))).start()
+        outcomes = {sum(range(20_000)) and libc.usleep(500) for _ in range(40)}
+        spinning[0] = False
+        return outcomes
 
-        sys.block = np.empty(60 * MIB, "B")
-        __import__("decimal")
-
-    worker.run(reserve)
-    assert worker.usage.resident > worker.anonymous_bytes() + 55 * MIB
-
-
-def test_libraries_load_and_work_under_a_small_grant(worker, runs):
-    def analyse():
-        runs.note()
-        import pandas as pd
-        import scipy.linalg
-
-        square = np.eye(200) @ np.eye(200)
-        frame = pd.DataFrame({"k": ["a", "b"] * 100, "v": scipy.linalg.inv(square).sum(axis=0)})
-        return frame.groupby("k").v.sum().to_dict()
-
-    assert worker.run(analyse) == {"a": 100, "b": 100}
-    assert str(runs) == "x"
-    assert worker.overshoot < MIB
-    assert not any(need.unguarded for need in worker.needs())
-    assert worker.usage.resident < worker.anonymous_bytes() + 12 * MIB
+    assert worker.run(task) == {0}
 
 
-def test_an_import_that_cannot_fit_fails_clearly(worker):
-    worker.most = 32 * MIB
-    worker.run(lambda: __import__("pandas").__name__)
-    assert worker.end.failure.cause == Cause.MEMORY
-    assert worker.end.tainted
+def test_the_arena_is_left_out_of_core_dumps(worker):
+    def flags():
+        with open("/proc/self/smaps") as smaps:
+            return (
+                smaps.read().split("memfd:slackwater-arena")[1].split("VmFlags:")[1].split("\n")[0]
+            )
 
-
-def test_a_users_module_is_held_to_the_allowance(worker):
-    (worker.files / "heavy.py").write_text("table = b'x' * (60 << 20)")
-    assert worker.run(lambda: len(__import__("heavy").table)) == 60 * MIB
-    assert worker.overshoot < MIB
-
-
-def test_threads_start_under_a_small_grant(worker, runs):
-    def meet():
-        import threading
-
-        runs.note()
-        barrier = threading.Barrier(17)
-        for _ in range(16):
-            threading.Thread(target=barrier.wait).start()
-        return barrier.wait() >= 0
-
-    assert worker.run(meet)
-    assert str(runs) == "x"
-
-
-def in_pool(method):
-    import multiprocessing
-
-    with multiprocessing.get_context(method).Pool(1) as pool:
-        return pool.apply(abs, (-1,))
-
-
-ESCAPES = {
-    "subprocess": lambda: [subprocess.call(["true"]) for _ in range(2)] == [0, 0],
-    "fork": lambda: in_pool("fork"),
-    "spawn": lambda: in_pool("spawn"),
-    "shared map": lambda: len(mmap.mmap(-1, MIB)),
-}
-
-
-@pytest.mark.parametrize("name", ESCAPES)
-def test_what_the_limit_cannot_see_is_announced_once(worker, name):
-    assert worker.run(ESCAPES[name]) in (1, MIB)
-    assert sum(need.unguarded for need in worker.needs()) == 1
+    assert "dd" in worker.run(flags).split()

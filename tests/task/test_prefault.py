@@ -6,8 +6,8 @@ import pytest
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.system import pages
+from slackwater.system.pages import address_of
 from slackwater.task import prefault
-from slackwater.task.libc import address_of
 
 SIZE = 272 * MIB
 
@@ -24,9 +24,10 @@ def block(monkeypatch):
         )
 
 
-def look(charged, in_step=True):
-    allowance = SimpleNamespace(glance=lambda: (charged, 0))
-    prefault.Prefaulter(allowance, lambda: in_step).look()
+def look(untouched):
+    prefaulter = prefault.Prefaulter(SimpleNamespace(untouched=lambda: untouched))
+    prefaulter.in_task = True
+    prefaulter.look()
 
 
 def test_a_block_that_is_being_filled_gets_its_pages_and_keeps_its_bytes(block):
@@ -43,10 +44,9 @@ def test_a_sparse_block_stays_sparse(block):
     assert not block.was_helped()
 
 
-@pytest.mark.parametrize(("charged", "in_step"), [(SIZE // 2, True), (SIZE, False)])
-def test_nothing_is_touched_that_a_running_task_is_not_charged_for(block, charged, in_step):
+def test_nothing_is_touched_that_the_task_is_not_charged_for(block):
     block.memory[: 16 * MIB] = b"x" * 16 * MIB
-    look(charged, in_step)
+    look(SIZE // 2)
     assert not block.was_helped()
 
 
@@ -58,19 +58,3 @@ def test_a_task_sees_no_thread_and_gets_its_answer(worker):
 
     worker.most = GIB
     assert worker.run(task, grant=600 * MIB) == (20 * MIB * (40 * MIB - 1), 1)
-
-
-def test_a_task_with_a_child_process_gets_only_the_pages_that_it_touches(worker):
-    def task():
-        import subprocess
-        import time
-
-        subprocess.run(["true"], check=True)
-        block = np.zeros(SIZE, np.uint8)
-        block[: 32 * MIB] = 1
-        time.sleep(10 * prefault.LOOK_SECONDS)
-        middle = block.ctypes.data + SIZE // 2
-        return pages.is_present(middle - middle % mmap.PAGESIZE, mmap.PAGESIZE)
-
-    worker.most = GIB
-    assert not worker.run(task, grant=600 * MIB)

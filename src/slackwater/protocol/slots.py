@@ -1,7 +1,6 @@
 """The link between a worker and one of its task processes: one message a frame.
 
-An allowance is the most anonymous memory that the whole task process may hold. The process
-keeps the kernel's limit in step with it, and blocks on a Need until the worker answers.
+The process blocks on a Need until the worker answers. For its memory, see memory.py.
 """
 
 from __future__ import annotations
@@ -19,7 +18,7 @@ class Placed(Record):
     size: int
     offset: int  # in the arena, page-aligned; unused if there is `data`
     data: bytes | None = None
-    shared: bool = False  # map it write-protected; otherwise copy it, within the allowance
+    shared: bool = False  # map it, copy-on-write; otherwise copy it
     hot: bool = False  # it will be used again soon, so keep it mapped or deserialised
     on_disk: bool = False  # `offset` is in the spill file, from which it must be copied
 
@@ -44,7 +43,7 @@ class Execute(Message):
     key: int
     payload: bytes
     inputs: list[Placed] | None  # None: they don't fit together, so ask before each step
-    allowance: int
+    allowance: int  # which the driver sets at the gate
     output_offset: int  # arena space set aside for the result
     output_size: int  # 0 if there is none
     context: Context | None = None  # unless it is the last task's
@@ -52,9 +51,8 @@ class Execute(Message):
 
 
 class Granted(Message):
-    """Answers any Need. The allowance always applies."""
+    """Answers a Need."""
 
-    allowance: int
     inputs: list[Placed] = []  # for NeedInputs, in the order asked
     offset: int = 0  # for NeedOutput: in the arena, or in the spill file if `to_disk`
     to_disk: bool = False
@@ -74,6 +72,7 @@ class Fork(Message):
     """Between tasks. The new process connects to `address`, and sends its id and then Idle."""
 
     address: bytes
+    gate: str  # the path of the new process's page
 
 
 class Unforkable(Message):
@@ -82,40 +81,25 @@ class Unforkable(Message):
     repeat: bytes = b""  # the call that was made, for task processes to make for themselves
 
 
-class Usage(Record):
-    resident: int  # what the process holds, or can come to hold without the kernel objecting
-    reusable: int  # the part of that which is free heap, ready for the next task
-
-
 class Idle(Message):
     """Sent on starting, and after a Shrink."""
 
-    usage: Usage
 
-
-class NeedMemory(Message):
-    """Asks for a larger allowance. If no more can ever be had, the same one is granted again."""
-
-    usage: Usage
-    wanted: int  # bytes on top of what is in use, where that is known; otherwise 0
-    failed: bool  # an allocation failed, and the step will be tried again
-    unguarded: bool = False  # about to fork, spawn or map shared memory, which no limit sees
+class InputsCopied(Message):
+    """The running task needs none of its inputs' stored bytes any more."""
 
 
 class NeedInputs(Message):
-    usage: Usage
     positions: list[int]  # in the task's inputs; these replace the ones it had
 
 
 class NeedOutput(Message):
     """The result is larger than the space set aside. Inputs stay: it may be a view of one."""
 
-    usage: Usage
     size: int
 
 
 class Result(Message):
-    usage: Usage
     size: int
     checksum: int
     seconds: float
@@ -125,13 +109,12 @@ class Result(Message):
 
 
 class Raised(Message):
-    usage: Usage
     failure: Failure
     tainted: bool = False
 
 
 ToSlot = Execute | Granted | Shrink | Prepare | Fork
-FromSlot = Idle | NeedMemory | NeedInputs | NeedOutput | Result | Raised | Output | Unforkable
+FromSlot = Idle | InputsCopied | NeedInputs | NeedOutput | Result | Raised | Output | Unforkable
 
 PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
 INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED

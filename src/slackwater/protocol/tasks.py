@@ -50,6 +50,7 @@ class File(Message):
     content: bytes
     version: int = 0  # rises with every upload to the cluster
     session: int = 0  # the uploader's, or 0 if that is not known
+    user: int = 0  # the uploader, as in Run.user, or 0
 
 
 class ForgetFile(Message):
@@ -66,8 +67,9 @@ class Done(Message):
     basis: int
     seconds: float
     data: bytes | None = None  # the result itself, if it is tiny
-    scratch: int = 0  # the grant that it took, if the first was too small
+    scratch: int = 0  # the memory that it needed, if that was more than expected
     writes_inputs: bool = False
+    restarts: int = 0  # times that it was started again for want of memory
     meaning: int = 0  # see Serialized.meaning
 
 

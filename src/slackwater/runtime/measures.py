@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import contextlib
 import os
+import stat
+from collections import Counter
 from collections.abc import Iterable, Iterator
 
-from slackwater.config.limits import MIB, PAGE
+from slackwater.config.limits import PAGE
 
-REACTION_BYTES = 24 * MIB  # what a task may fill between two looks of the watchdog and the kill
-SHARED_MEMORY_FILES = ("/dev/shm/", "/memfd:")
+OURS = "/memfd:slackwater-"  # the ledger has these already
+_SHARED_MEMORY = ("/dev/shm/", "/memfd:", "/dev/zero", "/SYSV")
 ARENA_NAME = "slackwater-arena"
 
 
@@ -30,11 +32,6 @@ def anonymous_memory(pid: int) -> int:
     return (int(pages[1]) - int(pages[2])) * PAGE if pages else 0
 
 
-def shared_memory(pid: int) -> int:
-    found = _read(f"/proc/{pid}/status").partition(b"RssShmem:")[2].split(None, 1)
-    return int(found[0]) << 10 if found else 0
-
-
 def process_tree(pid: int) -> Iterator[int]:
     yield pid
     with contextlib.suppress(OSError):
@@ -43,27 +40,39 @@ def process_tree(pid: int) -> Iterator[int]:
                 yield from process_tree(int(child))
 
 
-def shared_files(pids: Iterable[int]) -> int:
-    """The size of the files in memory that these processes have open, but for the arena."""
-    sizes = {}
+def shared_memory(pids: Iterable[int], in_maps: bool) -> int:
+    """The shared memory that these processes have open for writing or, if `in_maps`, mapped so."""
+    sizes: Counter[tuple[int, int]] = Counter()
     for pid in pids:
-        with contextlib.suppress(OSError):
-            for entry in list(os.scandir(f"/proc/{pid}/fd")):
-                with contextlib.suppress(OSError):
-                    name = os.readlink(entry.path)
-                    if name.startswith(SHARED_MEMORY_FILES) and ARENA_NAME not in name:
-                        status = entry.stat()
-                        sizes[status.st_dev, status.st_ino] = 512 * status.st_blocks
-    return sum(sizes.values())
+        sizes |= _open_shared_memory(pid)
+        if in_maps:
+            sizes |= _mapped_shared_memory(pid)
+    return sizes.total()
 
 
-def shared_maps(pid: int) -> int:
-    """The extent of the shared memory that a process has mapped, but for the arena."""
-    total = 0
+def _is_shared_memory(path: str) -> bool:
+    return path.startswith(_SHARED_MEMORY) and not path.startswith(OURS)
+
+
+def _open_shared_memory(pid: int) -> Counter[tuple[int, int]]:
+    sizes: Counter[tuple[int, int]] = Counter()
+    with contextlib.suppress(OSError):
+        for entry in list(os.scandir(f"/proc/{pid}/fd")):
+            with contextlib.suppress(OSError):
+                name = os.readlink(entry.path)
+                if _is_shared_memory(name) and os.lstat(entry.path).st_mode & stat.S_IWUSR:
+                    status = entry.stat()
+                    sizes[status.st_dev, status.st_ino] = 512 * status.st_blocks
+    return sizes
+
+
+def _mapped_shared_memory(pid: int) -> Counter[tuple[int, int]]:
+    sizes: Counter[tuple[int, int]] = Counter()
     with contextlib.suppress(OSError), open(f"/proc/{pid}/maps", errors="replace") as maps:
         for line in maps:
-            name = line[line.find("/") :]
-            if name.startswith((*SHARED_MEMORY_FILES, "/dev/zero")) and ARENA_NAME not in name:
-                start, end = line.split()[0].split("-")
-                total += int(end, 16) - int(start, 16)
-    return total
+            if " rw-s " in line and _is_shared_memory(line[line.find("/") :]):
+                span, _, _, device, inode = line.split()[:5]
+                start, end = (int(each, 16) for each in span.split("-"))
+                major, minor = (int(each, 16) for each in device.split(":"))
+                sizes[os.makedev(major, minor), int(inode)] += end - start
+    return sizes

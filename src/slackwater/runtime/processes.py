@@ -18,12 +18,15 @@ from functools import partial
 from msgspec.msgpack import Decoder
 
 from slackwater.net.channel import Channel, wrap
+from slackwater.protocol.memory import NeedMemory
 from slackwater.protocol.slots import Execute, Fork, FromSlot, Raised, Result, ToSlot
+from slackwater.runtime.gate import Gate
 from slackwater.runtime.measures import command_line, process_tree
 from slackwater.system.kinship import adopt_orphans
 from slackwater.system.linux import pidfd_open
 
 CLEAN_UP_SECONDS = 0.3  # for what a dead task process leaves in its group
+_PROGRAM = (sys.executable, "-m", "slackwater.task")
 _FROM_SLOT: Decoder[FromSlot] = Decoder(FromSlot)
 _CREDENTIALS = struct.Struct("iII")  # SO_PEERCRED: process, user, group
 
@@ -54,9 +57,11 @@ class TaskProcess:
         self,
         origin: Command | TaskProcess,
         predecessor: TaskProcess | None,
-        said: Callable[[FromSlot], None],
+        said: Callable[[FromSlot | NeedMemory], None],
         died: Callable[[int], None],
+        gate: Gate,
     ) -> None:
+        self.gate = gate
         self.pid = 0
         self.has_spoken = False
         self._killed = False
@@ -66,10 +71,14 @@ class TaskProcess:
         self._said = said
         self._died = died
         if isinstance(origin, TaskProcess):
-            starting = origin._fork()
+            starting = origin._fork(gate.path)
         else:
             starting = self._execute(origin, predecessor)
         self.life = asyncio.create_task(self._live(starting, predecessor))
+
+    @property
+    def is_up(self) -> bool:
+        return bool(self.pid and self._channel and not self._killed)
 
     def tell(self, message: ToSlot) -> None:
         if self._channel is None or (self._in_task and isinstance(message, Fork)):
@@ -109,6 +118,11 @@ class TaskProcess:
         if not self._killed:
             self._said(message)
 
+    def _hear_gate(self) -> None:
+        need = self.gate.need(self.pid)
+        if self.is_up:
+            self._said(need)
+
     async def _execute(self, command: Command, predecessor: TaskProcess | None) -> _Started | None:
         if predecessor is not None:
             await predecessor.life
@@ -117,7 +131,7 @@ class TaskProcess:
         ours, theirs = socket.socketpair()
         with theirs:
             child = subprocess.Popen(
-                [sys.executable, "-m", "slackwater.task", str(theirs.fileno()), *command.arguments],
+                [*_PROGRAM, str(theirs.fileno()), self.gate.path, *command.arguments],
                 stdin=subprocess.DEVNULL,
                 pass_fds=(theirs.fileno(), command.arena),
                 env=command.environment,
@@ -125,14 +139,14 @@ class TaskProcess:
             )
         return _Started(child.pid, ours, child.wait)
 
-    def _fork(self) -> Awaitable[_Started | None]:
+    def _fork(self, gate: str) -> Awaitable[_Started | None]:
         """Orders a fork now. The outcome is None if this process ends before it has made one."""
         adopt_orphans()
         listener = socket.socket(socket.AF_UNIX)
         listener.setblocking(False)
         listener.bind("")  # to a name that the kernel picks, outside the file system
         listener.listen()
-        self.tell(Fork(listener.getsockname()))
+        self.tell(Fork(listener.getsockname(), gate))
         return _meet_fork(listener, self.life)
 
     async def _live(
@@ -147,6 +161,7 @@ class TaskProcess:
             await predecessor.life
             del predecessor
         code = -signal.SIGKILL if started is None else await self._attend(started, handle)
+        self.gate.close()
         if not self._killed:
             self._died(code)
 
@@ -157,6 +172,7 @@ class TaskProcess:
         # Its own children may keep the link open, so its end is watched apart from the link.
         loop, exited = asyncio.get_running_loop(), asyncio.Event()
         loop.add_reader(handle, exited.set)
+        loop.add_reader(self.gate.bell, self._hear_gate)
         pumping = asyncio.create_task(channel.pump(_FROM_SLOT, self._hear))
         exiting = asyncio.create_task(exited.wait())
         await asyncio.wait([pumping, exiting], return_when=asyncio.FIRST_COMPLETED)
@@ -168,7 +184,9 @@ class TaskProcess:
         channel.abort()
         self.pid = 0
         code = started.wait()
+        self._hear_gate()  # a process that was spared can have the room of those that have ended
         await _end_group(started.pid)
+        loop.remove_reader(self.gate.bell)
         await pumping
         return code
 

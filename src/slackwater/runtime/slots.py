@@ -6,7 +6,6 @@ import asyncio
 import logging
 import os
 import shutil
-import signal
 import time
 from collections.abc import Callable
 from functools import partial
@@ -19,12 +18,25 @@ from slackwater.core.worker import slot_effects as effects
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.protocol.base import Output
-from slackwater.protocol.slots import INTERRUPT_SIGNAL, FromSlot, Raised, Result, Unforkable, Usage
+from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
+from slackwater.protocol.slots import (
+    INTERRUPT_SIGNAL,
+    Execute,
+    FromSlot,
+    Idle,
+    NeedInputs,
+    NeedOutput,
+    Raised,
+    Result,
+    ToSlot,
+    Unforkable,
+)
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.gate import Gate
 from slackwater.runtime.processes import Command, TaskProcess, reap_orphans
 from slackwater.runtime.spill import SpillFile
-from slackwater.runtime.watchdog import CLOSE_WATCH_SECONDS, Watchdog
+from slackwater.runtime.watchdog import Watchdog
 from slackwater.task.environment import task_environment
 
 log = logging.getLogger(__name__)
@@ -57,7 +69,7 @@ class SlotDriver:
         self._watchdog = Watchdog(settings.memory_limit)
         self._processes: dict[int, TaskProcess] = {}
         self._lives: set[TaskProcess] = set()  # those too that were killed and are not yet gone
-        self._watching = self._closed = self._has_forked = False
+        self._closed = self._has_forked = False
         self._measured_heap = 0
         shutil.rmtree(self._files, ignore_errors=True)
         self._measure()
@@ -75,7 +87,12 @@ class SlotDriver:
             reap_orphans([process.pid for process in self._lives])
         machine = self._machine
         overhead = self._measure()
-        held = self._inspect() + overhead - self._watchdog.slack + machine.ledger.heap
+        held = overhead - self._watchdog.slack + machine.ledger.heap
+        for slot in machine.slots.everyone:
+            if (process := self._processes.get(slot.index)) and process.is_up:
+                held += process.gate.touched
+                if slot.hunger or process.gate.is_over:  # whoever waited may have ended
+                    self._report(events.SlotSaid(slot.index, process.gate.need(process.pid)))
         machine.health.peak = max(machine.health.peak, held + self._arena.resident)
 
     def before_step(self) -> None:
@@ -85,13 +102,7 @@ class SlotDriver:
     def perform(self, effect: effects.SlotEffect) -> None:
         match effect:
             case effects.Tell():
-                slot = self._machine.slots.at(effect.slot)
-                if slot.output is not None and slot.output.offset >= 0:
-                    self._arena.claim(slot.output.offset, slot.output.size)
-                self._processes[effect.slot].tell(effect.message)
-                if slot.unguarded and not self._watching:
-                    self._watching = True
-                    self._loop.call_soon(self._watch_closely)
+                self._tell(effect.slot, effect.message)
             case effects.Respawn():
                 self._respawn(effect.slot, effect.parent)
             case effects.End():
@@ -112,31 +123,32 @@ class SlotDriver:
         self._report(events.Measured(overhead))
         return overhead
 
-    def _inspect(self) -> int:
-        """Ends any task that is over its allowance. Returns what the task processes hold."""
-        total = 0
-        for slot in self._machine.slots.all:
-            if pid := self._processes[slot.index].pid:
-                total += (held := self._watchdog.held(slot, pid))
-                if slot.retired is None and self._watchdog.has_overrun(slot, held):
-                    self._report(events.SlotDied(slot.index, -signal.SIGKILL, overran=True))
-        return total
+    def _tell(self, index: int, message: ToSlot | ToGate) -> None:
+        process, slot = self._processes[index], self._machine.slots.at(index)
+        if isinstance(message, Recount):
+            self._loop.call_soon(self._recount, index, process)
+        elif isinstance(message, Allow):
+            process.gate.allow(message.allowance, message.tight)
+        else:
+            if isinstance(message, Execute):
+                process.gate.begin_task(message.allowance)
+            if slot.output is not None and slot.output.offset >= 0:
+                self._arena.claim(slot.output.offset, slot.output.size)
+            elif slot.output is not None:
+                self._spill.finish_punching()
+            process.tell(message)
 
-    def _watch_closely(self) -> None:
-        self._inspect()
-        self._step()
-        self._watching = any(slot.unguarded for slot in self._machine.slots.all)
-        if self._watching:
-            self._loop.call_later(CLOSE_WATCH_SECONDS, self._watch_closely)
+    def _recount(self, index: int, process: TaskProcess) -> None:
+        if process.is_up:
+            self._report(events.SlotSaid(index, process.gate.lower(process.pid, thoroughly=True)))
+            self._step()
 
-    def _slot_said(self, index: int, message: FromSlot) -> None:
+    def _slot_said(self, index: int, message: FromSlot | NeedMemory) -> None:
         if isinstance(message, Output) and self._congested():
             return
-        slot = self._machine.slots.at(index)
-        ended = slot.unguarded and isinstance(message, Result | Raised)
-        if ended and self._watchdog.has_leftovers(self._processes[index].pid):
-            assert isinstance(message, Result | Raised)
-            slot.outdated, message.usage = True, Usage(slot.allowance, 0)
+        slot, process = self._machine.slots.at(index), self._processes[index]
+        if isinstance(message, Result | Raised | Idle | NeedInputs | NeedOutput):
+            self._report(events.SlotSaid(index, process.gate.lower(process.pid)))
         if isinstance(message, Result) and (output := slot.output) and output.offset >= 0:
             ends = (output.offset + whole_pages(size) for size in (message.size, output.size))
             self._arena.separate(*ends)  # from the space that the result did not need
@@ -149,7 +161,7 @@ class SlotDriver:
     def _slot_died(self, index: int, code: int) -> None:
         if not (self._processes[index].has_spoken or self._has_forked) and code >= 0:
             raise StartError(f"a task process could not start (exit code {code})")
-        self._report(events.SlotDied(index, code))
+        self._report(events.SlotDied(index, code, self._processes[index].gate.was_refused))
         self._step()
 
     def _install(self, file: effects.Install) -> None:
@@ -164,12 +176,14 @@ class SlotDriver:
             self._kill(predecessor)
         if self._closed:
             return
+        cap, allowance = self._settings.memory_limit, self._machine.slots.at(index).allowance
         self._has_forked |= parent is not None
         self._processes[index] = process = TaskProcess(
             self._command() if parent is None else self._processes[parent],
             predecessor,
             partial(self._slot_said, index),
             partial(self._slot_died, index),
+            Gate(cap, allowance, self._arena.descriptor),
         )
         self._lives.add(process)
         process.life.add_done_callback(lambda _: self._lives.discard(process))

@@ -8,6 +8,9 @@ import os
 _MFD_CLOEXEC = 1
 _SYS_PIDFD_OPEN = 434  # since Linux 5.3; glibc has wrapped it only since 2.36
 
+_SYS_FUTEX = 202 if os.uname().machine == "x86_64" else 98
+_FUTEX_WAKE = 1
+
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -21,8 +24,18 @@ def pidfd_open(pid: int) -> int:
     return checked(libc.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
 
 
+def wake_sleepers(address: int) -> None:
+    """Wakes every thread, in any process, that waits on the futex at this address."""
+    libc.syscall(_SYS_FUTEX, ctypes.c_void_p(address), _FUTEX_WAKE, (1 << 31) - 1)
+
+
 def checked(outcome: int) -> int:
     if outcome < 0:
         number = ctypes.get_errno()
         raise OSError(number, os.strerror(number))
     return outcome
+
+
+def trim_heap() -> None:
+    """Gives malloc's free memory back to the system."""
+    libc.malloc_trim(ctypes.c_size_t(0))

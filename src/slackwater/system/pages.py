@@ -17,32 +17,44 @@ WRITABLE = mmap.PROT_READ | mmap.PROT_WRITE
 
 _PYBUF_WRITE = 0x200
 _MAP_FIXED = 0x10
-_MADV_POPULATE_WRITE = 23  # since Linux 5.14
+_MAP_NORESERVE = 0x4000
+_MADV_POPULATE_READ, _MADV_POPULATE_WRITE = 22, 23  # since Linux 5.14
 _MADV_COLLAPSE = 25  # since Linux 6.1; it works where shared memory gets no huge pages by default
 
 libc.mmap.restype = ctypes.c_ssize_t
 libc.mmap.argtypes = [ctypes.c_size_t, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
-libc.madvise.argtypes = libc.mprotect.argtypes = [ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int]
+libc.madvise.argtypes = [ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int]
+libc.munmap.argtypes = [ctypes.c_size_t, ctypes.c_size_t]
+_python = ctypes.PyDLL(None)  # libraries change the prototypes in `ctypes.pythonapi`
 _view_of = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_size_t, ctypes.c_ssize_t, ctypes.c_int)(
     ("PyMemoryView_FromMemory", ctypes.pythonapi)
 )
 
 
-def map_shared(descriptor: int, size: int, protection: int) -> int:
-    """Maps a file for good, at an address that lets its huge pages be mapped as such."""
+def map_file(descriptor: int, offset: int, size: int, sharing: int) -> int:
+    """Maps a file writable, where its huge pages can be mapped as such, and out of core dumps."""
+    size += -size % mmap.PAGESIZE
     room = checked(libc.mmap(0, size + HUGE_PAGE, 0, mmap.MAP_PRIVATE | mmap.MAP_ANON, -1, 0))
-    address, flags = room + -room % HUGE_PAGE, mmap.MAP_SHARED | _MAP_FIXED
-    return checked(libc.mmap(address, size, protection, flags, descriptor, 0))
+    address, flags = room + (offset - room) % HUGE_PAGE, sharing | _MAP_FIXED | _MAP_NORESERVE
+    checked(libc.mmap(address, size, WRITABLE, flags, descriptor, offset))
+    checked(libc.madvise(address, size, mmap.MADV_DONTDUMP))
+    libc.munmap(room, address - room)
+    libc.munmap(address + size, room + HUGE_PAGE - address)
+    return address
+
+
+def map_shared(descriptor: int, size: int, protection: int) -> int:
+    return map_file(descriptor, 0, size, mmap.MAP_SHARED)
+
+
+def unmap(address: int, size: int) -> None:
+    checked(libc.munmap(address, size))
 
 
 def view_of(address: int, size: int) -> memoryview:
     """Owns nothing, and calls itself writable whatever the memory is."""
     view: memoryview = _view_of(address, size, _PYBUF_WRITE)
     return view
-
-
-def protect(address: int, size: int, protection: int) -> None:
-    checked(libc.mprotect(address, size, protection))
 
 
 def huge_pages_in(start: int, size: int) -> range:
@@ -67,6 +79,10 @@ def populate(address: int, size: int) -> None:
     libc.madvise(address, size, _MADV_POPULATE_WRITE)
 
 
+def populate_for_reading(address: int, size: int) -> None:
+    libc.madvise(address, size, _MADV_POPULATE_READ)
+
+
 def is_present(address: int, size: int) -> bool:
     """Whether all of a range has pages."""
     flags = ctypes.create_string_buffer(size // mmap.PAGESIZE)
@@ -80,7 +96,7 @@ def remove_pages(address: int, size: int) -> None:
 
 
 def unmap_pages(address: int, size: int) -> None:
-    """Takes shared memory out of this process's count. It stays readable, and keeps its bytes."""
+    """A mapped file reads as it is stored again: any private copies of its pages are dropped."""
     checked(libc.madvise(address, size, mmap.MADV_DONTNEED))
 
 
@@ -88,3 +104,12 @@ def discard_pages(address: int, size: int) -> None:
     """Gives most of a range of private memory back to the system."""
     if huge := huge_pages_in(address, size):
         libc.madvise(huge[0], len(huge) * HUGE_PAGE, mmap.MADV_DONTNEED)
+
+
+def address_of(view: memoryview) -> int:
+    """Of a read-only view too, which ctypes refuses."""
+    buffer = (ctypes.c_size_t * 10)()  # a Py_buffer, whose first field is the address
+    _python.PyObject_GetBuffer(ctypes.py_object(view), buffer, 0)
+    address: int = buffer[0]
+    _python.PyBuffer_Release(buffer)
+    return address

@@ -1,4 +1,4 @@
-"""python -m slackwater.task LINK_FD ARENA_FD ARENA_BYTES SPILL_PATH FILES_DIR WORKER_PID"""
+"""python -m slackwater.task LINK_FD GATE ARENA_FD ARENA_BYTES SPILL_PATH FILES_DIR WORKER_PID"""
 
 from __future__ import annotations
 
@@ -24,17 +24,19 @@ def _keep_from_children(*descriptors: int) -> None:
     os.register_at_fork(after_in_child=replace)
 
 
-def main(link: str, arena: str, arena_bytes: str, spill_path: str, files: str, worker: str) -> None:
+def main(
+    link: str, gate: str, arena: str, arena_bytes: str, spill_path: str, files: str, worker: str
+) -> None:
     leave_stopping_to_the_worker()
     os.register_at_fork(after_in_child=obey_stop_signals)
     die_with_parent()
     if os.getppid() != int(worker):
         return
-    adopt_orphans()  # so that all that a task starts stays in the watchdog's sight
+    adopt_orphans()  # so that all that a task starts stays in sight
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     _keep_from_children(int(link), int(arena))
     del sys.argv[1:]  # user code that parses its arguments should find none
-    Slot(int(link), int(arena), int(arena_bytes), spill_path, files).serve()
+    Slot(int(link), gate, int(arena), int(arena_bytes), spill_path, files).serve()
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import mmap
-import os
 import sys
 import threading
 import weakref
@@ -19,7 +18,7 @@ from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import as_checksum
 from slackwater.serialization import Serialized
 from slackwater.system import pages
-from slackwater.task import libc
+from slackwater.system.cgroups import usable_cores
 
 PIECE_BYTES = 32 * MIB
 BYTES_A_HELPER = 128 * MIB
@@ -30,11 +29,7 @@ _SMALL_PART = 256 * KIB  # not worth releasing the GIL for
 _Piece = tuple[int, list[memoryview]]  # an address, and the bytes that go there
 
 
-def helpers_for(size: int) -> int:
-    return min(size // BYTES_A_HELPER, MOST_HELPERS, len(os.sched_getaffinity(0)) - 1)
-
-
-def fill(address: int, result: Serialized, helpers: int) -> int:
+def fill(arena: int, offset: int, result: Serialized) -> int:
     """Returns the result's checksum, and uses the result up.
 
     An array that nothing else refers to gives up its pages as it goes. The arena takes those
@@ -49,7 +44,8 @@ def fill(address: int, result: Serialized, helpers: int) -> int:
             moved.append(_move(*piece, consumed))
         queue.put(None)
 
-    pages.protect(address, result.size, pages.WRITABLE)
+    address = pages.map_file(arena, offset, result.size, mmap.MAP_SHARED)
+    helpers = min(result.size // BYTES_A_HELPER, MOST_HELPERS, usable_cores() - 1)
     threads = []
     with contextlib.suppress(RuntimeError):  # there are no more threads to be had
         for _ in range(helpers):
@@ -64,7 +60,7 @@ def fill(address: int, result: Serialized, helpers: int) -> int:
     work()
     for thread in threads:
         thread.join()
-    pages.protect(address, result.size, mmap.PROT_READ)
+    pages.unmap(address, result.size)
     if sum(moved) != result.size:
         raise RuntimeError("a thread failed to store its part of the result")
     result.parts.clear()
@@ -94,7 +90,7 @@ def _move(address: int, views: list[memoryview], consumed: list[range]) -> int:
         if len(view) < _SMALL_PART:
             target[at : at + len(view)] = view
         else:
-            source = libc.address_of(view)
+            source = pages.address_of(view)
             ctypes.memmove(address + at, source, len(view))
             if any(source in span for span in consumed):
                 pages.discard_pages(source, len(view))
@@ -110,7 +106,7 @@ def _take_over_arrays(parts: list[memoryview]) -> tuple[list[Any], list[range]]:
     owners, spans = [], []
     for index in range(len(parts)):
         if (size := len(parts[index])) >= LEAST_CONSUMED and _owner(parts[index]) is not None:
-            start = libc.address_of(parts[index])
+            start = pages.address_of(parts[index])
             owners.append(_owner(parts[index]))
             spans.append(range(start, start + size))
             parts[index] = pages.view_of(start, size)

@@ -1,27 +1,21 @@
-"""Turns placed inputs into values that no earlier task has changed.
-
-The whole arena is mapped once, read-only. A shared input is a window on that mapping which
-Python believes is writable, because libraries refuse read-only arrays that they never write to.
-A real write ends the process with SIGSEGV, and the worker runs the task again on copies.
-"""
+"""Turns placed inputs into values that no earlier task has changed."""
 
 from __future__ import annotations
 
-import ctypes
 import gc
-import os
-import signal
 import time
-import weakref
+from collections.abc import Collection
 from dataclasses import dataclass
-from typing import Any, NoReturn
+from typing import Any
 
-from slackwater.config.limits import KIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, is_plain_data, pickle_bytes
+from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
 from slackwater.task.snapshot import Snapshot
 
+COSTLY_TO_CHECK = 4 * MIB  # looking for writes in this much takes as long as 10 page faults
 COSTLY_PICKLE_BYTES = 32 * KIB
 MAX_BUFFER_RATIO = 8  # a value that is mostly buffers is better mapped than kept as a copy
 KEEP_SECONDS = 30.0
@@ -34,65 +28,51 @@ class _Kept:
     used: float
 
 
-def insist_on_copies() -> NoReturn:
-    """Ends the process as a write to a shared input would."""
-    signal.signal(signal.SIGSEGV, signal.SIG_DFL)
-    signal.raise_signal(signal.SIGSEGV)
-    os._exit(1)
-
-
 class Inputs:
-    def __init__(self, address: int, arena_bytes: int, spill_file: SpillFile) -> None:
+    def __init__(self, arena: ArenaMap, spill_file: SpillFile) -> None:
+        self.arena = arena
         self._spill_file = spill_file
-        self.may_keep = True
-        self._address = address
-        self._window_type = ctypes.c_ubyte * arena_bytes
-        self._arena = memoryview(self._window_type.from_address(self._address)).cast("B")
-        self._window: weakref.ref[Any] | None = None
         self._kept: dict[tuple[int, int], _Kept] = {}
-
-    @property
-    def has_shared(self) -> bool:
-        """Whether an input has been shared since the last successful `let_go`."""
-        return self._window is not None
 
     @property
     def has_kept(self) -> bool:
         return bool(self._kept)
+
+    def prepare(self, inputs: Collection[Placed]) -> None:
+        """Spares a task with a large input the look for writes, if it has no other faults."""
+        if any(each.shared and each.size >= COSTLY_TO_CHECK for each in inputs):
+            for each in inputs:
+                if each.data is None and each.size < COSTLY_TO_CHECK:
+                    self.arena.touch(each.offset, each.size)
 
     def load(self, placed: Placed, only_read: bool = False) -> Any:
         if placed.data is not None:
             return deserialize(memoryview(placed.data), copy=True)
         if placed.on_disk:
             return self._spill_file.load(placed)
-        span = slice(placed.offset, placed.offset + placed.size)
-        if (placed.hot or self._kept) and self.may_keep:
-            parsed = pickle_bytes(self._arena[span])
+        stored = self.arena.read(placed.offset, placed.size)
+        if placed.hot or self._kept:
+            parsed = pickle_bytes(stored)
             costly = parsed >= max(COSTLY_PICKLE_BYTES, placed.size // MAX_BUFFER_RATIO)
             if costly and (placed.hot or (placed.key, placed.checksum) in self._kept):
-                return self._load_costly(placed, self._arena[span])
-        if not (placed.shared or (only_read and is_plain_data(self._arena[span]))):
-            return deserialize(self._arena[span], copy=True)
-        window = None if self._window is None else self._window()
-        if window is None:
-            window = self._window_type.from_address(self._address)
-            self._window = weakref.ref(window)
-        return deserialize(memoryview(window).cast("B")[span])
-
-    def is_referred_to(self) -> bool:
-        return self._window is not None and self._window() is not None
+                return self._load_costly(placed, stored)
+        only_read = only_read and is_plain_data(stored)
+        if not (placed.shared or only_read):
+            return deserialize(stored, copy=True)
+        del stored
+        return deserialize(self.arena.lend(placed.offset, placed.size, only_read))
 
     def let_go(self) -> bool:
         """False if something still refers to the arena, whose space is about to be reused."""
         for generation in range(3):
-            if not self.is_referred_to():
+            if not self.arena.is_referred_to:
                 break
             gc.collect(generation)
-        if self.is_referred_to():
+        if self.arena.is_referred_to:
             self.drop_kept()
-            if self.is_referred_to():
+            if self.arena.is_referred_to:
                 return False
-        self._window = None
+        self.arena.restore()
         return True
 
     def drop_kept(self) -> None:

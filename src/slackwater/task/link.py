@@ -21,7 +21,6 @@ class Link:
         self.lock = RLock()
         self.task: int | None = None  # the running task's key; the worker listens only then
         self.seconds_waited = 0.0
-        self.in_use = 0  # sends and questions that are under way
         self._descriptor = descriptor
         self._readable = select.poll()
         self._readable.register(descriptor, select.POLLIN)
@@ -33,30 +32,22 @@ class Link:
         body = self._encode(message)
         frame = len(body).to_bytes(4, "little") + body
         with self.lock:
-            self.in_use += 1
             try:
                 while frame:
                     frame = frame[os.write(self._descriptor, frame) :]
             except ConnectionError:
                 os._exit(0)
-            finally:
-                self.in_use -= 1
 
-    def receive(self, make_room: Callable[[int], None]) -> ToSlot:
-        """Calls `make_room` with the frame's size before reading it."""
+    def receive(self) -> ToSlot:
         self._readable.poll()  # a blocked read would also be woken as the worker takes our message
         size = int.from_bytes(self._read(4), "little")
-        make_room(size)
         return self._decode(self._read(size))
 
-    def ask(self, need: FromSlot, make_room: Callable[[int], None]) -> Granted:
+    def ask(self, need: FromSlot) -> Granted:
         started = time.perf_counter()
-        self.in_use += 1
-        try:
+        with self.lock:
             self.send(need)
-            answer = self.receive(make_room)
-        finally:
-            self.in_use -= 1
+            answer = self.receive()
         if not isinstance(answer, Granted):
             raise RuntimeError(f"the worker answered {need} with {type(answer).__name__}")
         self.seconds_waited += time.perf_counter() - started

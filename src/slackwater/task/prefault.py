@@ -9,13 +9,13 @@ from __future__ import annotations
 import _thread
 import contextlib
 import mmap
-import os
 import time
 from collections.abc import Callable, Iterator
 from queue import SimpleQueue
 
 from slackwater.config.limits import MIB
 from slackwater.system import pages
+from slackwater.system.cgroups import usable_cores
 from slackwater.task.allowance import Allowance
 
 LEAST_BYTES = 256 * MIB  # of a block that is worth it
@@ -23,56 +23,54 @@ FILLED_BYTES = 16 * MIB  # written from its start without a gap, which shows tha
 PIECE_BYTES = 8 * MIB
 MOST_THREADS = 7
 LOOK_SECONDS = 0.03
-LEAST_HEADROOM = 32 * MIB  # so that these threads are never what makes an allocation fail
 _ANONYMOUS = b" rw-p 00000000 00:00 0 \n"
 
 
 class Prefaulter:
     """Touches only memory that is already charged to the task, and changes none of it."""
 
-    def __init__(self, allowance: Allowance, may_touch: Callable[[], bool]) -> None:
+    def __init__(self, allowance: Allowance) -> None:
+        self.in_task = False
         self._allowance = allowance
-        self._may_touch = may_touch
-        self._threads = min(len(os.sched_getaffinity(0)) - 1, MOST_THREADS)
+        self._threads = min(usable_cores() - 1, MOST_THREADS)
         self._started = False
 
     def begin_task(self) -> None:
         """A process that never has room for such a block never gets the thread."""
-        if not self._started and self._threads and self._allowance.bytes > 2 * LEAST_BYTES:
+        self.in_task = True
+        if not self._started and self._threads and self._allowance.limit > 2 * LEAST_BYTES:
             self._started = _start(self._keep_looking)
 
     def _keep_looking(self) -> None:
-        touched = 0
+        untouched = 0
         while True:
             time.sleep(LOOK_SECONDS)
-            if self._may_touch():
-                with contextlib.suppress(MemoryError, OSError):
-                    before, (charged, touched) = touched, self._allowance.glance()
-                    if touched > before and self._allowance.bytes - charged > LEAST_HEADROOM:
-                        self.look()
+            before, untouched = untouched, self._allowance.untouched()
+            if self.in_task and untouched != before:
+                with contextlib.suppress(OSError):
+                    self.look()
 
     def look(self) -> None:
         """Returns once the block that is being filled, if there is one, has its pages."""
-        charged, touched = self._allowance.glance()
-        if charged - touched < LEAST_BYTES // 2:
+        untouched = self._allowance.untouched()
+        if untouched < LEAST_BYTES // 2:
             return
         for start, end in _large_blocks():
             if pages.is_present(start, FILLED_BYTES):
                 # From the far end, or these threads and the task would race for the same pages.
                 pieces = range(end - end % PIECE_BYTES - PIECE_BYTES, start, -PIECE_BYTES)
                 absent = [at for at in pieces if not pages.is_present(at, mmap.PAGESIZE)]
-                if absent and len(absent) * PIECE_BYTES <= charged - touched + PIECE_BYTES:
-                    self._populate(iter(absent), charged)
+                if absent and len(absent) * PIECE_BYTES <= untouched + PIECE_BYTES:
+                    self._populate(iter(absent))
                     return
 
-    def _populate(self, pieces: Iterator[int], charged: int) -> None:
+    def _populate(self, pieces: Iterator[int]) -> None:
         ended: SimpleQueue[None] = SimpleQueue()
 
         def work() -> None:
             try:
                 for at in pieces:
-                    freed = self._allowance.glance()[0] < charged - LEAST_BYTES // 2
-                    if freed or not self._may_touch():
+                    if not (self.in_task and self._allowance.untouched()):
                         return
                     pages.populate(at, PIECE_BYTES)
             finally:

@@ -1,88 +1,170 @@
-"""Starts tasks, and feeds running ones, only with memory that has been reserved first.
+"""Decides when each queued task starts.
 
-At any moment one claimant is first in line: a running task that asked for more, or else the
-head of the queue. Only it may push out other tasks' inputs, and nothing overtakes it for
-memory. So it always gets either what it asked for or all there is, and nothing deadlocks.
+A task starts once it has a process, its inputs are in memory, and the memory that it is expected
+to need fits beside what the running tasks are expected to need. It is granted only what is
+available then. If it grows past that, it waits while room is made: see grants.py.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from itertools import islice
+from typing import Protocol
 
 from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
-from slackwater.core.worker.ledger import Ledger
-from slackwater.core.worker.slots import Job, Phase, Slot, Slots
-from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
+from slackwater.core.worker.grants import Endings, Grants
+from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, Room
+from slackwater.core.worker.slots import Phase, Slot, Slots
+from slackwater.core.worker.staging import have_arrived, stage
+from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import Cause
-from slackwater.protocol.workers import Input
 
-LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early
-LEAST_GRANT = 2 * MIB
-DISK_ROUND_TRIP_RATE = 512 * MIB  # a second, to write a result and read it back
+LEAST_GRANT = 2 * MIB  # enough to receive a task and begin it
+LEAST_LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early; four a slot if more
+OUSTED_BEFORE_ALONE = 2  # a task that has been ousted this often starts only on an idle worker
+
+
+class Outcomes(Endings, Protocol):
+    def end(self, job: Job, cause: Cause | None) -> None:
+        """Fails a queued task that will never fit here, or with no cause gives it back."""
+
+    def describe(self, key: int) -> None:
+        """Asks for the whole of a Run that came in outline."""
 
 
 class Admission:
-    def __init__(
-        self,
-        ledger: Ledger,
-        store: Store,
-        slots: Slots,
-        end: Callable[[Job, Cause | None], None],
-    ) -> None:
-        """`end` fails a job that will never fit here, or with no cause gives it back."""
+    """Running tasks are served first, and then the queue, in order.
+
+    Memory is freed only for the first task that lacks any. Others pass it only with memory that is
+    available, and only while it must wait for an older task anyway, so nothing starves.
+    """
+
+    def __init__(self, store: Store, slots: Slots, outcomes: Outcomes) -> None:
         self.queue: list[Job] = []
-        self.blocked = False  # the claimant is waiting for memory
+        self.blocked = False  # a task waits for memory to be freed
+        self.holding_back = False  # a task has a slot, but is not expected to fit beside the others
         self.reserve_share = 1 / 32  # of usable memory, which inputs fetched early leave free
-        self._ledger = ledger
+        self.reclaimer = Reclaimer(store, slots)
+        self._grants = Grants(store, slots, self.reclaimer, outcomes)
+        self._ledger = store.ledger
         self._store = store
         self._slots = slots
-        self._end = end
+        self._outcomes = outcomes
+        self._lookahead = max(LEAST_LOOKAHEAD, 4 * len(slots.all))
 
     @property
     def needed(self) -> int:
-        """What task processes need now, without what is only lent to them."""
-        return sum(slot.standing or slot.allowance for slot in self._slots.all)
+        return self.held + self.foreseen
+
+    @property
+    def held(self) -> int:
+        """What task processes are known to hold, without what is only lent to them."""
+        return sum(slot.held for slot in self._slots.everyone)
+
+    @property
+    def foreseen(self) -> int:
+        """What running tasks, and those about to start, are expected to take on top of that."""
+        slots = self._slots.all
+        growth = sum(max(slot.expected - slot.held, 0) for slot in slots if slot.job)
+        free = sum(slot.job is None for slot in slots)
+        return growth + sum(job.scratch for job in self.queue[:free])
 
     def advance(self, depth: int | None = None) -> None:
         """Answers running tasks, then works on the first `depth` queued ones (default: all)."""
-        self.blocked = False
-        asking = [slot for slot in self._slots.everyone if slot.need is not None]
-        # Results go first: storing one ends a task, which frees memory for the rest.
-        asking.sort(key=lambda slot: (not isinstance(slot.need, process.NeedOutput), slot.started))
-        for slot in asking:
-            if slot.need is not None and not self._feed(slot):
+        room = self._grants.advance()
+        self.blocked, self.holding_back = room is not Room.NOW, False
+        if self.blocked:
+            since = self._grants.waiting_since
+            waited_long = self._store.now - since > PATIENCE_SECONDS
+            if not (room is Room.AFTER_TASKS and waited_long and self._runs_older_task(since)):
                 return
+        may_reclaim = not self.blocked
         beyond = 0 if depth is None else max(len(self.queue) - depth, 0)
-        while self._advance_queue(min(len(self.queue) - beyond, LOOKAHEAD)):
-            pass
+        while (left := len(self.queue) - beyond) > 0:
+            if not self._pass_over_queue(min(left, self._lookahead), may_reclaim):
+                return
 
-    def _advance_queue(self, depth: int) -> bool:
-        """One pass over the queue. True if it took a task off it."""
-        store = self._store
+    def _pass_over_queue(self, depth: int, may_reclaim: bool) -> bool:
+        """True if something has changed, so that another pass may get further."""
+        store, slots = self._store, self._slots
+        may_start = True
         for place, job in enumerate(islice(self.queue, depth)):
-            slot = self._slots.idle_for(job)
-            claimant = slot if place == 0 else None
+            slot = slots.idle_for(job) if may_start else None
+            if slot is None and may_start and not job.run.sets_up:
+                may_start = slots.idle() is not None
+            if slot is not None and not self._fits_beside_running(job, slot):
+                job.waiting_since = job.waiting_since or store.now
+                self.holding_back, may_reclaim, slot = True, False, None
+                may_start = self._runs_older_task(job.waiting_since)
+            first = slot if may_reclaim else None
             if job.run.outline:
-                return claimant is not None and self._make_room_for_run(job, claimant)
+                return first is not None and self._make_room_for_description(job, first)
             if job.from_disk:
-                return claimant is not None and self._start_from_disk(job, claimant)
+                return first is not None and self._start_from_disk(job, first)
             if job.staged_at != store.losses and not job.stepwise:
-                short = self._stage(job, job.stored, early=claimant is None)
+                short = stage(store, job, job.stored, 0 if first else self._keep_free())
                 if short is None:
                     return self._dismiss(job, None)
-                if short > 0 and claimant is None:
-                    if place <= len(self._slots.all):
+                if short > 0 and first is not None:
+                    return self._make_room(job, first, short)
+                if short > 0:
+                    if place <= len(slots.all) and not self.holding_back:
                         store.evict(short)
                     return False
-                if short > 0:
-                    stuck = not self._reclaim(short, job, claimant)
-                    return self._dismiss(job, Cause.MEMORY) if stuck else not self.blocked
-            if slot is not None and (job.stepwise or self._arrived(job)):
-                return self._start(job, slot, first=place == 0)
+            if slot is not None and (job.stepwise or have_arrived(store, job)):
+                return self._start(job, slot, may_reclaim)
+            if slot is not None and job.lost_inputs:
+                # A task that took the last free slot could push those inputs out once more.
+                may_start = sum(each.phase is Phase.IDLE for each in slots.all) > 1
+            may_reclaim = may_reclaim and slot is None
+        return False
+
+    def _keep_free(self) -> int:
+        """What inputs that are brought in early must leave for tasks that are running."""
+        growth = sum(max(s.expected - s.allowance, 0) for s in self._slots.all if s.job)
+        return int(self._ledger.usable * self.reserve_share) + growth
+
+    def _runs_older_task(self, since: float) -> bool:
+        return any(s.job and s.waiting_since is None and s.started < since for s in self._slots.all)
+
+    def _fits_beside_running(self, job: Job, slot: Slot) -> bool:
+        """Whether this task and the running ones could all reach their expected peaks at once."""
+        ledger, slots = self._ledger, self._slots
+        if job.ousted >= OUSTED_BEFORE_ALONE:
+            return not any(each.job for each in slots.all)
+        expected = job.expected(job.is_crowded(slots.share))
+        running = [each for each in slots.all if each.job]
+        if expected <= slots.small_grant or not running:
+            return True
+        inputs = {copy.key: copy.size for each in running for copy in each.pinned}
+        if not (job.stepwise or job.from_disk):
+            inputs.update((each.key, each.size) for each in job.stored)
+        tasks = sum(max(each.held, each.expected) for each in running) + slot.held + expected
+        rest = sum(each.held for each in slots.parents)
+        rest += sum(each.fresh_size for each in slots.all if not each.job and each is not slot)
+        return tasks + rest + sum(inputs.values()) + ledger.heap <= ledger.usable
+
+    def _make_room(self, job: Job, slot: Slot, short: int) -> bool:
+        """For the first in line. False while it must wait."""
+        job.waiting_since = job.waiting_since or self._store.now
+        inputs = () if job.stepwise or job.from_disk else {each.key for each in job.stored}
+        room = self.reclaimer.free(short, slot, inputs, job.waiting_since)
+        if room is Room.NEVER:
+            return self._dismiss(job, Cause.MEMORY)
+        self.blocked = room is not Room.NOW
+        return room is Room.NOW
+
+    def _make_room_for_description(self, job: Job, slot: Slot) -> bool:
+        if job.description is not None:
+            return False
+        description = self._ledger.for_heap()
+        if not description.grow(job.run.bulk):
+            return self._make_room(job, slot, job.run.bulk - self._ledger.available)
+        job.description = description
+        self._outcomes.describe(job.run.key)
         return False
 
     def _start_from_disk(self, job: Job, slot: Slot) -> bool:
@@ -95,229 +177,54 @@ class Admission:
                 return self._dismiss(job, Cause.MEMORY)
             waiting |= bool(copy.busy)
         self.blocked = waiting
-        return not waiting and self._start(job, slot, first=True)
+        return not waiting and self._start(job, slot, may_reclaim=True)
 
-    def _make_room_for_run(self, job: Job, slot: Slot) -> bool:
-        if job.reserved:
-            return False
-        if (short := job.run.bulk - self._ledger.available) > 0:
-            stuck = not self._reclaim(short, job, slot)
-            return self._dismiss(job, Cause.MEMORY) if stuck else not self.blocked
-        job.reserved = job.run.bulk
-        self._store.reserve_heap(job.run.key, job.reserved)
-        return False
-
-    def _stage(self, job: Job, inputs: list[Input], early: bool) -> int | None:
-        """Brings inputs in, all or none. Returns the bytes lacking, or None if one is stale."""
-        store, absent, awaited, size = self._store, [], [], 0
-        for each in inputs:
-            copy = store.copies.get(each.key)
-            if copy is not None and copy.checksum != each.checksum:
-                return None
-            if copy is None or not copy.ready:
-                awaited.append(each)
-                if copy is None or copy.offset < 0:
-                    absent.append(each)
-                    size += whole_pages(each.size) + COPY_BOOKKEEPING
-        if absent:
-            margin = int(self._ledger.usable * self.reserve_share) if early else 0
-            if (short := size + margin - self._ledger.available) > 0:
-                return short
-            for each in absent:
-                store.bring(each.key, each.size, each.checksum, each.hot)
-        job.awaited, job.staged_at = awaited, store.losses
-        return 0
-
-    def _arrived(self, job: Job) -> bool:
-        awaited, copies = job.awaited, self._store.copies
-        while awaited and copies[awaited[-1].key].ready:
-            awaited.pop()
-        return not awaited
-
-    def _start(self, job: Job, slot: Slot, first: bool) -> bool:
-        ledger, run, count = self._ledger, job.run, len(self._slots.all)
-        scratch, crowded = job.grant([] if job.stepwise else job.stored, ledger.usable, count)
-        base = slot.usage.resident - slot.usage.reusable
-        growth = max(base + scratch - slot.allowance, 0)
+    def _start(self, job: Job, slot: Slot, may_reclaim: bool) -> bool:
+        ledger, slots, run = self._ledger, self._slots, job.run
+        crowded = job.is_crowded(slots.share)
+        expected = job.expected(crowded)
+        if expected > slots.small_grant and self._clears_process(job, slot, expected):
+            return True
+        least = LEAST_GRANT + run.bulk // 2
         hint = run.size_hint
-        modest = INLINE_BYTES < hint <= ledger.usable // (8 * count) and not job.had_everything
-        output = whole_pages(hint) if modest else 0
-        if (short := growth + output - ledger.available) > 0:
-            if not first:
-                self._store.evict(short)
-                return False
-            if self._reclaim(short, job, slot):
-                return not self.blocked
-            growth, output = min(growth, ledger.available), 0
-            if slot.allowance + growth - base < LEAST_GRANT + run.bulk // 2 or growth < 0:
-                return self._dismiss(job, Cause.MEMORY)
+        # Space that is set aside now saves asking for it later.
+        output = whole_pages(hint) if INLINE_BYTES < hint <= slots.share // 8 else 0
+        if (short := least - ledger.available) > 0:
+            if may_reclaim:
+                return self._make_room(job, slot, short)
+            self._store.evict(short)
+            return False
+        if (short := least + output - ledger.available) > 0:
+            self._store.evict(short)
+        offset = ledger.reserve_pages(output) if 0 < output <= ledger.available - least else None
+        if offset is None:
+            output = offset = 0
         self.queue.remove(job)
         slot.phase, slot.job, slot.started = Phase.RUNNING, job, self._store.now
-        slot.base, slot.mapped = base, False
-        offset = ledger.allocate(output) if output else 0
+        slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
+        slot.tight, slot.counted_at = False, None
         slot.output = Copy(run.key, output, 0, offset=offset) if output else None
-        slot.standing = slot.allowance + growth
-        # Memory that nothing else wants is lent too, so that few tasks ever meet their limit.
-        spare = (ledger.untouched if hint else ledger.available) - growth
-        self._slots.allow(slot, slot.standing + max(spare, 0) // (2 * count))
-        placed = None if job.stepwise else self._slots.pin(slot, job, run.inputs, crowded)
-        self._slots.tell(
-            slot, process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)
-        )
+        # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
+        spare = (ledger.untouched if hint else ledger.available) // (2 * len(slots.all))
+        slot.memory.grow(min(max(expected + slots.small_grant, least, spare), ledger.available))
+        job.waiting_since, job.staged_at = None, -1
+        placed = None if job.stepwise else slots.pin(slot, job, run.inputs, crowded)
+        order = process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)
+        slots.tell(slot, order)
+        return True
+
+    def _clears_process(self, job: Job, slot: Slot, expected: int) -> bool:
+        """Shrinks or replaces a process in which only what earlier tasks left is in the way."""
+        slots = self._slots
+        inputs = 0 if job.stepwise or job.from_disk else sum(each.size for each in job.stored)
+        room = self._ledger.usable - self._ledger.heap - inputs - expected
+        room -= sum(each.fresh_size for each in slots.all if each is not slot)
+        if job.run.sets_up or not (slot.fresh_size <= room < slot.held and slots.is_bloated(slot)):
+            return False
+        (slots.respawn if slot.shrunk else slots.shrink)(slot)
         return True
 
     def _dismiss(self, job: Job, cause: Cause | None) -> bool:
         self.queue.remove(job)
-        self._end(job, cause)
+        self._outcomes.end(job, cause)
         return True
-
-    def _feed(self, slot: Slot) -> bool:
-        """Answers a running task's need, if it can be yet."""
-        need, job = slot.need, slot.job
-        assert job is not None
-        while slot.need is not None and not self.blocked:
-            if isinstance(need, process.NeedMemory):
-                self._feed_memory(slot, job, need)
-            elif isinstance(need, process.NeedOutput):
-                self._feed_output(slot, job, need.size)
-            elif isinstance(need, process.NeedInputs) and not self._feed_inputs(slot, job, need):
-                break
-        return slot.need is None
-
-    def _feed_memory(self, slot: Slot, job: Job, need: process.NeedMemory) -> None:
-        ledger = self._ledger
-        scratch = slot.allowance - slot.base
-        if need.unguarded:
-            growth = ledger.usable // (2 * len(self._slots.all)) - scratch
-            growth = max(growth, ledger.untouched // (2 * len(self._slots.all)), 0)
-        elif need.wanted > ledger.usable:
-            growth = 0  # hopeless, so nothing is spilled for it
-        elif need.failed:
-            growth = max(scratch // 2, need.wanted) if need.wanted else scratch
-        else:
-            growth = max(need.wanted, LEAST_GRANT)
-        if growth > max(ledger.available, 0):
-            if self._reclaim(growth - ledger.available, job, slot):
-                return
-            growth, job.had_everything = max(ledger.available, 0), True
-        slot.unguarded |= need.unguarded
-        if need.failed and growth:
-            job.scratch = scratch + growth
-        slot.standing = slot.allowance + growth
-        self._grant(slot, process.Granted(slot.standing))
-
-    def _feed_output(self, slot: Slot, job: Job, size: int) -> None:
-        ledger = self._ledger
-        short = whole_pages(size) - ledger.available
-        inputs = sum(copy.size for copy in slot.pinned)
-        slot.standing = slot.base  # its grant is about to come back, so nothing is spilled for it
-        could_fit = size + inputs + slot.allowance < ledger.usable
-        if short <= 0:
-            slot.output = Copy(job.run.key, size, 0, offset=ledger.allocate(size))
-            self._grant(slot, process.Granted(slot.allowance, offset=slot.output.offset))
-        elif could_fit and size > ledger.usable // 8 and self._await_other_slots(size, short):
-            self.blocked = True
-        elif could_fit and self._store.evict(short) and self._store.leaving:
-            self.blocked = whole_pages(size) > ledger.available
-        elif whole_pages(size) <= ledger.available:
-            return
-        elif (offset := self._store.reserve_disk(size)) is not None:
-            slot.output = Copy(job.run.key, size, 0, disk=offset)
-            self._grant(slot, process.Granted(slot.allowance, offset=offset, to_disk=True))
-        else:
-            self._abort(slot, job, Cause.MEMORY)
-
-    def _await_other_slots(self, size: int, short: int) -> bool:
-        """False unless they may give back enough sooner than the disk could take a result."""
-        slots, since = self._slots, self._store.now - size / DISK_ROUND_TRIP_RATE
-        young = [each for each in slots.all if each.job and not each.need and each.started > since]
-        resting = [each for each in slots.all if not (each.job or each.shrunk or each.retired)]
-        scratch = sum(each.allowance - each.base for each in young)
-        if scratch + sum(each.usage.reusable for each in resting) < short:
-            return False
-        for each in resting:
-            if each.phase is Phase.IDLE:
-                slots.shrink(each)
-        return True
-
-    def _feed_inputs(self, slot: Slot, job: Job, need: process.NeedInputs) -> bool:
-        """False while the inputs are on their way."""
-        inputs = [job.run.inputs[position] for position in need.positions]
-        stored = [each for each in inputs if each.data is None]
-        short = self._stage(job, stored, early=False)
-        least = need.usage.resident + LEAST_GRANT
-        if short is None:
-            self._abort(slot, job, None)
-        elif short > 0 and slot.allowance > max(slot.standing, least):
-            self._slots.allow(slot, max(slot.standing, least))  # the rest was only lent
-        elif short > 0:
-            target = self._ledger.available + short
-            if self._reclaim(short, job, slot, stored):
-                return True
-            if (rest := slot.allowance - (target - self._ledger.available)) >= least:
-                self._slots.allow(slot, rest)
-            elif slot.base > slot.fresh_size + self._ledger.usable // 16:
-                self._start_again(slot, job, 0)  # without what earlier tasks left behind
-            else:
-                self._abort(slot, job, Cause.MEMORY)
-        elif self._arrived(job):
-            placed = self._slots.pin(slot, job, inputs, crowded=True)
-            regained = min(slot.standing, slot.allowance + self._ledger.available)
-            self._grant(slot, process.Granted(max(slot.allowance, regained), placed))
-        else:
-            return False
-        return True
-
-    def _grant(self, slot: Slot, granted: process.Granted) -> None:
-        slot.need = None
-        self._slots.allow(slot, granted.allowance)
-        self._slots.tell(slot, granted)
-
-    def _start_again(self, slot: Slot, job: Job, place: int) -> None:
-        job.staged_at = -1
-        self.queue.insert(place, job)
-        self._slots.respawn(slot)
-
-    def _abort(self, slot: Slot, job: Job, cause: Cause | None) -> None:
-        self._slots.respawn(slot)
-        self._end(job, cause)
-
-    def _reclaim(
-        self, short: int, job: Job, own: Slot | None, inputs: list[Input] | None = None
-    ) -> bool:
-        """Frees memory for the claimant, gentlest means first. False if there is no more.
-
-        Sets `blocked` unless the memory is already there.
-        """
-        ledger, store, slots = self._ledger, self._store, self._slots
-        target = ledger.available + short
-        enough = store.evict(short)
-        idle = [slot for slot in slots.all if slot.phase is Phase.IDLE]
-        others = [slot for slot in slots.all if slot is not own and slot.phase is not Phase.IDLE]
-        coming = any(slot.need is None for slot in others)
-        if not enough and not coming:
-            for slot in idle:
-                if not slot.shrunk:
-                    slots.shrink(slot)
-                    coming = True
-        if not enough and not coming:
-            if inputs is None:
-                inputs = [] if job.stepwise or job.from_disk else job.stored
-            enough = store.evict(target - ledger.available, {each.key for each in inputs})
-        if ledger.available >= target:
-            return True
-        self.blocked = True
-        if enough or coming or store.leaving or store.in_flight:
-            return True
-        for slot in idle:
-            if slots.is_bloated(slot):
-                slots.respawn(slot)
-                return True
-        if others:  # every running task waits for another's memory, so the youngest starts again
-            youngest = max(others, key=lambda slot: slot.started)
-            assert youngest.job is not None
-            youngest.job.scratch = 2 * (youngest.allowance - youngest.base)
-            self._start_again(youngest, youngest.job, len(self.queue))
-            return True
-        self.blocked = False
-        return False

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 from msgspec import Struct
 
+from slackwater.protocol.memory import ToGate
 from slackwater.protocol.slots import ToSlot
 
 
 class Tell(Struct, gc=False):
     slot: int
-    message: ToSlot
+    message: ToSlot | ToGate
 
 
 class Respawn(Struct, gc=False):

@@ -1,4 +1,4 @@
-"""A worker's tasks and task processes, and how much memory each is granted."""
+"""A worker's task processes."""
 
 from __future__ import annotations
 
@@ -6,11 +6,13 @@ from dataclasses import dataclass, field
 from enum import Enum
 from typing import Any
 
-from slackwater.config.limits import KIB, MIB
+from slackwater.config.limits import MIB
 from slackwater.config.settings import WorkerSettings
+from slackwater.core.worker.accounts import Account
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.files import Files
+from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.parents import Parents
 from slackwater.core.worker.setup import SetUp
@@ -25,49 +27,14 @@ from slackwater.core.worker.slot_effects import (
 )
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
-from slackwater.protocol.base import Failure, session_of
-from slackwater.protocol.tasks import File, ForgetFile, Input, Run
+from slackwater.protocol.base import session_of
+from slackwater.protocol.memory import ToGate
+from slackwater.protocol.tasks import File, ForgetFile, Input
 
 FRESH_PROCESS = 18 * MIB  # reserved while a task process starts
 FRESH_FORK = 4 * MIB  # the pages that a fork copies as it starts
-ALWAYS_SHARED = 4 * MIB  # larger inputs are mapped, not copied, until a task writes to one
-SHARED_IF_HOT = 256 * KIB
 REST_SECONDS = 10.0  # an idle process then gives its caches back
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
-
-
-@dataclass(slots=True, eq=False)
-class Job:
-    """One task, from its arrival here to its end."""
-
-    run: Run
-    stored: list[Input]  # the inputs that come from the store, not with the message
-    stepwise: bool  # its inputs don't fit together, so each step asks for its own
-    scratch: int  # the grant it is known to need, or 0
-    writes_inputs: bool
-    awaited: list[Input] = field(default_factory=list)  # inputs on their way into memory
-    staged_at: int = -1  # Store.losses when every input was last in memory or on its way
-    crashes: int = 0
-    starved: bool = False  # it crashed as native code does when an allocation fails
-    overtaken: int = 0
-    reserved: int = 0  # of the ledger's heap, for a bulky Run
-    had_everything: bool = False  # it was once granted all that this worker has
-    from_disk: bool = False  # its inputs don't fit both stored and unpickled
-    verdict: Failure | None = None  # stands unless its last try, on mapped inputs, succeeds
-    abandoned: bool = False
-
-    def shares(self, wanted: Input, crowded: bool) -> bool:
-        if self.writes_inputs or self.from_disk:
-            return False
-        return wanted.size >= (SHARED_IF_HOT if wanted.hot or crowded else ALWAYS_SHARED)
-
-    def grant(self, inputs: list[Input], usable: int, slots: int) -> tuple[int, bool]:
-        """The scratch memory to start with, and whether even modest inputs must be mapped."""
-        crowded = sum(each.size for each in inputs if not each.hot) > usable // (8 * slots)
-        copied = [each.size for each in inputs if not self.shares(each, crowded)]
-        working = min(2 * max([self.run.size_hint, *copied]), usable // (4 * slots))
-        least = sum(copied) + self.run.bulk
-        return max(least + working + usable // (24 * slots), self.scratch), crowded
 
 
 class Phase(Enum):
@@ -79,23 +46,17 @@ class Phase(Enum):
 
 
 @dataclass(slots=True, eq=False)
-class Slot:
+class Slot(Account):
     index: int
     phase: Phase = Phase.STARTING
-    allowance: int = 0
-    usage: process.Usage = field(default_factory=lambda: process.Usage(0, 0))
     fresh_size: int = FRESH_PROCESS
     shrunk: bool = True
     outdated: bool = False  # it must be replaced when its task ends
     job: Job | None = None
     started: float = 0.0
-    base: int = 0  # what the process held before this task
-    standing: int = 0  # the allowance that its latest task really needed
     pinned: list[Copy] = field(default_factory=list)
-    mapped: bool = False  # this task has write-protected inputs
     output: Copy | None = None  # space set aside for the result
-    need: process.NeedMemory | process.NeedInputs | process.NeedOutput | None = None
-    unguarded: bool = False  # this task can take memory that no kernel limit sees
+    need: process.NeedInputs | process.NeedOutput | None = None
     retired: Retired | None = None
     context: process.Context | None = None  # the latest that its process was given
     interrupted: Job | None = None
@@ -119,7 +80,7 @@ class Slots:
     """A worker's task processes: what each is doing, and what is pinned and reserved for it."""
 
     def __init__(self, count: int, ledger: Ledger, store: Store, effects: list[Any]) -> None:
-        self.all = [Slot(index) for index in range(count)]
+        self.all = [Slot(index, memory=ledger.for_process()) for index in range(count)]
         self.files = Files(effects.append)
         self._parents = Parents(self, count)
         self.parents = self._parents.living  # they run no tasks, and fork those that do
@@ -136,6 +97,16 @@ class Slots:
 
     def at(self, index: int) -> Slot:
         return self.all[index] if index < len(self.all) else self._parents.by_index[index]
+
+    @property
+    def share(self) -> int:
+        """One slot's share of usable memory."""
+        return self._ledger.usable // len(self.all)
+
+    @property
+    def small_grant(self) -> int:
+        """What any task may take without anybody planning for it."""
+        return self.share // 24
 
     def idle_for(self, job: Job) -> Slot | None:
         """A process that can start this task now. Without one, later tasks may still go."""
@@ -200,11 +171,11 @@ class Slots:
         return slot.index < len(self.all) and slot.allowance - slot.fresh_size > most
 
     def allow(self, slot: Slot, allowance: int) -> None:
-        self._ledger.allowances += allowance - slot.allowance
-        slot.allowance = allowance
-        self._ledger.settle()
+        """For a process that is starting or gone, which can't be asked to wait."""
+        slot.memory.record(allowance)
+        slot.held = allowance
 
-    def tell(self, slot: Slot, message: process.ToSlot) -> None:
+    def tell(self, slot: Slot, message: process.ToSlot | ToGate) -> None:
         if isinstance(message, process.Execute) and slot.job is not None:
             code = self.files.code(slot.job.run.files, session_of(message.key))
             if (context := self._setup.context(slot, code)) != slot.context:
@@ -224,7 +195,8 @@ class Slots:
 
     def create(self, index: int, origin: Slot | None) -> Slot:
         """Only for Parents, as are `end` and `release`."""
-        parent = Slot(index, fresh_size=FRESH_FORK if origin else FRESH_PROCESS)
+        fresh_size = FRESH_FORK if origin else FRESH_PROCESS
+        parent = Slot(index, fresh_size=fresh_size, memory=self._ledger.for_process())
         self._start(parent, origin)
         return parent
 
@@ -247,7 +219,8 @@ class Slots:
         slot.retired.pinned += slot.pinned
         slot.retired.outputs += filter(None, [slot.output])
         slot.pinned, slot.output, slot.job, slot.need, slot.context = [], None, None, None, None
-        slot.phase, slot.outdated, slot.unguarded, slot.standing = Phase.STARTING, False, False, 0
+        slot.phase, slot.outdated = Phase.STARTING, False
+        slot.forget_process()
 
     def _release_retired(self, slot: Slot) -> None:
         assert slot.retired is not None
@@ -279,23 +252,21 @@ class Slots:
         slot.phase = Phase.SHRINKING
         self.tell(slot, process.Shrink())
 
-    def rested(self, slot: Slot, usage: process.Usage) -> None:
+    def rested(self, slot: Slot) -> None:
         """A process has started or shrunk."""
         if slot.retired is not None:
-            slot.fresh_size = usage.resident
+            slot.fresh_size = slot.held
             self._release_retired(slot)
             if slot.origins:
                 slot.origins = [slot.origin] if slot.origin else []
                 self._parents.release_unshared()
-        self.vacate(slot, usage)
-        slot.shrunk, slot.standing = True, 0
+        self.vacate(slot)
+        slot.shrunk = True
 
-    def vacate(self, slot: Slot, usage: process.Usage) -> None:
+    def vacate(self, slot: Slot) -> None:
         self.unpin(slot)
         self.drop_output(slot)
-        slot.phase, slot.job, slot.usage = Phase.IDLE, None, usage
-        slot.shrunk = slot.unguarded = False
-        self.allow(slot, usage.resident)
+        slot.phase, slot.job, slot.shrunk = Phase.IDLE, None, False
         if slot.outdated:
             self.respawn(slot)
         elif slot.index >= len(self.all):
@@ -317,7 +288,6 @@ class Slots:
             copy.pins += 1
             slot.pinned.append(copy)
             shared = job.shares(each, crowded)
-            slot.mapped |= shared
             placed.append(
                 process.Placed(
                     each.key, each.checksum, each.size, copy.offset, copy.data, shared, each.hot

@@ -4,37 +4,44 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable
-from signal import SIGABRT, SIGBUS, SIGSEGV
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.admission import LEAST_GRANT, Admission
+from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.effects import Copy
-from slackwater.core.worker.extents import whole_pages
-from slackwater.core.worker.slots import Job, Phase, Slot, Slots
+from slackwater.core.worker.extents import footprint
+from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.slots import Slot, Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
-from slackwater.protocol import workers as link
+from slackwater.protocol import tasks as link
 from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_of
+from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
+from slackwater.protocol.workers import FromWorker, Health
 
-MOST_CRASHES = 3
+MOST_CRASHES = 3  # as in Dask
 RECENT_RESULTS = 1_024
 MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
-REST_SECONDS = 10.0  # an idle process then gives its caches back
-ABANDONED_SECONDS = 0.5  # a shorter task may finish, which is cheaper than a new process
+UNWIND_SECONDS = 5.0  # for a cancelled task's `finally` blocks
+RECOUNT_SECONDS = 1.0  # between looks at what a long task holds
 
 
 class Tasks:
+    """Reports each task that it accepts exactly once, as Done, Erred or Returned.
+
+    The exception is a task that the scheduler has stopped, which is reported only if it succeeds.
+    """
+
     def __init__(
         self,
         store: Store,
         slots: Slots,
-        health: link.Health,
-        outbox: list[link.FromWorker],
+        health: Health,
+        outbox: list[FromWorker],
         out_of_room: Callable[[str], None],
     ) -> None:
         """`out_of_room` pauses the worker, for the reason given."""
         self.jobs: dict[int, Job] = {}
-        self.admission = Admission(store.ledger, store, slots, self._end)
+        self.admission = Admission(store, slots, self)
         self.recent: deque[link.Made] = deque(maxlen=RECENT_RESULTS)
         self._ledger = store.ledger
         self._store = store
@@ -49,76 +56,82 @@ class Tasks:
         else:
             self.recall(message)
 
-    def slot_said(self, index: int, message: process.FromSlot) -> None:
+    def slot_said(self, index: int, message: process.FromSlot | FromGate) -> None:
         slot = self._slots.at(index)
         match message:
+            case Holding():
+                slot.note(message, self._store.now)
             case process.Result():
                 self.finish(slot, message)
             case process.Idle():
-                self._slots.rested(slot, message.usage)
+                self._slots.rested(slot)
             case process.Raised():
                 self.raised(slot, message)
             case Output():
                 self._outbox.append(message)
+            case NeedMemory():
+                slot.hunger = message
             case process.NeedOutput():
                 slot.need = message
                 self._slots.drop_output(slot)
-                if not slot.unguarded:  # or the watchdog would find it too close to its limit
-                    held = message.usage.resident + LEAST_GRANT
-                    self._slots.allow(slot, min(slot.allowance, held))
             case process.NeedInputs():
                 slot.need = message
                 self._slots.unpin(slot)
-            case process.NeedMemory():
-                slot.need = message
+            case process.InputsCopied():
+                self._slots.unpin(slot)
 
     def tick(self, paused: bool) -> None:
-        """Stops cancelled tasks, and takes memory back from idle processes."""
-        self.end_abandoned()
-        slots, now = self._slots, self._store.now
-        for slot in slots.all:
-            resting = not self.admission.blocked and now - slot.started > REST_SECONDS
-            if slot.phase is Phase.IDLE and not slot.shrunk and (resting or paused):
-                slots.shrink(slot)
-            elif slot.phase is Phase.IDLE and paused and slots.is_bloated(slot):
-                slots.respawn(slot)  # no task will come to reclaim it, and a leak can't be spilled
+        """Ends cancelled tasks that are slow to unwind, and keeps up with what long ones hold."""
+        now, long_running = self._store.now, []
+        for slot in self._slots.everyone:
+            if (job := slot.job) is None:
+                continue
+            if job.abandoned and now > job.stopped_at + UNWIND_SECONDS:
+                self._slots.respawn(slot)
+                self._forget(job)
+            elif now > slot.started + RECOUNT_SECONDS and slot.waiting_since is None:
+                long_running.append(slot)
+        self.admission.reclaimer.recount(long_running, RECOUNT_SECONDS)
 
     def accept(self, run: link.Run) -> None:
-        known, reserved = self.jobs.get(run.key), 0
+        known, description = self.jobs.get(run.key), None
         if run.bulk and not run.outline:
-            if known is None or not (known.run.outline and known.reserved):
+            if known is None or not (known.run.outline and known.description):
                 return  # it was given back meanwhile
             self.admission.queue.remove(self.jobs.pop(run.key))
-            reserved, known = known.reserved, None
+            description, known = known.description, None
         if known is not None:
             known.abandoned = False
             return
-        if self._health.paused and not reserved:
+        if self._health.paused and not (description or run.sets_up):
             self._outbox.append(link.Returned([run.key]))
             return
         stored = [each for each in run.inputs if each.data is None]
-        size, usable = sum(whole_pages(each.size) for each in stored), self._ledger.usable
+        size, usable = sum(footprint(each.size) for each in stored), self._ledger.usable
         stepwise = run.steps > 1 and size > usable // 2
-        copies = run.writes_inputs and size <= usable // 3  # past that, only once it has written
-        job = self.jobs[run.key] = Job(run, stored, stepwise, run.scratch, copies)
-        job.reserved = reserved
+        copies = run.writes_inputs and size <= usable // 3
+        job = self.jobs[run.key] = Job(run, stored, stepwise, run.scratch, copies, description)
         if not all([self._store.use(each) for each in stored]):
-            self._end(job, None)
+            self.end(job, None)
         elif size > usable and not stepwise:
             self._fail(job, self._too_large(f"has {size / MIB:.0f} MiB of inputs"))
         elif run.bulk > usable * 2 // 3:
             self._fail(job, self._too_large("has too many inputs"))
-        elif reserved:
+        elif description:
             self.admission.queue.insert(0, job)
         else:
             self._enqueue(job)
 
     def recall(self, recall: link.Recall) -> None:
         for job in filter(None, map(self.jobs.get, recall.keys)):
-            job.abandoned |= recall.stop
+            if recall.stop and not job.abandoned:
+                job.abandoned, job.stopped_at = True, self._store.now
             if job in self.admission.queue:
                 self.admission.queue.remove(job)
-                self._end(job, None)
+                self.end(job, None)
+        for slot in self._slots.everyone if recall.stop else ():
+            if slot.job is not None and slot.job.abandoned and slot.interrupted is not slot.job:
+                self._slots.interrupt(slot)
 
     def input_gone(self, key: int) -> None:
         if key not in self._store.uses or key in self._store.copies:
@@ -126,12 +139,11 @@ class Tasks:
         for job in [job for job in self.jobs.values() if any(e.key == key for e in job.stored)]:
             if job in self.admission.queue:
                 self.admission.queue.remove(job)
-                self._end(job, None)
+                self.end(job, None)
         for slot in self._slots.all:
             waiting = slot.job if isinstance(slot.need, process.NeedInputs) else None
             if waiting and any(each.key == key for each in waiting.awaited):
-                self._slots.respawn(slot)
-                self._end(waiting, None)
+                self.give_back(slot)
 
     def finish(self, slot: Slot, result: process.Result) -> None:
         job = slot.job
@@ -143,9 +155,10 @@ class Tasks:
             copy = Copy(run.key, result.size, 0, data=result.data)
         copy.checksum, copy.ready, copy.next_use = result.checksum, copy.disk < 0, run.next_use
         copy.basis = basis_of([each.checksum for each in run.inputs])
-        told_need = job.starved or not job.crashes
-        job.writes_inputs |= result.tainted  # tasks that keep their inputs need copies too
-        self._leave(slot, result.usage, result.tainted)
+        job.copies_inputs |= result.tainted
+        # What the process keeps, such as a cached model, is not the task's.
+        scratch = slot.peak - slot.held
+        self._leave(slot, result.tainted)
         self._forget(job)
         self._store.add(copy)
         if run.overflow:
@@ -160,87 +173,90 @@ class Tasks:
                 copy.basis,
                 result.seconds,
                 result.data,
-                job.scratch if job.scratch != run.scratch and told_need else 0,
-                job.writes_inputs,
+                scratch if scratch > max(run.scratch, self._slots.small_grant) else 0,
+                job.copies_inputs,
+                restarts=job.restarts,
+                meaning=result.meaning,
             )
         )
 
     def raised(self, slot: Slot, raised: process.Raised) -> None:
-        job = slot.job
+        job, failure = slot.job, raised.failure
         assert job is not None
-        failure = raised.failure
-        short_of_memory = failure.cause is Cause.MEMORY
-        leaked = short_of_memory and slot.base > slot.fresh_size + self._ledger.usable // 8
-        hampered = short_of_memory and slot.output is not None
-        self._leave(slot, raised.usage, raised.tainted or short_of_memory)
-        if short_of_memory and job.had_everything and self._lacks_room():
-            self._end(job, Cause.NO_ROOM)
-        elif hampered and job.had_everything:
-            self._retry(job)  # with no space set aside for its result
-        elif leaked and job.had_everything and not job.crashes:
-            job.crashes += 1  # what earlier tasks left behind may be all that was in its way
-            self._retry(job)
-        elif short_of_memory and job.had_everything and self._may_read_from_disk(job):
-            job.from_disk, job.had_everything = True, False
-            self._retry(job)
-        elif short_of_memory:
+        self._leave(slot, raised.tainted)
+        if failure.cause is Cause.CANCELLED:
+            self._retry(job)  # it may have been wanted again meanwhile
+        elif failure.cause is Cause.MEMORY:
             too_large = self._too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
-            self._fail_or_map_again(job, too_large)
+            self._fail(job, too_large)
         else:
             self._fail(job, failure)
 
-    def died(self, slot: Slot, code: int, overran: bool) -> None:
-        job, scratch = slot.job, slot.allowance - slot.base
+    def died(self, slot: Slot, code: int, was_refused: bool) -> None:
+        """`was_refused` says that it had asked for one block larger than the cap."""
+        job = slot.job
         to_disk = slot.output is not None and slot.output.disk >= 0
         self._slots.respawn(slot)
         if job is None:
             return
-        if job.abandoned:
-            self._forget(job)
-        elif code == process.DISK_FAILED_EXIT and to_disk:
+        if code == process.DISK_FAILED_EXIT and to_disk:
             self._store.disk_failed("a result could not be written")
-            self._end(job, Cause.NO_ROOM)
-        elif job.verdict is not None:
-            self._fail(job, job.verdict)
-        elif -code in (SIGSEGV, SIGBUS) and slot.mapped:
-            job.writes_inputs = True
-            self._retry(job)
+            self.end(job, Cause.NO_ROOM)
+        elif was_refused:
+            self._fail(job, self._too_large("asked for one huge block of memory"))
         elif job.crashes + 1 < MOST_CRASHES:
-            # Native code often answers a failed allocation by exiting, so each try gets more.
             job.crashes += 1
-            job.starved |= overran or -code in (SIGSEGV, SIGABRT)
-            last_try = job.crashes + 1 == MOST_CRASHES
-            # Never twice running: an input may be damaged, which an ordinary load reports.
-            cramped = job.starved and (last_try or job.scratch > self._ledger.usable // 2)
-            job.from_disk = cramped and self._may_read_from_disk(job)
-            job.scratch = self._ledger.usable if last_try else 2 * scratch + 32 * MIB
+            job.from_disk = False  # an input may be damaged, which an ordinary load reports
             self._retry(job)
-        elif overran or self._lacks_room():
-            self._end(job, Cause.MEMORY)
         else:
             how = f"signal {-code}" if code < 0 else f"exit code {code}"
             text = f"ended its process {MOST_CRASHES} times, last with {how}"
-            self._fail_or_map_again(job, Failure(Cause.CRASHED, text))
+            self._fail(job, Failure(Cause.CRASHED, text))
 
-    def end_abandoned(self) -> None:
-        now = self._store.now
-        for slot in self._slots.all:
-            job = slot.job
-            if job is not None and job.abandoned and now - slot.started > ABANDONED_SECONDS:
-                self._slots.respawn(slot)
-                self._forget(job)
+    def oust(self, slot: Slot) -> None:
+        job = slot.job
+        assert job is not None
+        wanted = slot.hunger.wanted if slot.hunger else slot.held
+        job.ousted += 1
+        job.scratch = max(job.scratch, 2 * (wanted - slot.base))  # it had not finished growing
+        self._start_again(slot, job, "it did not fit beside the tasks that were running with it")
+
+    def cannot_fit(self, slot: Slot, size: int) -> None:
+        job, usable = slot.job, self._ledger.usable
+        assert job is not None
+        left_behind, pinned = slot.base - slot.fresh_size, sum(each.size for each in slot.pinned)
+        may_fit = not self._lacks_room()
+        if may_fit and left_behind > usable // 8 and size - left_behind + pinned < usable:
+            self._start_again(slot, job, "earlier tasks had left too much in its process")
+        elif may_fit and pinned > usable // 16 and size < usable and not job.stepwise:
+            job.from_disk = True
+            self._start_again(slot, job, "it did not fit beside the stored copies of its inputs")
+        else:
+            self._slots.respawn(slot)
+            needs = f"needs {-(-(size + pinned) // MIB):,} MiB or more" if size else ""
+            self.end(job, Cause.MEMORY, needs)
+
+    def give_back(self, slot: Slot) -> None:
+        job = slot.job
+        assert job is not None
+        self._slots.respawn(slot)
+        self.end(job, None)
+
+    def describe(self, key: int) -> None:
+        self._store.reserve_heap(key, 0)
 
     def hand_back(self, keep: int = 0) -> None:
+        """Set-up stays, as it is for this worker alone."""
         queue = self.admission.queue
-        while len(queue) > keep:
-            self._end(queue.pop(), None)
+        while len(queue) > keep and not (queue[-1].run.sets_up and self._store.connected):
+            self.end(queue.pop(), None)
 
     def _enqueue(self, job: Job) -> None:
         """Sessions take turns as their tasks arrive; within one, the lower order goes first."""
         queue, run = self.admission.queue, job.run
-        place = len(queue)
-        while place:
+        place = sum(each.run.sets_up for each in queue) if run.sets_up else len(queue)
+        while place and not queue[place - 1].run.sets_up:
             ahead = queue[place - 1]
             other = ahead.run
             if run.urgent > other.urgent:
@@ -254,44 +270,38 @@ class Tasks:
             place -= 1
         queue.insert(place, job)
 
+    def _start_again(self, slot: Slot, job: Job, reason: str) -> None:
+        if slot.hunger is None or slot.hunger.stage is not Stage.LOADING:
+            job.restarts += 1
+            text = f"RuntimeWarning: a task was stopped and will start again, because {reason}"
+            self._outbox.append(Output(job.run.key, "warning", text))
+        self._slots.respawn(slot)
+        self._retry(job)
+
     def _retry(self, job: Job) -> None:
         job.staged_at = -1
-        if not self._store.connected:
-            self._end(job, None)
+        if job.abandoned or not self._store.connected:
+            self.end(job, None)
         else:
             self.admission.queue.insert(0, job)
 
-    def _fail_or_map_again(self, job: Job, failure: Failure) -> None:
-        """What looked like a write may have been a failed allocation, which copies make worse."""
-        copied = job.writes_inputs and not job.from_disk and self._has_large_inputs(job)
-        if copied and job.verdict is None:
-            job.verdict, job.writes_inputs, job.scratch = failure, False, self._ledger.usable
-            self._retry(job)
-        else:
-            self._fail(job, failure)
-
-    def _may_read_from_disk(self, job: Job) -> bool:
-        return not (job.from_disk or job.stepwise) and self._has_large_inputs(job)
-
-    def _has_large_inputs(self, job: Job) -> bool:
-        return sum(each.size for each in job.stored) > self._ledger.usable // 16
-
-    def _leave(self, slot: Slot, usage: process.Usage, replace: bool) -> None:
+    def _leave(self, slot: Slot, replace: bool) -> None:
         if replace:
             self._slots.respawn(slot)
         else:
-            self._slots.vacate(slot, usage)
+            self._slots.vacate(slot)
 
     def _lacks_room(self) -> bool:
         """Whether results that can't be spilled, and not a task's own size, are in its way."""
-        results = self._ledger.heap - sum(job.reserved for job in self.jobs.values())
+        descriptions = sum(job.description.size for job in self.jobs.values() if job.description)
+        results = self._ledger.heap - descriptions
         return bool(self._store.disk_error) or results > self._ledger.usable // 2
 
     def _too_large(self, what: str) -> Failure:
         cap = self._ledger.cap / MIB
         return Failure(Cause.MEMORY, f"{what}, and does not fit a worker's cap of {cap:g} MiB")
 
-    def _end(self, job: Job, cause: Cause | None) -> None:
+    def end(self, job: Job, cause: Cause | None, needs: str = "") -> None:
         if cause is None:
             self._forget(job)
             if not job.abandoned:
@@ -301,7 +311,7 @@ class Tasks:
             self._out_of_room(reason)
             self._fail(job, Failure(Cause.NO_ROOM, reason))
         else:
-            self._fail(job, self._too_large("needs more memory than there is"))
+            self._fail(job, self._too_large(needs or "needs more memory than there is"))
 
     def _fail(self, job: Job, failure: Failure) -> None:
         self._forget(job)
@@ -310,6 +320,7 @@ class Tasks:
 
     def _forget(self, job: Job) -> None:
         del self.jobs[job.run.key]
-        self._ledger.heap -= job.reserved
+        if job.description is not None:
+            job.description.release()
         for each in job.stored:
             self._store.unuse(each.key)

@@ -1,0 +1,39 @@
+"""What a worker knows of one task process's memory."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+
+from slackwater.core.worker.ledger import Reservation
+from slackwater.protocol.memory import Holding, NeedMemory
+
+
+@dataclass(slots=True, eq=False, kw_only=True)
+class Account:
+    """Every size covers the process and all its children."""
+
+    memory: Reservation
+    held: int = 0  # when it last said so, or asked
+    base: int = 0  # what it held before its latest task
+    peak: int = 0  # the most that it has held since
+    expected: int = 0  # what it is likely to hold at the peak of its running task
+    hunger: NeedMemory | None = None  # it is waiting for this
+    waiting_since: float | None = None  # for memory, inputs or room for a result
+    tight: bool = False  # it has been told that there is no more
+    recounting: bool = False  # a Recount is on its way
+    counted_at: float | None = None  # None once it has been granted more
+
+    @property
+    def allowance(self) -> int:
+        return self.memory.size
+
+    def note(self, holding: Holding, now: float) -> None:
+        self.memory.record(holding.size)
+        self.held, self.peak = holding.size, max(self.peak, holding.peak)
+        self.recounting, self.counted_at = False, now
+        self.hunger = None  # whoever still waits will ask again
+
+    def forget_process(self) -> None:
+        self.hunger = self.waiting_since = None
+        self.tight = self.recounting = False
+        self.held, self.expected = self.allowance, 0

@@ -1,0 +1,230 @@
+"""Answers processes that wait for memory, for their next inputs, or for room for a result."""
+
+from __future__ import annotations
+
+from typing import Protocol
+
+from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, Room, next_inputs
+from slackwater.core.worker.slots import Phase, Slot, Slots
+from slackwater.core.worker.staging import have_arrived, stage
+from slackwater.core.worker.store import Store
+from slackwater.protocol import slots as process
+from slackwater.protocol.memory import Allow, NeedMemory, Stage
+
+DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read it back
+
+
+class Endings(Protocol):
+    """The ways in which a running task can be stopped. Each replaces its process."""
+
+    def oust(self, slot: Slot) -> None:
+        """It must give way to other tasks, and start again later."""
+
+    def cannot_fit(self, slot: Slot, size: int) -> None:
+        """It needs this much in all, and there would be less even with no other task running."""
+
+    def give_back(self, slot: Slot) -> None:
+        """One of its inputs is out of date."""
+
+
+class Grants:
+    """Results go first, since storing one ends a task. Then the oldest task goes first.
+
+    Memory is freed only for the first in line. The others get what is available while the first
+    waits for a task to end, as that may let one of them end. If every running task waits, the
+    youngest is ousted. So the oldest always gets what it asks for or all there is.
+    """
+
+    def __init__(self, store: Store, slots: Slots, reclaimer: Reclaimer, endings: Endings) -> None:
+        self.waiting_since = 0.0  # of the first in line, if `advance` left it waiting
+        self._ledger = store.ledger
+        self._store = store
+        self._slots = slots
+        self._reclaimer = reclaimer
+        self._endings = endings
+
+    def advance(self) -> Room:
+        """Returns what the first process that is left waiting waits for: NOW if there is none."""
+        while line := self._line():
+            first = line[0]
+            self.waiting_since = first.waiting_since or 0.0
+            room = self._serve(first, line)
+            if room is Room.NOW:
+                continue
+            served = [slot for slot in line[1:] if self._serve_from_available(slot, room)]
+            if room is Room.NEVER and not served:
+                self._break_deadlock(first, line)
+            elif room is not Room.NEVER:
+                return room
+        return Room.NOW
+
+    def _line(self) -> list[Slot]:
+        """Those that wait for memory. A task whose inputs are on their way is not among them."""
+        line, store = [], self._store
+        for slot in self._slots.everyone:
+            job = slot.job
+            staged = job is not None and job.staged_at == store.losses
+            if job and staged and have_arrived(store, job):
+                self._serve_inputs(slot, job)  # before anyone can push them out again
+            if slot.hunger is None and (slot.need is None or staged):
+                slot.waiting_since = None
+            else:
+                slot.waiting_since = slot.waiting_since or store.now
+                line.append(slot)
+        return sorted(line, key=_rank)
+
+    def _serve(self, slot: Slot, line: list[Slot]) -> Room:
+        """NOW means that something has changed, so that the line must be looked at again."""
+        if slot.hunger is not None:
+            return self._serve_memory(slot, slot.hunger, line)
+        assert slot.job is not None
+        if isinstance(slot.need, process.NeedOutput):
+            return self._serve_output(slot, slot.job, slot.need.size)
+        if short := self._serve_inputs(slot, slot.job):
+            return self._reclaimer.free(short, slot, next_inputs(slot), self.waiting_since)
+        return Room.NOW
+
+    def _serve_from_available(self, slot: Slot, first_waits: Room) -> bool:
+        if slot.hunger is not None:
+            growth = slot.hunger.wanted - slot.allowance
+            # Memory that is being freed for the first in line is not for others to use up.
+            modest = first_waits is not Room.SOON or growth <= self._slots.small_grant
+            return modest and self._grant(slot, slot.hunger.wanted)
+        if slot.job is None or first_waits is Room.SOON:
+            return False
+        if isinstance(slot.need, process.NeedOutput):
+            return self._serve_output(slot, slot.job, slot.need.size) is Room.NOW
+        return not self._serve_inputs(slot, slot.job)
+
+    def _serve_memory(self, slot: Slot, need: NeedMemory, line: list[Slot]) -> Room:
+        ledger = self._ledger
+        if self._grant(slot, need.wanted, self._extra(slot, need) if len(line) == 1 else 0):
+            return Room.NOW
+        if slot.tight and need.stage is not Stage.STORING and slot.output is not None:
+            self._slots.drop_output(slot)  # a process that is tight asks for that space afresh
+            return Room.NOW
+        if need.wanted > self._most_for(slot):  # so nothing is spilled or waited for in vain
+            self._refuse(slot, need.wanted)
+            return Room.NOW
+        short = need.wanted - slot.allowance - ledger.available
+        room = self._reclaimer.free(short, slot, (), self.waiting_since)
+        if room is Room.AFTER_TASKS and self._store.now - self.waiting_since > PATIENCE_SECONDS:
+            if not slot.tight and need.least <= slot.allowance + ledger.available:
+                self._tighten(slot)
+                return Room.NOW
+            if slot.job is None and slot.phase is Phase.IDLE:  # a thread that outlived its task
+                self._slots.respawn(slot)
+                return Room.NOW
+        return room
+
+    def _extra(self, slot: Slot, need: NeedMemory) -> int:
+        """More than was asked for, so that a growing task asks seldom. It can be taken back."""
+        ledger, shares = self._ledger, 2 * len(self._slots.all)
+        growth = need.wanted - slot.allowance
+        likely = max(slot.expected - need.wanted, (need.wanted - slot.base) // 4)
+        cheap = (ledger.untouched - growth) // shares  # it takes no warm page from the arena
+        return max(cheap, min(likely, (ledger.available - growth) // 2), 0)
+
+    def _most_for(self, slot: Slot) -> int:
+        """What a process could have with every result spilled and every other process fresh."""
+        others = sum(each.fresh_size for each in self._slots.all if each is not slot)
+        pinned = sum({copy.key: copy.size for copy in slot.pinned}.values())
+        return self._ledger.usable - self._ledger.heap - pinned - others
+
+    def _grant(self, slot: Slot, total: int, extra: int = 0) -> bool:
+        if total > slot.allowance:
+            if not slot.memory.grow(total + extra - slot.allowance):
+                return False
+            slot.counted_at = None
+            self._slots.tell(slot, Allow(slot.allowance, slot.tight))
+        slot.hunger, slot.held = None, total
+        if slot.need is None:
+            slot.waiting_since = None
+        return True
+
+    def _tighten(self, slot: Slot) -> None:
+        """The process gives back its free heap, and asks again for only what it must have."""
+        slot.tight, slot.hunger = True, None
+        self._slots.tell(slot, Allow(slot.allowance, tight=True))
+
+    def _refuse(self, slot: Slot, size: int) -> None:
+        if slot.hunger is not None and not slot.tight:
+            self._tighten(slot)
+        elif slot.job is None:
+            self._slots.respawn(slot)
+        else:
+            self._endings.cannot_fit(slot, size)
+
+    def _break_deadlock(self, first: Slot, line: list[Slot]) -> None:
+        """Every running task waits, and nothing more can be freed."""
+        if hopeful := [slot for slot in line if slot.hunger is not None and not slot.tight]:
+            for slot in hopeful:
+                self._tighten(slot)
+        elif len(line) == 1:
+            self._refuse(first, first.hunger.wanted if first.hunger else 0)
+        elif line[-1].job is None:
+            self._slots.respawn(line[-1])
+        else:
+            self._endings.oust(line[-1])
+
+    def _serve_output(self, slot: Slot, job: Job, size: int) -> Room:
+        ledger, store = self._ledger, self._store
+        short = whole_pages(size) - ledger.available
+        if short > 0 and size + slot.allowance < self._most_for(slot):
+            if size > ledger.usable // 8 and self._others_may_free(size, short):
+                return Room.SOON
+            if store.evict(short) and whole_pages(size) > ledger.available:
+                return Room.SOON
+        if (offset := ledger.reserve_pages(size)) is not None:
+            slot.output = Copy(job.run.key, size, 0, offset=offset)
+            self._answer(slot, process.Granted(offset=offset))
+        elif (offset := store.reserve_disk(size)) is not None:
+            slot.output = Copy(job.run.key, size, 0, disk=offset)
+            self._answer(slot, process.Granted(offset=offset, to_disk=True))
+        else:
+            self._endings.cannot_fit(slot, slot.allowance + size)
+        return Room.NOW
+
+    def _others_may_free(self, size: int, short: int) -> bool:
+        """Whether other processes may give back enough sooner than the disk could take a result."""
+        slots, since = self._slots, self._store.now - size / DISK_ROUND_TRIP_RATE
+        young = [s for s in slots.all if s.job and s.waiting_since is None and s.started > since]
+        resting = [each for each in slots.all if not (each.job or each.shrunk or each.retired)]
+        resting = [each for each in resting if each.hunger is None]
+        scratch = sum(each.allowance - each.base for each in young)
+        if scratch + sum(each.allowance - each.fresh_size for each in resting) < short:
+            return False
+        for each in resting:
+            if each.phase is Phase.IDLE:
+                slots.shrink(each)
+        return True
+
+    def _serve_inputs(self, slot: Slot, job: Job) -> int:
+        """Stages the next step's inputs, and hands them over if they are there.
+
+        Returns the bytes that are lacking.
+        """
+        assert isinstance(slot.need, process.NeedInputs)
+        inputs = [job.run.inputs[position] for position in slot.need.positions]
+        short = stage(self._store, job, [each for each in inputs if each.data is None])
+        if short is None:
+            self._endings.give_back(slot)
+        elif not short and have_arrived(self._store, job):
+            job.staged_at = -1
+            self._answer(slot, process.Granted(self._slots.pin(slot, job, inputs, crowded=True)))
+        return short or 0
+
+    def _answer(self, slot: Slot, granted: process.Granted) -> None:
+        slot.need = slot.waiting_since = None
+        self._slots.tell(slot, granted)
+
+
+def _rank(slot: Slot) -> tuple[bool, bool, int, float]:
+    """A task that has been ousted counts as older than any that has not."""
+    storing = isinstance(slot.need, process.NeedOutput) or (
+        slot.hunger is not None and slot.hunger.stage is Stage.STORING
+    )
+    return slot.job is None, not storing, -slot.job.ousted if slot.job else 0, slot.started

@@ -1,0 +1,51 @@
+"""One task on a worker, and what is known of the memory that it will need."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+
+from slackwater.config.limits import KIB, MIB
+from slackwater.core.worker.ledger import Reservation
+from slackwater.protocol.tasks import Input, Run
+
+ALWAYS_SHARED = 4 * MIB  # mapping a smaller input for one task costs more than copying it
+SHARED_IF_HOT = 256 * KIB
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    """One task, from its arrival here to its end."""
+
+    run: Run
+    stored: list[Input]  # the inputs that come from the store, not with the message
+    stepwise: bool  # its inputs don't fit together, so each step asks for its own
+    scratch: int  # the memory that it, or a similar task, is known to have needed
+    copies_inputs: bool  # it, or a similar task, kept an input after it had ended
+    description: Reservation | None = None  # the worker's heap that a bulky Run takes
+    awaited: list[Input] = field(default_factory=list)  # inputs on their way into memory
+    staged_at: int = -1  # Store.losses when every input was last in memory or on its way
+    lost_inputs: bool = False  # inputs that were brought in for it have been pushed out again
+    waiting_since: float | None = None  # for memory, with a slot free for it
+    overtaken: int = 0  # by urgent tasks
+    crashes: int = 0
+    ousted: int = 0  # times that it had to give way to other tasks
+    restarts: int = 0  # times that the user's code was begun again for want of memory
+    from_disk: bool = False  # its inputs don't fit both stored and unpickled
+    abandoned: bool = False  # the scheduler has stopped it
+    stopped_at: float = 0.0
+
+    def shares(self, wanted: Input, crowded: bool) -> bool:
+        """Whether an input is mapped from the arena, and not copied."""
+        if self.copies_inputs or self.from_disk:
+            return False
+        return wanted.size >= (SHARED_IF_HOT if wanted.hot or crowded else ALWAYS_SHARED)
+
+    def is_crowded(self, share: int) -> bool:
+        """Whether even modest inputs must be mapped, given one slot's share of memory."""
+        return not self.stepwise and sum(e.size for e in self.stored if not e.hot) > share // 8
+
+    def expected(self, crowded: bool) -> int:
+        """The memory that it is likely to need, on top of what its process holds."""
+        inputs = [] if self.stepwise else self.stored
+        copied = sum(each.size for each in inputs if not self.shares(each, crowded))
+        return max(copied + self.run.bulk + self.run.size_hint, self.scratch)

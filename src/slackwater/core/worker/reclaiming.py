@@ -1,0 +1,104 @@
+"""Frees memory for whoever is first in line, by the gentlest means that will do."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from enum import Enum
+
+from slackwater.core.worker.slots import Phase, Slot, Slots
+from slackwater.core.worker.store import Store
+from slackwater.protocol.memory import Recount
+from slackwater.protocol.slots import NeedInputs
+
+# Waiting this long for running tasks costs about as much as a new process's imports.
+PATIENCE_SECONDS = 0.5
+RECOUNT_SECONDS = 0.1  # between looks at what a running task has freed, while another waits
+
+
+class Room(Enum):
+    """When the memory that was asked for will be there."""
+
+    NOW = "now"
+    SOON = "soon"  # the disk, a peer or an idle process is freeing it
+    AFTER_TASKS = "after tasks"  # only a running task's end can free it
+    NEVER = "never"  # unless a task that is itself waiting is ended
+
+
+class Reclaimer:
+    """Never ends a task. The means, in order:
+
+    1. Take back what running tasks were granted and don't use.
+    2. Spill or drop results that no task here wants.
+    3. Have idle processes give up their free heap and caches.
+    4. Spill the inputs of queued tasks.
+    5. Replace idle processes that have grown, and drop live objects that no task is using.
+    """
+
+    def __init__(self, store: Store, slots: Slots) -> None:
+        self._ledger = store.ledger
+        self._store = store
+        self._slots = slots
+
+    def free(self, short: int, own: Slot, inputs: Iterable[int], since: float) -> Room:
+        """Frees `short` more bytes for the task that has waited for `own` from time `since`.
+
+        That task's `inputs` stay in memory.
+        """
+        ledger, store, slots = self._ledger, self._store, self._slots
+        target = ledger.available + short
+        others = [slot for slot in slots.everyone if slot is not own]
+        working = [slot for slot in others if slot.job and slot.waiting_since is None]
+        lenders = [s for s in working if s.allowance - max(s.held, s.expected) >= short]
+        if self.recount(lenders):
+            return Room.SOON
+        enough = store.evict(short)
+        if not enough:
+            coming = self.recount(working) | self._shrink_idle()
+            if coming or any(map(_is_about_to_rest, others)):
+                return Room.SOON
+            patient = bool(working) and store.now - since < PATIENCE_SECONDS
+            if own.job is not None or not patient:
+                kept = set(inputs).union(*map(next_inputs, working))
+                enough = store.evict(target - ledger.available, kept)
+        if ledger.available >= target:
+            return Room.NOW
+        if enough or store.leaving:
+            return Room.SOON
+        if not (patient or store.in_flight) and self._end_idle_process():
+            return Room.NOW if ledger.available >= target else Room.SOON
+        if working:
+            return Room.AFTER_TASKS
+        return Room.SOON if store.in_flight else Room.NEVER
+
+    def recount(self, slots: list[Slot], older_than: float = RECOUNT_SECONDS) -> bool:
+        """Asks running tasks what they hold. False if all have answered lately."""
+        for slot in slots:
+            due = slot.counted_at is None or self._store.now - slot.counted_at > older_than
+            if due and not slot.recounting:
+                slot.recounting = True
+                self._slots.tell(slot, Recount())
+        return any(slot.recounting for slot in slots)
+
+    def _shrink_idle(self) -> bool:
+        idle = [slot for slot in self._slots.all if slot.phase is Phase.IDLE and not slot.shrunk]
+        for slot in idle:
+            self._slots.shrink(slot)
+        return bool(idle)
+
+    def _end_idle_process(self) -> bool:
+        slots = self._slots
+        grown = [slot for slot in slots.all if slot.phase is Phase.IDLE and slots.is_bloated(slot)]
+        if grown:
+            slots.respawn(max(grown, key=lambda slot: slot.allowance))
+        return bool(grown) or slots.drop_unused_parent()
+
+
+def next_inputs(slot: Slot) -> list[int]:
+    """The keys of the inputs that a running task has asked for, for its next step."""
+    if slot.job is None or not isinstance(slot.need, NeedInputs):
+        return []
+    return [slot.job.run.inputs[position].key for position in slot.need.positions]
+
+
+def _is_about_to_rest(slot: Slot) -> bool:
+    return slot.phase not in (Phase.IDLE, Phase.RUNNING) and slot.hunger is None

@@ -1,0 +1,43 @@
+"""Brings a task's inputs into memory."""
+
+from __future__ import annotations
+
+from slackwater.config.limits import PAGE
+from slackwater.core.worker.extents import footprint
+from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
+from slackwater.protocol.tasks import Input
+
+
+def stage(store: Store, job: Job, inputs: list[Input], keep_free: int = 0) -> int | None:
+    """Starts reading or fetching the absent inputs, all of them or none.
+
+    Returns the bytes that are lacking for that (0 once they are on their way), or None if the
+    store has another generation of one of them.
+    """
+    absent, awaited, size = [], [], 0
+    for each in inputs:
+        copy = store.copies.get(each.key)
+        if copy is not None and copy.checksum != each.checksum:
+            return None
+        if copy is None or not copy.ready:
+            awaited.append(each)
+            if copy is None or copy.offset < 0:
+                absent.append(each)
+                size += footprint(each.size) + COPY_BOOKKEEPING
+    if absent:
+        job.lost_inputs |= job.staged_at >= 0
+        if (short := size + PAGE + keep_free - store.ledger.available) > 0:
+            return short
+        for each in absent:
+            store.bring(each.key, each.size, each.checksum, each.hot)
+    job.awaited, job.staged_at = awaited, store.losses
+    return 0
+
+
+def have_arrived(store: Store, job: Job) -> bool:
+    """Whether the inputs that were last staged are all in memory."""
+    awaited, copies = job.awaited, store.copies
+    while awaited and copies[awaited[-1].key].ready:
+        awaited.pop()
+    return not awaited

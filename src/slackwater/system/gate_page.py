@@ -1,0 +1,27 @@
+"""The page that a worker shares with one task process and its children: see native/gate.h."""
+
+from __future__ import annotations
+
+import ctypes
+
+GATE_VARIABLE = "SLACKWATER_GATE"  # the page's path, for children
+MOST_MEMBERS = 1000
+
+
+def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
+    return [(name, ctypes.c_int64) for name in names.split()]
+
+
+class Member(ctypes.Structure):
+    _fields_ = _cells("pid wanted least resident touched freed")
+
+
+class Page(ctypes.Structure):
+    _fields_ = (
+        *_cells("limit tight largest refused peak waited stage shared correction foreign"),
+        *_cells("shm_device memfd_device arena_inode count"),
+        ("answers", ctypes.c_int32),
+        ("spawns", ctypes.c_int32),
+        ("bell", ctypes.c_char * 64),
+        ("members", Member * MOST_MEMBERS),
+    )

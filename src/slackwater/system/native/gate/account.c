@@ -1,0 +1,286 @@
+/* Measures this process, and waits while its tree is over the limit.
+ *
+ * `settle` runs inside malloc and in a signal handler. So it allocates nothing, and makes raw
+ * system calls, which can't cancel a thread that holds the lock.
+ */
+#include "gate.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <malloc.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <time.h>
+
+#define MOST_CREDIT (is_root ? 8 * MIB : MIB) /* measuring costs as much as touching 10 KiB */
+#define LEAST_CREDIT (MIB / 4)
+#define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
+#define SURVEY_US 100000       /* reading smaps takes milliseconds */
+#define HALF_LIFE_US 8000      /* of `surge`: two ticks */
+
+struct page *page;
+cell credit, arriving, threads = 1;
+int is_root;
+PER_THREAD int inside;
+
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static struct member *me;
+static int64_t page_size, resident, untouched, issued, measured_at;
+static int64_t pending; /* allocated by malloc, and still untouched */
+static int64_t surge;   /* twice the latest growth that no allocation announced */
+/* Forks share pages, and each page is charged to the parent. Copying one changes no size, so
+ * copies are estimated from page faults, and surveyed when the estimate is in the way. */
+static int64_t inherited; /* what this process still shares with its parent */
+static int64_t lent;      /* what it had when it last forked, */
+static int64_t replaced;  /* and how much of that it has since left to its forks */
+static int64_t doubt, faults, surveyed_at, forked_at;
+static int huge_pages_off;
+
+static int64_t now_us(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000000 + now.tv_nsec / 1000;
+}
+
+/* The numbers that follow the last ')' of a short file, or all of them if it has none. */
+int read_numbers(const char *path, int64_t *numbers, int count) {
+    char text[256], *at;
+    int file = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
+    if (file < 0) return 0;
+    long size = syscall(SYS_read, file, text, sizeof text - 1);
+    syscall(SYS_close, file);
+    if (size <= 0) return 0;
+    text[size] = 0;
+    at = strrchr(text, ')') ? strrchr(text, ')') + 3 : text;
+    for (int i = 0; i < count; i++) numbers[i] = strtoll(at, &at, 10);
+    return 1;
+}
+
+/* Finds out how much anonymous memory this fork still shares with other processes. */
+static void survey(void) {
+    static char text[16384], line[64];
+    int64_t total = 0, shared = 0, length = 0, size;
+    int file = syscall(SYS_openat, AT_FDCWD, "/proc/self/smaps", O_RDONLY | O_CLOEXEC);
+    if (file < 0) return;
+    while ((size = syscall(SYS_read, file, text, sizeof text)) > 0)
+        for (char *at = text; at < text + size; at++) {
+            if (length < 63) line[length++] = *at;
+            if (*at != '\n') continue;
+            line[length] = 0, length = 0;
+            if (!strncmp(line, "Shared_Dirty:", 13)) shared = atoll(line + 13);
+            if (!strncmp(line, "Anonymous:", 10)) total += MIN(shared, atoll(line + 10));
+        }
+    syscall(SYS_close, file);
+    inherited = MIN(total << 10, inherited ? inherited + doubt : 0);
+    replaced = MIN(replaced, MAX(lent - (total << 10), 0));
+    doubt = 0;
+    surveyed_at = now_us();
+}
+
+static int has_forks(void) {
+    for (struct member *each = page->members; each < page->members + page->count; each++)
+        if (each != me && each->pid && each->resident > each->touched) return 1;
+    return 0;
+}
+
+/* Returns how much of what this process shared it seems to have copied since the last call. */
+static int64_t count_copies(int64_t growth) {
+    struct rusage usage;
+    getrusage(RUSAGE_SELF, &usage);
+    if (lent && now_us() > forked_at + SURVEY_US && !has_forks()) lent = replaced = 0;
+    int64_t copied = MAX((usage.ru_minflt - faults) * page_size - MAX(growth, 0), 0);
+    int64_t from_parent = MIN(copied, inherited);
+    int64_t from_forks = MIN(copied + MAX(-growth, 0), lent - replaced);
+    faults = usage.ru_minflt;
+    inherited = MIN(inherited - from_parent, resident);
+    replaced += from_forks;
+    doubt += from_parent + from_forks;
+    return MIN(copied, from_parent + from_forks);
+}
+
+static void measure(int64_t allocated) {
+    int64_t statm[6], now = now_us(), spent = issued - credit;
+    if (!read_numbers("/proc/self/statm", statm, 6)) { /* out of descriptors: assume the worst */
+        pending += spent;
+        return;
+    }
+    int64_t growth = (statm[1] - statm[2]) * page_size - resident;
+    resident += growth;
+    int64_t widening = statm[5] * page_size - resident - untouched;
+    untouched += widening;
+    int64_t unannounced = growth - pending - spent + (inherited || lent ? count_copies(growth) : 0);
+    surge = MAX(2 * unannounced, surge >> MIN((now - measured_at) / HALF_LIFE_US, 62));
+    surge = MIN(surge, page->largest / 8);
+    measured_at = now;
+    /* Address space that malloc did not ask for (stacks, libraries, reserves) is not pending. */
+    pending = MAX(pending + MIN(widening, spent + MAX(arriving, allocated)), 0);
+    issued = credit = LEAST_CREDIT;
+}
+
+static int64_t total(void) {
+    int64_t sum = page->shared + page->correction + page->foreign, tight = page->tight;
+    for (struct member *each = page->members; each < page->members + page->count; each++)
+        if (each->pid) sum += (tight ? each->least : each->wanted) - each->freed;
+    return sum;
+}
+
+int is_over(void) { return total() > page->limit; }
+
+static void publish(int64_t next) {
+    int64_t sure = resident - inherited + replaced + issued + surge + next;
+    int64_t unsure = MAX(pending - next, 0);
+    me->resident = resident;
+    me->touched = resident - inherited;
+    me->freed = 0;
+    me->wanted = sure + unsure;
+    me->least = sure + MIN(unsure, FILL_A_TICK * MIN(threads, 8));
+}
+
+static int join(void) {
+    for (int64_t i = 0, pid = getpid(); !me && i < MOST_MEMBERS; i++) {
+        int64_t nobody = 0, count;
+        if (!atomic_compare_exchange_strong(&page->members[i].pid, &nobody, pid)) continue;
+        me = &page->members[i];
+        while ((count = page->count) <= i) atomic_compare_exchange_weak(&page->count, &count, i + 1);
+    }
+    return me != NULL;
+}
+
+void leave(void) {
+    if (!me || me->pid != getpid()) return; /* after vfork, the entry is the parent's */
+    me->pid = me->wanted = me->least = me->touched = 0;
+    me = NULL;
+}
+
+/* Returns when the worker has answered, or after a while, since a child may have ended. */
+void await_answer(void) {
+    int32_t answers = page->answers;
+    if (!is_over()) return;
+    int bell = syscall(SYS_openat, AT_FDCWD, page->bell, O_RDWR | O_NONBLOCK | O_CLOEXEC);
+    if (bell < 0 && errno == ENOENT) page->limit = INT64_MAX; /* the worker is gone */
+    syscall(SYS_write, bell, "", 1);
+    syscall(SYS_close, bell);
+    int64_t began = now_us();
+    syscall(SYS_futex, &page->answers, FUTEX_WAIT, answers, &(struct timespec){0, 1e8});
+    page->waited += now_us() - began;
+}
+
+/* Whether there is room for `next` bytes on top of what this process holds. */
+static int has_room(int64_t allocated, int64_t next) {
+    measure(allocated);
+    publish(next);
+    if (doubt > 2 * MOST_CREDIT && (is_over() || measured_at > surveyed_at + SURVEY_US)) {
+        survey();
+        publish(next);
+    }
+    int64_t used = total();
+    if (used > page->limit) return 0;
+    page->peak = MAX(page->peak, used);
+    issued = MIN(LEAST_CREDIT + (page->limit - used) / 4, MOST_CREDIT);
+    publish(next); /* before the check, as the worker lowers the limit before it reads */
+    if (is_over()) issued = LEAST_CREDIT;
+    publish(next);
+    credit = issued;
+    return 1;
+}
+
+/* Waits until there is room for a block that was just `allocated`, or for one that is `coming`. */
+void settle(int64_t allocated, int64_t coming) {
+    if (!page || inside) return;
+    int saved = errno, may_trim = allocated > 0; /* a tick may have interrupted malloc */
+    inside = 1;
+    pthread_mutex_lock(&lock);
+    while (join() && !has_room(allocated, MAX(allocated, coming))) {
+        if (page->tight && may_trim) {
+            pthread_mutex_unlock(&lock); /* a thread that holds malloc's lock may want ours */
+            malloc_trim(may_trim = 0);
+            pthread_mutex_lock(&lock);
+        } else await_answer();
+    }
+    /* Untouched memory is now only sampled, and huge pages would fill it five times as fast. */
+    if (page->tight != huge_pages_off)
+        prctl(PR_SET_THP_DISABLE, (long)(huge_pages_off ^= 1), 0L, 0L, 0L);
+    pthread_mutex_unlock(&lock);
+    inside = 0;
+    errno = saved;
+}
+
+/* Gives up the room that the process does not use. A task's untouched blocks stay charged. */
+EXPORT void slackwater_rest(int task_has_ended) {
+    inside = 1;
+    pthread_mutex_lock(&lock);
+    measure(0);
+    if (doubt > 2 * MOST_CREDIT) survey();
+    if (task_has_ended) pending = 0;
+    surge = 0;
+    if (join()) publish(0);
+    pthread_mutex_unlock(&lock);
+    inside = 0;
+}
+
+/* The worker sets `tight` and then reads `stage`, so one of us sees the other's write. */
+EXPORT int slackwater_begin_storing(void) {
+    page->stage = 2;
+    return !page->tight;
+}
+
+EXPORT int64_t slackwater_pending(void) { return page->tight ? 0 : pending; }
+
+static void begin(void) {
+    credit = issued = arriving = inherited = lent = replaced = doubt = faults = 0;
+    measure(0);
+    pending = surge = 0;
+}
+
+static void before_fork(void) {
+    struct rusage usage;
+    settle(0, 0);
+    getrusage(RUSAGE_SELF, &usage);
+    faults = usage.ru_minflt;
+    lent = resident + replaced;
+    forked_at = now_us();
+}
+
+static void after_fork(void) {
+    lock = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER;
+    me = NULL;
+    is_root = 0;
+    threads = 1;
+    if (!page) return;
+    begin();
+    inherited = resident;
+    surveyed_at = now_us();
+    start_ticking();
+    settle(0, 0);
+}
+
+/* Moves this process to the page at `path`. Returns it, or NULL if there is none. */
+EXPORT struct page *slackwater_attach(const char *path, int as_root) {
+    struct stat status;
+    if (stat(path, &status) || status.st_size != sizeof *page) return NULL;
+    int file = open(path, O_RDWR | O_CLOEXEC);
+    long next = syscall(SYS_mmap, 0L, sizeof *page, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0L);
+    close(file);
+    if (next == -1) return NULL;
+    struct page *old = page;
+    inside = 1;
+    leave();
+    page = (struct page *)next, is_root = as_root, page_size = getpagesize();
+    if (old) munmap(old, sizeof *page);
+    else begin(), start_ticking(), pthread_atfork(before_fork, NULL, after_fork);
+    if (as_root) start_lookout();
+    inside = 0;
+    settle(0, 0);
+    return page;
+}
+
+__attribute__((constructor)) static void on_load(void) {
+    const char *path = getenv("SLACKWATER_GATE");
+    if (path) slackwater_attach(path, 0);
+}

@@ -1,0 +1,67 @@
+/* The gate: makes a task process, and every process that it starts, wait for memory.
+ *
+ * It is preloaded. Each process counts its own memory on a page that it shares with the worker,
+ * and sleeps while the total there is over the limit. Only the worker changes the limit, so a
+ * worker that is stopped stops all growth. The worker's side is runtime/gate.py.
+ *
+ *   account.c   measures this process, and waits
+ *   wrappers.c  libc's ways to take memory, and a timer for the ways that make no call
+ *   lookout.c   children that can't load this library
+ */
+#define _GNU_SOURCE
+#include <stdatomic.h>
+#include <stdint.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#define EXPORT __attribute__((visibility("default")))
+#define PER_THREAD __thread __attribute__((tls_model("initial-exec")))
+#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX(a, b) ((a) > (b) ? (a) : (b))
+#define MIB ((int64_t)1 << 20)
+#define MOST_MEMBERS 1000
+
+typedef _Atomic int64_t cell;
+
+struct member {
+    cell pid;
+    cell wanted;   /* touched memory, and all that is allocated and may be touched next */
+    cell least;    /* the same, without earlier allocations that have stayed untouched */
+    cell resident; /* its anonymous memory when it last looked, */
+    cell touched;  /* and the part that is not its parent's too */
+    cell freed;    /* set by the worker: what it has given back since */
+};
+
+struct page {
+    cell limit;
+    cell tight;   /* the worker has no more, so `least` counts instead of `wanted` */
+    cell largest; /* a larger allocation can never fit, and is refused */
+    cell refused; /* one such was asked for */
+    cell peak;    /* of the total, */
+    cell waited;  /* and microseconds spent waiting, since the latest task began */
+    cell stage;   /* protocol.memory.Stage */
+    cell shared;  /* shared memory ever made */
+    cell correction; /* set by the worker: what is gone of that, and what only it has found */
+    cell foreign;    /* the lookout's children */
+    cell shm_device, memfd_device, arena_inode;
+    cell count;                      /* of members ever in use */
+    _Atomic int32_t answers, spawns; /* futexes */
+    char bell[64];                   /* the path of a pipe that the worker reads */
+    struct member members[MOST_MEMBERS];
+};
+
+extern struct page *page;      /* NULL in a process that has no worker */
+extern cell credit;            /* what may be allocated before measuring again */
+extern cell arriving;          /* allocations that have begun and are not yet settled */
+extern cell threads;
+extern int is_root;            /* the task process itself */
+extern PER_THREAD int inside;  /* this thread is in the gate already */
+
+void settle(int64_t allocated, int64_t coming);
+int is_over(void);
+void await_answer(void);
+void leave(void);
+int read_numbers(const char *path, int64_t *numbers, int count);
+void start_ticking(void);
+void start_lookout(void);
+void alert_lookout(void);

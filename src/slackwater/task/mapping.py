@@ -1,0 +1,106 @@
+"""The arena as a task sees it: writable, but a write changes only the task's own view.
+
+The map is private, so the kernel copies each page that is written to, and the gate charges for
+the copy. Such pages are dropped once the task is over. The map lasts, because making a page's
+entry again costs more than reading the page.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import mmap
+import os
+import resource
+import weakref
+from typing import Any
+
+from slackwater.config.limits import MIB
+from slackwater.system import pages
+
+_PIECE_BYTES = 8 * MIB
+# The last byte of an entry in pagemap is 0x80 if present, 0x40 if swapped, and 0x20 if a file's.
+_NOT_COPIED = bytes(byte for byte in range(256) if byte & 0x20 or not byte & 0xC0)
+
+
+class ArenaMap:
+    def __init__(self, descriptor: int, span: int) -> None:
+        self._descriptor = descriptor
+        self._address = pages.map_file(descriptor, 0, span, mmap.MAP_PRIVATE)
+        self._window_type = ctypes.c_ubyte * span
+        self._bytes = pages.view_of(self._address, span)
+        self._window: weakref.ref[Any] | None = None
+        self._lent: dict[tuple[int, int], int] = {}  # with the faults when it was last unchanged
+        self.is_spoilt = False
+
+    @property
+    def is_referred_to(self) -> bool:
+        """Whether anything that `lend` returned is still in use, or was left to a task."""
+        return self.is_spoilt or (self._window is not None and self._window() is not None)
+
+    def read(self, offset: int, size: int) -> memoryview:
+        """The stored bytes, for the caller to copy."""
+        if self._is_intact(offset, size):
+            return self._bytes[offset : offset + size]
+        return self._copy(offset, size)
+
+    def lend(self, offset: int, size: int, only_read: bool) -> memoryview:
+        """The stored bytes, for the task to keep and change until `restore`."""
+        if not self._is_intact(offset, size):
+            return self._copy(offset, size)
+        if not only_read:
+            self._lent.setdefault((offset, size), _faults())
+        window = None if self._window is None else self._window()
+        if window is None:
+            window = self._window_type.from_address(self._address)
+            self._window = weakref.ref(window)
+        return memoryview(window).cast("B")[offset : offset + size]
+
+    def touch(self, offset: int, size: int) -> None:
+        """Takes the faults of reading a range now, so that they are not mistaken for writes."""
+        pages.populate_for_reading(self._address + offset - offset % mmap.PAGESIZE, size)
+
+    def restore(self) -> None:
+        """Undoes every write. Nothing that was lent may still be in use."""
+        for offset, size in self._lent:
+            if not self._is_intact(offset, size):
+                pages.unmap_pages(self._address + offset, size)
+        self._lent.clear()
+
+    def leave_to_task(self) -> None:
+        """Copies all that is lent, so that its space can be reused. Later inputs are copied."""
+        for offset, size in self._lent:
+            for start in range(offset, offset + size, mmap.PAGESIZE):
+                self._bytes[start] = self._bytes[start]
+        self._lent.clear()
+        self.is_spoilt = True
+
+    def _is_intact(self, offset: int, size: int) -> bool:
+        before = self._lent.get((offset, size))
+        if self.is_spoilt or before is None:
+            return not self.is_spoilt
+        # Copying a page is a fault, so a task that had none needs no look at its pages.
+        if (faults := _faults()) != before and _has_copies(self._address + offset, size):
+            return False
+        self._lent[offset, size] = faults
+        return True
+
+    def _copy(self, offset: int, size: int) -> memoryview:
+        copy = memoryview(bytearray(size))
+        for at in range(0, size, _PIECE_BYTES):
+            os.preadv(self._descriptor, [copy[at : at + _PIECE_BYTES]], offset + at)
+        return copy
+
+
+def _faults() -> int:
+    usage = resource.getrusage(resource.RUSAGE_SELF)
+    return usage.ru_minflt + usage.ru_majflt
+
+
+def _has_copies(address: int, size: int) -> bool:
+    first, end = address // mmap.PAGESIZE, -(-(address + size) // mmap.PAGESIZE)
+    with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
+        for page in range(first, end, 8192):
+            entries = os.pread(pagemap.fileno(), 8 * min(end - page, 8192), 8 * page)
+            if entries[7::8].translate(None, _NOT_COPIED):
+                return True
+    return False
