@@ -22,7 +22,7 @@ def measure(worker: Worker, question: MeasureSections) -> None:
     copies = [worker.machine.find(*block) for block in question.blocks]
     ends = array("Q")
     if all(copies):
-        count = getattr(worker.world.work.tasks[question.blocks[0][0]].habits, "sections", 1)
+        count = worker.world.work.tasks[question.blocks[0][0]].habits.sections
         size = sum(copy.size for copy in copies if copy)
         ends.extend(size * (section + 1) // count for section in range(count))
     worker.report(SectionSizes(question.exchange, question.round, ends.tobytes()))
@@ -78,6 +78,9 @@ class Gathering:
                 self._ask(address, blocks, size, relayed=True)
             else:
                 self._failed.append(address)
+                if relayed and (holder := world.addresses.get(address)) and holder.blocked:
+                    for key, _ in blocks:
+                        world.scheduler.after(0.0, world.scheduler.found_unreadable, address, key)
             self._end_if_answered()
 
         self._asked += 1
