@@ -10,9 +10,9 @@ from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.state.history import History
 from slackwater.core.worker.ledger import Ledger
-from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
+from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol.clients import Options
 
 
@@ -90,7 +90,7 @@ BREAKAGES = {
     "the ledger undercounts": (Ledger, "available", property(undercount), "promise 3: .* holds"),
     "freed pages are never punched": (Ledger, "settle", lambda _: None, "promise 3: .* holds"),
     "inventories are ignored": (Membership, "join", ignore_inventories, "promise 4"),
-    "a crash goes unnoticed": (WorkerMachine, "slot_died", lambda *_: None, "hang"),
+    "a crash goes unnoticed": (Tasks, "died", lambda *_: None, "hang"),
     "the journal keeps batches": (History, "emptied", lambda *_: None, "leak: journal"),
 }
 

@@ -183,15 +183,15 @@ def test_a_crash_for_lack_of_memory_is_not_taken_for_a_write_for_good(steps):
 def test_an_outline_that_is_no_longer_assigned_does_not_block_its_worker():
     world = cluster_of("a")
     machine = world.workers["a"].machine
-    reserve_heap = machine.store.reserve_heap
+    describe = machine._tasks.describe
 
-    def after_a_late_return(key, size):
+    def after_a_late_return(key):
         """As when a task was given back just as it was stopped and sent again."""
-        machine.store.reserve_heap = reserve_heap
+        machine._tasks.describe = describe
         machine._outbox.append(Returned([key]))
-        reserve_heap(key, size)
+        describe(key)
 
-    machine.store.reserve_heap = after_a_late_return
+    machine._tasks.describe = after_a_late_return
 
     def program(client):
         bulky = client.task("bulky", habits=Habits(payload=100 * KIB))

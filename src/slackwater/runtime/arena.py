@@ -6,6 +6,7 @@ free part of one while the disk is using another part, so no two results may eve
 
 from __future__ import annotations
 
+import mmap
 import os
 from concurrent.futures import Future, ThreadPoolExecutor
 
@@ -30,7 +31,7 @@ class Arena:
         self.span = span = cap * ARENA_SPAN
         self.descriptor = memfd_create(ARENA_NAME)
         os.ftruncate(self.descriptor, span)
-        self._address = pages.map_shared(self.descriptor, span, pages.WRITABLE)
+        self._address = pages.map_file(self.descriptor, 0, span, mmap.MAP_SHARED)
         self._view = pages.view_of(self._address, span)
         warmers = min(1 + cap // CAP_A_WARMER, len(os.sched_getaffinity(0)), MOST_WARMERS)
         self._warmers = ThreadPoolExecutor(warmers, "warmer")

@@ -116,11 +116,11 @@ class SlotSaid(Struct, gc=False):
 
 
 class SlotDied(Struct, gc=False):
-    """A task process ended (a negative code is a signal), or was caught over its allowance."""
+    """A task process ended. A negative code is a signal."""
 
     slot: int
     code: int
-    overran: bool = False
+    was_refused: bool = False  # it had asked for one block larger than the cap
 
 
 LinkEvent = Found | Connected | Disconnected | Terminated | ToWorker

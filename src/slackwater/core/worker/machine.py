@@ -55,7 +55,7 @@ class WorkerMachine:
         self.store = store = Store(self.ledger, settings.spill_limit, effects, outbox)
         self.slots = Slots(settings.slots, self.ledger, store, effects)
         self._pausing = Pausing(
-            settings, store, health, lambda: self.admission.needed, self._pause_changed
+            settings, store, health, lambda: self.admission, self._pause_changed
         )
         self._tasks = Tasks(store, self.slots, health, outbox, self._pausing.out_of_room)
         self.jobs, self.admission = self._tasks.jobs, self._tasks.admission
@@ -159,7 +159,7 @@ class WorkerMachine:
             case events.FoundDamaged():
                 self.store.damaged_on_disk(event.copy)
             case events.SlotDied():
-                self._tasks.died(self.slots.at(event.slot), event.code, event.overran)
+                self._tasks.died(self.slots.at(event.slot), event.code, event.was_refused)
             case File() | ForgetFile() | Ended() | Spoilt():
                 self.slots.handle(event)
             case events.Connected():

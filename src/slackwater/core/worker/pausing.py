@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from typing import Protocol
 
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.store import Store
@@ -11,6 +12,14 @@ from slackwater.protocol.workers import Health
 STALL_SECONDS = 2.0  # by which a pause may outlast twice the usual time of its writes
 LONGEST_BRIEF_PAUSE = 15.0  # whatever its writes usually take
 OUT_OF_ROOM_SECONDS = 1.0  # at least, so that a task that it refused can go to another worker
+
+
+class TaskMemory(Protocol):
+    @property
+    def held(self) -> int: ...
+
+    @property
+    def foreseen(self) -> int: ...
 
 
 class Pausing:
@@ -26,7 +35,7 @@ class Pausing:
         settings: WorkerSettings,
         store: Store,
         health: Health,
-        task_memory: Callable[[], int],
+        tasks: Callable[[], TaskMemory],
         changed: Callable[[], None],
     ) -> None:
         """`changed` is called when a pause begins, becomes a stall, or ends."""
@@ -35,14 +44,15 @@ class Pausing:
         self._store = store
         self._ledger = store.ledger
         self._health = health
-        self._task_memory = task_memory
+        self._tasks = tasks
         self._changed = changed
         self._since = self._counted_until = 0.0
         self._spilled_before = 0
 
     @property
     def excess_to_spill(self) -> int:
-        return self._excess(self._spill_at)
+        """Counts what tasks are expected to take too, so that the disk starts in time."""
+        return self._excess(self._spill_at) + self._tasks().foreseen
 
     @property
     def excess_to_pause(self) -> int:
@@ -89,7 +99,7 @@ class Pausing:
     def _excess(self, share: float) -> int:
         """Bytes past a share of usable memory. Negative if it is short of that share."""
         ledger = self._ledger
-        return ledger.arena.used + ledger.heap + self._task_memory() - int(ledger.usable * share)
+        return ledger.arena.used + ledger.heap + self._tasks().held - int(ledger.usable * share)
 
     def _is_past_pause_at(self, has_tasks: bool) -> bool:
         """An empty node never is, or one whose idle processes alone pass it could never work."""

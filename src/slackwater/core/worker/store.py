@@ -4,8 +4,9 @@ from __future__ import annotations
 
 from collections.abc import Container, Iterator
 
+from slackwater.config.limits import MIB
 from slackwater.core.worker.disk import Disk
-from slackwater.core.worker.effects import Busy, Copy, Effect, Fetch, Fill, Move, Read
+from slackwater.core.worker.effects import Busy, Copy, Effect, Fetch, Fill, Move, Read, Warm
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING as COPY_BOOKKEEPING
 from slackwater.core.worker.holdings import Holdings
@@ -16,6 +17,7 @@ from slackwater.protocol.tasks import Describe, Input
 
 HEAP_SHARE = 16  # the heap can't be spilled, so past this fraction of the cap it takes no results
 LEAST_MOVED = 128  # a smaller result would need more bookkeeping in the arena than it frees
+LEAST_WARMED = 256 * MIB  # from this size, making a copy's pages while it waits for a source pays
 
 
 class Store(Holdings):
@@ -121,6 +123,8 @@ class Store(Holdings):
             copy.busy = Busy.LOCATING
             self.fetching += 1
             self._outbox.append(link.Locate(key, checksum))
+            if size >= LEAST_WARMED:
+                self._effects.append(Warm(offset, size))
         else:
             copy.offset, copy.busy = offset, Busy.READING
             self._effects.append(Read(copy))

@@ -34,7 +34,7 @@ class Waits:
         for slot in self._slots:
             if slot.job is None:
                 free += 1
-            elif slot.need is None:
+            elif slot.need is None and slot.waiting_since is None:
                 running += 1
         idle = 0 if health.paused else max(free - len(self._admission.queue), 0)
         waiting = len(self._slots) - running - idle
@@ -46,5 +46,7 @@ class Waits:
                 self._memory = waiting
         elif store.spilling.reading:
             self._disk = waiting
+        elif self._admission.holding_back:
+            self._memory = waiting
         elif store.fetching:
             self._copies = waiting
