@@ -102,6 +102,7 @@ def _parse(argv: Sequence[str]) -> argparse.Namespace:
     add("--part-mib", type=count, metavar="MIB", help="size of a partition")
     add("--keep-mib", type=count, metavar="MIB", help="results or input for each node")
     add("--clients", type=number(int, 0), metavar="N", help="further users in fairness")
+    add("--busy-clients", type=number(int, 0), metavar="N", help="of one greedy user in fairness")
     add("--data", type=os.path.abspath, default=Size.data, metavar="DIR", help="for TPC-H's files")
     add("--timeout", type=number(float, 1), default=Conditions.timeout, metavar="SECONDS")
     add("--json", type=Path, metavar="FILE", help="write every run's figures")

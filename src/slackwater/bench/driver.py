@@ -37,7 +37,7 @@ class Result(msgspec.Struct):
 
 def measure(workload: Workload, order: Order) -> Result:
     system = SYSTEMS[order.system]
-    client = system.connect(order.address, set_as_default=True)
+    client = system.connect(order.address, "bench", set_as_default=True)
     nodes = order.size.nodes
     client.wait_for_workers(nodes, timeout=CONNECT_SECONDS + nodes)
     workers = client.scheduler_info(n_workers=-1)["workers"]

@@ -38,9 +38,11 @@ class System(ABC):
     def environment(self, folder: Path) -> dict[str, str]:
         return {}
 
-    def connect(self, address: str, *, set_as_default: bool = False) -> Client:
+    def connect(self, address: str, name: str, *, set_as_default: bool = False) -> Client:
         client_class = importlib.import_module(self.package).Client
-        return client_class(address, timeout=CONNECT_SECONDS, set_as_default=set_as_default)
+        return client_class(
+            address, name=name, timeout=CONNECT_SECONDS, set_as_default=set_as_default
+        )
 
 
 class Slackwater(System):

@@ -18,7 +18,9 @@ if TYPE_CHECKING:
     from slackwater.bench.audit import Usage
 
 Client = Any  # Slackwater's or dask.distributed's: workloads use only what the two share
-Connect = Callable[[], Client]  # picklable, so that other processes can connect too
+Connect = Callable[
+    [str], Client
+]  # takes a user's name; picklable, so that other processes can connect too
 Figures = dict[str, float]
 
 WARM_UP_SECONDS = 0.3  # long enough that each of a worker's slots takes one task
@@ -35,6 +37,7 @@ class Size:
     part_mib: int = 1  # of one partition
     keep_mib: int = 300  # of results or input, for each node
     clients: int = 0  # in the crowd of `fairness`
+    busy_clients: int = 0  # of one further user there, who always wants more slots than there are
     data: str = "bench-data"  # the folder for input files, which are made once
 
 

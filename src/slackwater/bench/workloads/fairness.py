@@ -22,12 +22,14 @@ if TYPE_CHECKING:
 
 SMALL_JOB_TASKS = 20
 SMALL_JOB_GAP_SECONDS = 0.5
+BUSY_TASKS = 100
 CROWD_PROCESSES = 8
 CROWD_TASKS_A_NODE_SECOND = 1.0  # 5% of the slots, at a 50 ms pace
 
 
 @dataclass(frozen=True)
 class User:
+    name: str
     seed: int
     tasks: int  # in each job
     mean_gap: float  # seconds between jobs
@@ -60,14 +62,19 @@ class Fairness(Nightly):
         for appetite in appetites:
             rate = CROWD_TASKS_A_NODE_SECOND * self.size.nodes * appetite / sum(appetites)
             tasks = min(500, round(3 * rng.paretovariate(1.2)))
-            users.append(User(rng.getrandbits(60), tasks, tasks / rate, self.size.pace))
+            name = f"user-{len(users)}"
+            users.append(User(name, rng.getrandbits(60), tasks, tasks / rate, self.size.pace))
         return users
 
     def prepare(self, connect: Connect) -> None:
         super().prepare(connect)
-        second = User(self.size.seed, SMALL_JOB_TASKS, SMALL_JOB_GAP_SECONDS, self.size.pace)
-        crowd = self.crowd()
-        groups = [[second], *(crowd[i::CROWD_PROCESSES] for i in range(CROWD_PROCESSES))]
+        size, crowd = self.size, self.crowd()
+        second = User("second", size.seed, SMALL_JOB_TASKS, SMALL_JOB_GAP_SECONDS, size.pace)
+        busy = [
+            User("busy", n, BUSY_TASKS, size.pace + 1e-3, size.pace)
+            for n in range(size.busy_clients)
+        ]
+        groups = [[second], busy, *(crowd[i::CROWD_PROCESSES] for i in range(CROWD_PROCESSES))]
         # In processes of their own, so that they don't wait for the big client's GIL.
         context = multiprocessing.get_context("spawn")
         self.pipes, self.processes = [], []
@@ -91,6 +98,7 @@ class Fairness(Nightly):
 
     def finish(self, usage: Usage) -> Figures:
         second, *crowd = (pipe.recv() for pipe in self.pipes)
+        crowd = crowd[bool(self.size.busy_clients) :]
         for process in self.processes:
             process.join()
         crowd_waits = [wait for waits in crowd for wait in waits]
@@ -100,7 +108,7 @@ class Fairness(Nightly):
 def _host(users: list[User], connect: Connect, pipe: Connection) -> None:
     """Connects a client for each user, and runs them from one word on the pipe to the next."""
     stop = Event()
-    clients = [connect() for _ in users]
+    clients = [connect(user.name) for user in users]
     pipe.send("connected")
     pipe.recv()
     with ThreadPoolExecutor(len(users)) as pool:
