@@ -18,9 +18,7 @@ if TYPE_CHECKING:
     from slackwater.bench.audit import Usage
 
 Client = Any  # Slackwater's or dask.distributed's: workloads use only what the two share
-Connect = Callable[
-    [str], Client
-]  # takes a user's name; picklable, so that other processes can connect too
+Connect = Callable[..., Client]  # takes a user's name; picklable, for other processes
 Figures = dict[str, float]
 
 WARM_UP_SECONDS = 0.3  # long enough that each of a worker's slots takes one task

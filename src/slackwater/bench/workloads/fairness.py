@@ -58,7 +58,7 @@ class Fairness(Nightly):
         """A few users submit most of the work, and a few jobs are large."""
         rng = random.Random(self.size.seed)
         appetites = [rng.paretovariate(1.2) for _ in range(self.size.clients)]
-        users = []
+        users: list[User] = []
         for appetite in appetites:
             rate = CROWD_TASKS_A_NODE_SECOND * self.size.nodes * appetite / sum(appetites)
             tasks = min(500, round(3 * rng.paretovariate(1.2)))

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass, field
 
-from slackwater.core.scheduler.placement.tuning import SMALL_JOB
+from slackwater.core.scheduler.placement.tuning import LEAST_BURST, MOST_BURST
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Session
 from slackwater.core.state.users import User
@@ -85,9 +85,9 @@ class Shares:
             return False
         user = share.user
         slots, clients = max(self.slots_due(user), 1), user.clients + (not share.sent)
+        extra = min(max(self._cluster.slots, LEAST_BURST), MOST_BURST)
         return (
-            share.sent < (slots + SMALL_JOB) / clients
-            and len(user.urgent) < slots + SMALL_JOB // clients
+            share.sent < (slots + extra) / clients and len(user.urgent) < slots + extra // clients
         )
 
     def tick(self) -> None:

@@ -49,7 +49,9 @@ SPILL_RATE = 50e6  # results that are made more slowly than this are spilled at 
 
 # --- Shares
 
-SMALL_JOB = 8  # tasks beyond its share that a client may have out urgently, so that all go at once
+# A client may have one urgent task out for each slot beyond its share, within these bounds. A small
+# job then goes at once, and holds up others for about one task.
+LEAST_BURST, MOST_BURST = 8, 32
 
 # --- Stealing
 
