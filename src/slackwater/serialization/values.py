@@ -33,6 +33,7 @@ _PLAIN_ARRAY = 4  # a flag: the value is one contiguous numpy array of numbers o
 _ZEROS = memoryview(bytes(ALIGNMENT))
 _IN_BAND_BYTES = 256  # a smaller array isn't worth its padding
 _LONG_TEXT = 1024 * KIB
+_LONG_TABLE = 10_000
 _WRITABLE = bytearray()
 _SCALARS = frozenset({NoneType, bool, int, float, str, bytes})
 
@@ -89,6 +90,11 @@ def serialize(value: Any) -> Serialized:
             head = _array_head(kind, code, value.shape)
             return Serialized([head, _bytes_of(value)], len(head) + value.nbytes)
     chunks: list[Any] = []
+    if kind is dict and len(value) >= _LONG_TABLE and _is_table_of_numbers(value):
+        pickler = pickle.Pickler(_Output(chunks.append, False), 5)
+        pickler.fast = True  # no object occurs twice, and noting each takes 3/4 of the time
+        pickler.dump(value)
+        return _assemble(0, chunks, [])
     output = _dump(value, chunks.append, chunks.clear)
     if sort := sets.may_be_in(chunks):
         chunks.clear()
@@ -100,7 +106,9 @@ def serialize(value: Any) -> Serialized:
     return result
 
 
-def deserialize(view: memoryview, *, copy: bool = False) -> Any:
+def deserialize(
+    view: memoryview, *, copy: bool = False, unpickler: type[sets.Unpickler] | None = None
+) -> Any:
     """Rebuilds a value whose buffers are copies, or views of `view` that are writable if it is."""
     version, flags, count, length = _HEADER.unpack_from(view)
     if version != VERSION:
@@ -118,8 +126,8 @@ def deserialize(view: memoryview, *, copy: bool = False) -> Any:
         raise ValueError(f"this result is cut short: {len(view)} of {end} bytes")
     if flags & _BUNDLE:
         return [Packed([memoryview(buffer)], len(buffer)) for buffer in buffers]
-    if flags & _SORTED_SETS:
-        return sets.Unpickler(stream, buffers).load()
+    if unpickler or flags & _SORTED_SETS:
+        return (unpickler or sets.Unpickler)(stream, buffers).load()
     return pickle.loads(stream, buffers=buffers)
 
 
@@ -187,6 +195,11 @@ def _pickled_in_place(text: str) -> list[Any]:
     characters.owner = text
     head = pickle.PROTO + b"\5" + pickle.BINUNICODE8 + struct.pack("<Q", len(text))
     return [head, memoryview(characters).toreadonly(), pickle.STOP]
+
+
+def _is_table_of_numbers(table: dict[Any, Any]) -> bool:
+    numbers = _SCALARS - {str, bytes}
+    return numbers.issuperset(map(type, table.values())) and _SCALARS.issuperset(map(type, table))
 
 
 def _is_array(kind: type) -> bool:
