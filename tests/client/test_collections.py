@@ -14,6 +14,8 @@ import pytest
 import xarray as xr
 
 from slackwater import Client, futures_of, wait
+from slackwater.client.holds import Holds
+from slackwater.protocol.base import Cause, Failure
 
 
 @pytest.fixture
@@ -209,3 +211,20 @@ def test_futures_become_collections(default):
         lambda p, a: p.v * len(a), array, meta=("v", int)
     )
     assert counted.sum().compute() == 3 * 499_500
+
+
+def test_unused_tasks_of_a_frame_are_not_taken_for_results(default):
+    frame = dd.from_pandas(table(), npartitions=2)
+    counted = frame.map_partitions(lambda p, n: p.v + n, dask.delayed(len)(frame), meta=("v", int))
+    series, ones = dask.compute(counted, da.ones(3))
+    assert (series.tolist(), ones.tolist()) == (list(range(1000, 2000)), [1] * 3)
+
+
+def test_a_lost_result_may_come_back_but_a_failed_one_does_not():
+    holds, lost = Holds(lambda _: None), Failure(Cause.LOST, "gone")
+    finished, unfinished = holds.lease([1, 2])
+    holds.end([1])
+    holds.end([1, 2], lost)
+    finished.hold.check()  # so `result` asks the scheduler again
+    holds.end([1, 2])
+    assert (finished.hold.status, unfinished.hold.status) == ("finished", "error")

@@ -86,6 +86,8 @@ FRAMES = {
     "unique": lambda: frame(6).s.unique(),
     "group-by": lambda: frame(6).groupby(["k", "s"]).v.sum(split_out=3),
     "group-by apply": lambda: frame(6).groupby("k").v.transform("sum", meta=("v", float)),
+    "more partitions": lambda: frame(3).repartition(npartitions=8),
+    "smaller partitions": lambda: frame(3).repartition(partition_size=600),
     "series": lambda: frame(5).v.shuffle(on_index=True),
     "some partitions": lambda: frame(7).shuffle("k").partitions[[5, 1]],
     "several levels": lambda: (

@@ -6,15 +6,19 @@ from dask.core import flatten
 
 from slackwater import program
 from slackwater.config.limits import EMBEDDED_LITERAL_BYTES, MAX_BATCH_TASKS, MAX_PAYLOAD_BYTES
+from slackwater.exchange import steps
 from slackwater.graph import Handle, compile_graph
 from slackwater.protocol.clients import TaskSpec
 from slackwater.serialization import deserialize, serialize
 
 
 class Machine:
+    runs_exchanges = True
+
     def __init__(self):
         self.next_key = 7 << 32
         self.results = {}
+        self.sections = set()
         self.held = set()
         self.tasks = []
         self.batches = []
@@ -24,6 +28,8 @@ class Machine:
         return self.next_key - count
 
     def value(self, key):
+        if key in self.sections:
+            return memoryview(self.results[key])
         return deserialize(memoryview(bytearray(self.results[key])))
 
     def handle(self, name, value):
@@ -45,7 +51,13 @@ class Machine:
                 assert len(task.payload) <= MAX_PAYLOAD_BYTES
                 assert len(set(task.deps)) == len(task.deps)
                 assert all(dep in defined or dep in self.held for dep in task.deps)
-                self.results[task.key] = self._run_task(task, uploads)
+                for key, number in enumerate(task.sections, task.key):
+                    blocks = [self.results[dep] for dep in task.deps]
+                    self.results[key] = steps.section(blocks, number)
+                    self.sections.add(key)
+                    defined.add(key)
+                if not task.sections:
+                    self.results[task.key] = self._run_task(task, uploads)
                 self.tasks.append(task)
                 defined.add(task.key)
             assert {*batch.hold, *batch.outputs.values()} <= defined
@@ -81,7 +93,11 @@ class Machine:
         return pack(keys)
 
     def chains(self):
-        return [[s.name for s in program.load(t.payload)] for t in self.tasks if not t.literal]
+        return [
+            [s.name for s in program.load(t.payload)]
+            for t in self.tasks
+            if not (t.literal or t.sections)
+        ]
 
 
 @pytest.fixture

@@ -112,7 +112,9 @@ def test_a_dataframe_disk_shuffle_goes_through_tasks(partitions):
 
 def test_other_disk_shuffles_are_refused():
     bag = db.range(10, npartitions=1).groupby(abs, shuffle="disk")
-    for collection in (bag, frame().shuffle("k", shuffle_method="disk").to_delayed()[0]):
+    with dask.config.set(scheduler="sync"):
+        built_earlier = frame().shuffle("k", shuffle_method="disk").to_delayed()[0]
+    for collection in (bag, built_earlier):
         with pytest.raises(GraphError, match="one machine's disk"):
             collection.compute()
 

@@ -55,6 +55,7 @@ ARRAYS = [
     lambda a, **_: a() + a(),
     lambda a, **_: (x := a()) - x.max(axis=0),
     lambda a, pick, **_: a().rechunk((pick([1, 5, ROWS]), pick([1, 2]))).rechunk({1: 2}),
+    lambda a, **_: da.tile(a(), 4).rechunk((1, 8)).rechunk((ROWS, 1))[:, 3:5].rechunk({1: 2}),
     lambda a, d, **_: a() + da.from_delayed(d(), (), float),
     lambda a, **_: a()[::-1].cumsum(axis=0) % 9,
     lambda a, **_: a()[np.arange(ROWS) * 7 % ROWS],

@@ -48,8 +48,8 @@ def current_client() -> Any:
 
 def _client_for_caller() -> Any:
     caller = sys._getframe(3).f_globals.get("__name__", "")  # above the diverted function
-    if caller.startswith("distributed.") and has_distributed_client():
-        return None  # a real client's own code must get a real one
+    if caller.startswith("distributed."):
+        return None  # its own code can only use a real one
     if caller == "dask.utils":
         return None  # so `da.store` takes a lock whose tasks run in turn, and none waits in a slot
     return current_client()

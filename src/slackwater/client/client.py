@@ -26,7 +26,6 @@ from slackwater.client.arguments import (
 )
 from slackwater.client.connection import CONNECT_SECONDS
 from slackwater.client.datasets import Sharing
-from slackwater.client.errors import as_exception
 from slackwater.client.executor import ClientExecutor
 from slackwater.client.futures import Future, usable
 from slackwater.client.holds import Lease
@@ -46,6 +45,7 @@ DURABLE_COPIES = 2
 class Client(SettingUp, Sharing):
     """A connection to a cluster, with dask.distributed's methods. Threads may share it."""
 
+    runs_exchanges = True  # so graphs that are built while it is Dask's scheduler declare them
     _UNSUPPORTED: ClassVar[set[str]] = {
         *("amm", "benchmark_hardware", "call_stack", "dump_cluster_state", "forward_logging"),
         *("get_events", "get_metadata", "get_scheduler_logs", "get_task_stream", "log_event"),
@@ -132,8 +132,7 @@ class Client(SettingUp, Sharing):
             found = [future for future in found if future.status == "finished"]
         leases: dict[int, Lease] = {future.id: usable(future, session) for future in found}
         for lease in leases.values():
-            if lease.hold.failure is not None:
-                raise as_exception(lease.hold.failure)
+            lease.hold.check()
         values = collect(self.link, session, list(leases))
         if errors == "skip" and isinstance(futures, list):
             futures = [f for f in futures if not isinstance(f, Future) or f.id in values]

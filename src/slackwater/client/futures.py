@@ -59,8 +59,7 @@ class Future(Handle, Generic[T]):
     def result(self, timeout: Timeout = None) -> T:
         """Waits for the result and fetches it, or raises what the task raised."""
         lease = self.lease
-        if lease.hold.failure is not None:
-            raise as_exception(lease.hold.failure)
+        lease.hold.check()
         values = collect(self.client.link, self.session, [self.id], seconds(timeout))
         return values[self.id]  # type: ignore[no-any-return]
 

@@ -7,6 +7,7 @@ import weakref
 from collections.abc import Callable, Hashable, Iterable
 from concurrent.futures import CancelledError
 
+from slackwater.client.errors import as_exception
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Value
 
@@ -24,13 +25,19 @@ class Hold(weakref.ref[Lease]):
     """Outlives its lease, and a weak reference is dead before its callback runs, so no thread
     can pick up a key that is on its way to being released."""
 
-    __slots__ = ("checksum", "failure", "id", "keys", "status", "watchers")
+    __slots__ = ("checksum", "failure", "id", "keys", "may_return", "status", "watchers")
     id: int
     keys: tuple[Hashable, ...]  # more than one where a graph has aliases
     status: str
     checksum: int  # of the generation that the user has been given; 0 before that
     failure: Failure | Exception | None
+    may_return: bool  # it failed after it had finished, so a holder may yet bring it back
     watchers: list[Watcher] | None
+
+    def check(self) -> None:
+        """Raises a failure that is final."""
+        if self.failure is not None and not self.may_return:
+            raise as_exception(self.failure)
 
 
 def _status_of(failure: Failure | Exception | None) -> str:
@@ -63,6 +70,7 @@ class Holds:
                     by_id[id] = lease.hold = hold = Hold(lease, dropped)
                     hold.id, hold.keys, hold.status, hold.checksum = id, (), "pending", 0
                     hold.failure = hold.watchers = None
+                    hold.may_return = False
                 leases.append(lease)
         return leases
 
@@ -115,13 +123,16 @@ class Holds:
         return ids
 
     def end(self, ids: Iterable[int], failure: Failure | Exception | None = None) -> None:
-        """A finished key can still fail, as when it is cancelled. A failure is final."""
+        """A finished key can still fail, as when it is cancelled or lost."""
         status = _status_of(failure)
+        is_loss = status == "error" and isinstance(failure, Failure)
         watchers = []
         with self._lock:
             for id in ids:
                 hold = self._by_id.get(id)
-                if hold is not None and hold.failure is None:
+                if hold is not None and (hold.failure is None or hold.may_return):
+                    had_finished = hold.status == "finished" or hold.may_return
+                    hold.may_return = had_finished and is_loss
                     hold.failure, hold.status = failure, status
                     if hold.watchers:
                         watchers += hold.watchers

@@ -76,6 +76,15 @@ def join(runs: list[Rows], by: str | None, meta: Any, index: int, output: int) -
     return whole
 
 
+def cut_evenly(frame: Any, count: int) -> Rows:
+    ends = pairwise(np.linspace(0, len(frame), count + 1).astype(int))
+    return chunks(range(count), (serialize(frame.iloc[start:end]).tobytes() for start, end in ends))
+
+
+def open_piece(runs: list[Rows]) -> Any:
+    return deserialize(next(chunks_of(runs)), copy=True)
+
+
 def _cut(frame: Any, labels: Any, by: str | None, meta: Any, index: int, piece: int) -> Rows:
     frame, meta = _with_pieces(frame, index, piece), _with_pieces(meta, index, 0)
     try:

@@ -28,7 +28,6 @@ from slackwater.graph.gathering import Gathering
 from slackwater.graph.groups import group_of
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, order
-from slackwater.graph.splits import find_divided, only_reads
 from slackwater.graph.topology import Topology
 from slackwater.program import CARRIED, Expression
 from slackwater.protocol.clients import Options
@@ -115,7 +114,6 @@ class Compiled:
         claims = hazards.inspect(topology)
 
         chains = fuse(topology.edges, topology.live, topology.outputs, exchanges.apart(kinds))
-        self._divided = find_divided(topology, chains.previous)
         computed = topology.outputs[topology.live[topology.outputs]]
         try:
             sequence = np.asarray(order(chains.edges, compact(chains.chain[computed])))
@@ -212,8 +210,7 @@ class Compiled:
                 expression = encoder.node(node, scope)
             except Exception as error:
                 raise unpicklable(name, error) from error
-            step = name, tuple(scope.used), expression
-            steps.append((*step, True) if only_reads(node, number == members[-1]) else step)
+            steps.append((name, tuple(scope.used), expression))
             scope.used.clear()
         for before in self._after.get(place, ()):
             scope.take(first + before)
@@ -225,7 +222,6 @@ class Compiled:
         encoder.add_task(first + place, group, steps, scope, self._uses[place], options)
         if place in self._outputs:  # so that `explain` knows it by its future's key
             encoder.batch.tasks[-1].name = name_of(self._outputs[place][0])
-        encoder.batch.tasks[-1].divided = members[-1] in self._divided
 
     def _encode_exchange(self, place: int, encoder: Encoder, resolve: Resolve) -> int:
         """A meeting and the sections that follow it are one task. Returns how many those are."""

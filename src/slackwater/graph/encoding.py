@@ -22,7 +22,16 @@ from slackwater.config.limits import (
     MIB,
 )
 from slackwater.graph import hazards
-from slackwater.graph.batch import BATCH_BYTES, split, UNUSED_HANDLES, Batch, BuriedHandle, GraphError, Handle, Reserve
+from slackwater.graph.batch import (
+    BATCH_BYTES,
+    UNUSED_HANDLES,
+    Batch,
+    BuriedHandle,
+    GraphError,
+    Handle,
+    Reserve,
+    split,
+)
 from slackwater.graph.nodes import ATOMS, INERT, MEMO_ENTRIES, TRANSPARENT, Layout, Reader, is_fused
 from slackwater.program import (
     CACHED,
@@ -47,7 +56,7 @@ KEY_BYTES = 9
 MAX_INPUTS = 1_000_000  # their keys, and what is said about each, must fit in one frame
 LITERAL_GROUP = "literal"
 
-EncodedStep = tuple[str, Sequence[int], Expression] | tuple[str, Sequence[int], Expression, bool]
+EncodedStep = tuple[str, Sequence[int], Expression]
 Resolve = Callable[["Scope", Hashable], Expression]  # encodes a reference to a key
 
 
@@ -261,7 +270,9 @@ class Encoder:
                 whole = self._serialised([values[at] for at in objects], scope, "", 0)
                 rest = [at for at in range(len(values)) if at not in objects]
                 take = CALL, (), self.value(getitem, scope), (INPUT, 0)
-                parts: dict[int, Expression] = {at: (*take, place) for place, at in enumerate(objects)}
+                parts: dict[int, Expression] = {
+                    at: (*take, place) for place, at in enumerate(objects)
+                }
                 parts |= {at: (INPUT, place) for place, at in enumerate(rest, 1)}
                 body = [(-1, (CALL, keywords, *map(parts.get, range(len(values)))), ())]
                 return SUBGRAPH, body, whole, *[self.value(values[at], scope) for at in rest]
@@ -378,5 +389,3 @@ def _is_function(value: Any) -> bool:
     return isinstance(value, FunctionType | type) or (
         isinstance(value, BuiltinFunctionType) and isinstance(value.__self__, ModuleType)
     )
-
-

@@ -2,15 +2,14 @@
 
 from __future__ import annotations
 
-import sys
 from collections.abc import Hashable, Iterator, Sequence
 from itertools import chain
 from typing import Any
 
 from dask.core import flatten
-from dask.task_spec import Alias
 from dask.utils import ensure_dict
 
+from slackwater.dask_compat.exchanges import declaring
 from slackwater.dask_compat.private import Expr, HLGExpr
 from slackwater.graph.columns import fuse_columns
 
@@ -19,8 +18,8 @@ Annotations = dict[str, dict[Hashable, Any]]
 
 def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, Any], Annotations]:
     """Optimising loses annotations, so annotated collections are run as they were written."""
-    graph = ensure_dict(expr.__dask_graph__(), copy=True)
-    _reroute_disk_shuffles(expr, graph)
+    with declaring():
+        graph = ensure_dict(expr.__dask_graph__(), copy=True)
     fuse_columns(expr, graph, wanted)
     annotations: Annotations = {}
     for part in _layered_parts(expr):
@@ -40,20 +39,6 @@ def first_output(expr: Any) -> Hashable | None:
     """A key of the user's own, where Dask asks for that of a step that it has added."""
     outputs = (flatten(list(part.output_keys or ())) for part in _layered_parts(expr))
     return next(chain.from_iterable(outputs), None)
-
-
-def _reroute_disk_shuffles(expr: Any, graph: dict[Hashable, Any]) -> None:
-    """Workers share no disk, so a dataframe's rows reach the same partitions through tasks."""
-    shuffles = sys.modules.get("dask.dataframe.dask_expr._shuffle")
-    if shuffles is None or not isinstance(expr, Expr):
-        return
-    for on_disk in expr.find_operations(shuffles.DiskShuffle):
-        # The disk method keeps the index even when told to ignore it.
-        twin = shuffles.TaskShuffle(*on_disk.operands)
-        by_tasks = twin.substitute_parameters({"ignore_index": False})
-        graph.update(by_tasks._layer())
-        for old, new in zip(on_disk.__dask_keys__(), by_tasks.__dask_keys__(), strict=True):
-            graph[old] = Alias(old, new)
 
 
 def _layered_parts(expr: Any) -> Iterator[Any]:

@@ -21,7 +21,6 @@ from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
 from dask.utils import SerializableLock
 
 from slackwater.dask_compat.private import Dict, List, Tuple
-from slackwater.dask_compat.rechunking import ENABLED
 from slackwater.graph.batch import GraphError, Handle
 from slackwater.graph.nodes import TRANSPARENT, Reader, is_fused, qualified_name
 
@@ -32,7 +31,6 @@ if TYPE_CHECKING:
 DASK_CONFIG: dict[str, Any] = {
     "dataframe.shuffle.method": "tasks",
     "array.rechunk.method": "tasks",
-    ENABLED: True,
 }
 
 _STORE = "dask.array.core.load_store_chunk"
@@ -152,7 +150,10 @@ def _claims(
         args, kwargs = [*function.args, *args], function.keywords | kwargs
         function = function.func
     if _is_peer_to_peer(function):
-        raise GraphError("the 'p2p' method needs dask.distributed; use the default, 'tasks'")
+        raise GraphError(
+            "this 'p2p' graph was built for dask.distributed; make the Client before "
+            "the collection, and let it be the default"
+        )
     name = qualified_name(function)
     if name == _STORE:
         given = signature(function).bind(*args, **kwargs).arguments

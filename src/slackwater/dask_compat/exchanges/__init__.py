@@ -4,37 +4,6 @@ Dask's own graphs for these have a task for every piece, and take longer to buil
 takes to run. So they are replaced before they are built, which can only be done inside Dask.
 """
 
-from __future__ import annotations
-
-from typing import Any
-
-from slackwater.dask_compat.diverting import divert
-from slackwater.dask_compat.exchanges import arrays, bags, frames
 from slackwater.dask_compat.exchanges.switch import declaring
-from slackwater.dask_compat.imports import after_import
-from slackwater.exchange.declaring import Meeting, Section
 
-__all__ = ["declaring", "install"]
-
-
-def install() -> None:
-    """Changes nothing for graphs that are built for another scheduler."""
-    after_import("dask._expr", _install_renaming)
-    after_import("dask.array.rechunk", arrays.install)
-    after_import("dask.bag.core", bags.install)
-    after_import("dask.dataframe.dask_expr", frames.install)
-
-
-def _install_renaming(module: Any) -> None:
-    divert(module.ProhibitReuse.__dask_graph__, _renamed)
-
-
-def _renamed(original: Any, expr: Any) -> Any:
-    """Dask renames a collection that a delayed call takes by nesting each task in a new one."""
-    graph = original(expr)
-    for key, node in graph.items():
-        if getattr(node, "func", None) is expr._identity:
-            (inner,) = node.args
-            if isinstance(inner, Meeting | Section):
-                graph[key] = inner.substitute({}, key=key)
-    return graph
+__all__ = ["declaring"]

@@ -7,6 +7,7 @@ that is made from them changes.
 from __future__ import annotations
 
 from collections.abc import Hashable
+from operator import getitem
 from typing import Any
 
 from dask._expr import Expr
@@ -19,6 +20,8 @@ from slackwater.exchange.declaring import declare
 
 Layer = dict[Hashable, Any]
 
+_SHUFFLES = ("SimpleShuffle", "TaskShuffle", "DiskShuffle")
+_REPARTITIONS = ("RepartitionToMore", "RepartitionSize")
 _NO_INDEX = "rows-"  # before the name of an expression whose partitions lack their real index
 
 
@@ -53,35 +56,44 @@ def _shuffle(original: Any, *args: Any, **kwargs: Any) -> Any:
 
 
 def _graph(original: Any, top: Any) -> Any:
-    from dask.dataframe.dask_expr._shuffle import P2PShuffle, SimpleShuffle
-
-    from slackwater.dask_compat.exchanges.indexes import with_unused_index
-
     if not is_on():
         return original(top)
+    from slackwater.dask_compat.exchanges.indexes import with_unused_index
+
     exprs = list(top.walk())
-    shuffles = {
-        e._name for e in exprs if isinstance(e, SimpleShuffle) and type(e) is not P2PShuffle
-    }
-    if not shuffles:
-        return original(top)
+    shuffles = {expr._name: _is_direct(expr) for expr in exprs if type(expr).__name__ in _SHUFFLES}
     # Another graph may be merged with this one, so what has other contents needs other keys.
-    bare = with_unused_index(
-        exprs, {e._name for e in exprs if e._name in shuffles and _is_direct(e)}
-    )
+    bare = with_unused_index(exprs, {name for name, is_direct in shuffles.items() if is_direct})
     graph: Layer = {}
     for expr in exprs:
-        name = expr._name
+        name, kind = expr._name, type(expr).__name__
         if name in shuffles:
-            layer = _direct(expr, name in bare) if _is_direct(expr) else _staged(expr)
-        elif type(expr).__name__ == "_ExprSequence":  # its layer is its operands' again
-            continue
-        else:
-            layer = expr._layer()
-        if name not in shuffles and any(each._name in bare for each in expr.dependencies()):
-            layer = dict(_on_bare(key, task, bare) for key, task in layer.items())
-        graph.update(layer)
+            graph.update(_direct(expr, name in bare) if shuffles[name] else _staged(expr))
+        elif kind in _REPARTITIONS:
+            graph.update(_with_splits_exchanged(expr._layer()))
+        elif bare and any(each._name in bare for each in expr.dependencies()):
+            graph.update(_on_bare(key, task, bare) for key, task in expr._layer().items())
+        elif kind != "_ExprSequence":  # whose layer is its operands' again
+            graph.update(expr._layer())
     return graph
+
+
+def _with_splits_exchanged(layer: Layer) -> Layer:
+    """Dask stores a partition's pieces as one dict, which each piece's task would load whole."""
+    from dask.dataframe.core import split_evenly
+
+    from slackwater.exchange import frames
+
+    calls = {key: task for key, task in layer.items() if type(task) is tuple}
+    joins: dict[Any, dict[int, Any]] = {k: {} for k, c in calls.items() if c[0] is split_evenly}
+    for key, call in calls.items():
+        if call[0] is getitem:
+            joins[call[1]][call[2]] = key, frames.open_piece
+    for split, pieces in joins.items():
+        _, source, count = layer.pop(split)
+        cut = Task(None, frames.cut_evenly, TaskRef(source), int(count))
+        layer |= declare("{}-{}".format(*split), [cut], pieces, int(count))
+    return layer
 
 
 def _on_bare(key: Any, task: Any, bare: set[str]) -> tuple[Hashable, Any]:
