@@ -10,7 +10,7 @@ import signal
 import time
 from dataclasses import asdict, replace
 
-from slackwater.cli import CommandError
+from slackwater.cli import CommandError, standbys
 from slackwater.cli.locate import scheduler_address, wait_for_token
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine
@@ -26,12 +26,16 @@ def up(options: argparse.Namespace) -> None:
 
     scheduler = load(SchedulerSettings, vars(options), options.config, {"state_dir": os.devnull})
     worker = load(WorkerSettings, vars(options) | {"port": 0}, options.config)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if options.standbys:
+        with contextlib.suppress(KeyboardInterrupt):
+            standbys.up(scheduler, worker, options.nodes, options.standbys)
+        return
     settings = asdict(worker) | asdict(scheduler)
     del settings["name"], settings["port"]
     settings["memory_limit"] = worker.memory_limit or "auto"
     if scheduler.state_dir == os.devnull:
         del settings["state_dir"]
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with (
         contextlib.suppress(KeyboardInterrupt),
         LocalCluster(

@@ -11,13 +11,13 @@ from pathlib import Path
 from slackwater.config.settings import SchedulerSettings, SettingError
 from slackwater.deploy import machine
 from slackwater.deploy.sources import load
+from slackwater.net.addresses import first_port, normal_addresses
 from slackwater.net.links import (
     Purpose,
     WrongToken,
     WrongVersion,
     connect,
     format_address,
-    parse_address,
 )
 from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token
 from slackwater.runtime import StartError
@@ -29,13 +29,13 @@ QUIET_SECONDS = 5.0
 
 
 def scheduler_address(given: str | None, config: str | None = None) -> str:
-    """As "host:port". By default, where a scheduler with this machine's settings listens."""
+    """As "host:port", or several. By default, as this machine's settings have it."""
     text = given or os.environ.get("SLACKWATER_ADDRESS", "").strip()
     if not text:
         settings = load(SchedulerSettings, {}, config)
         text = format_address(machine.reachable_name(settings.host), settings.port)
     try:
-        return format_address(*parse_address(text))
+        return normal_addresses(text)
     except ValueError as error:
         raise SettingError(str(error)) from None
 
@@ -69,7 +69,7 @@ def wait_for_token(address: str) -> str:
 
 async def _published_token(address: str) -> str:
     """Waits for a token that the scheduler accepts: a killed one leaves its own behind."""
-    _, port = parse_address(address)
+    port = first_port(address)
     warn_at, refuse_at = time.monotonic() + QUIET_SECONDS, None
     while True:
         token = find_token(port) or new_token()

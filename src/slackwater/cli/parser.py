@@ -12,7 +12,10 @@ from slackwater import __version__
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy.sources import ROLES, Settings, flag_of, unknown
 
-ADDRESS_HELP = "the scheduler, as tcp://HOST:PORT (default: SLACKWATER_ADDRESS, else this machine)"
+ADDRESS_HELP = (
+    "the scheduler, as tcp://HOST:PORT, and any standbys after commas "
+    "(default: SLACKWATER_ADDRESS, else this machine)"
+)
 METAVARS: dict[type, str] = {int: "N", float: "NUMBER", str: "TEXT"}
 DASK_FLAGS = {
     "--nthreads": "--slots",
@@ -86,6 +89,9 @@ def build_parser() -> Parser:
     _add_settings(up, SchedulerSettings, UP_HELP)
     _add_settings(up, WorkerSettings, MANY_HELP, without=("host", "port", "name"))
 
+    meaning = "how many standby schedulers to run, with an etcd of their own"
+    up.add_argument("--standbys", type=int, default=0, metavar="N", help=meaning)
+
     for many in (nodes, up):
         meaning = "how many workers (default: as the cores and memory allow)"
         many.add_argument("--nodes", type=int, metavar="N", help=meaning)
@@ -101,6 +107,16 @@ def build_parser() -> Parser:
     report = question("report", "show what a job cost, by task group")
     for about_a_job in (cancel, report):
         about_a_job.add_argument("job", metavar="JOB", help="from the JOB column of `status`")
+
+    meaning = "issue, change, revoke or list users' tokens"
+    user = question("user", meaning)
+    user.add_argument(
+        "action", choices=["add", "set", "revoke", "list"], help="`add` prints a token"
+    )
+    user.add_argument("name", metavar="NAME", nargs="?")
+    user.add_argument("--weight", type=float, help="its share beside other users' (default: 1)")
+    meaning = "most that it may keep in the state folder, or auto"
+    user.add_argument("--state-quota", metavar="SIZE", help=meaning)
 
     commands.add_parser("demo", help="run a nightly job on a local cluster, and check it")
     commands.add_parser("bench", help="compare with dask.distributed on this machine")

@@ -16,8 +16,10 @@ from slackwater.cli.locate import scheduler_address
 from slackwater.client import Client
 from slackwater.client.errors import ClusterError
 from slackwater.config.settings import SettingError
+from slackwater.deploy.sources import parse_size
+from slackwater.net.tokens import new_ticket, user_token
 from slackwater.observe.text import printable
-from slackwater.protocol.views import Explanation, Report, Status
+from slackwater.protocol.views import Explanation, Report, Status, UserView
 
 
 def status(options: argparse.Namespace) -> None:
@@ -62,6 +64,37 @@ def report(options: argparse.Namespace) -> None:
         answer = client.ask("report", job=options.job.strip())
     if not _printed_as_json(options, answer):
         tables.show_report(msgspec.convert(answer, Report))
+
+
+def user(options: argparse.Namespace) -> None:
+    if options.action == "list":
+        with _connected(options) as client:
+            answer = client.ask("users")
+        if not _printed_as_json(options, answer):
+            tables.show_users(msgspec.convert(answer, list[UserView]))
+        return
+    name, changes = (options.name or "").strip(), _user_changes(options)
+    with _connected(options) as client:
+        had_token = client.ask("set_user", name=name, **changes)
+        token = (
+            user_token(client.link.token, changes["ticket"]) if options.action == "add" else None
+        )
+    if options.action == "revoke" and not had_token:
+        raise CommandError(f"no user named {name!r} has a token; see `slackwater user list`")
+    if not _printed_as_json(options, {"name": name, "token": token}):
+        print(token or f"{'Changed' if options.action == 'set' else 'Revoked'} {printable(name)}")
+
+
+def _user_changes(options: argparse.Namespace) -> dict[str, Any]:
+    if not (options.name or "").strip():
+        raise SettingError(f"give a name, as in `slackwater user {options.action} ann`")
+    changes = {"ticket": {"add": new_ticket(), "revoke": 0}.get(options.action)}
+    if (quota := options.state_quota) is not None:
+        try:
+            changes["state_quota"] = 0 if quota.strip().lower() == "auto" else parse_size(quota)
+        except ValueError:
+            raise SettingError(f"state-quota must be a size such as 10GB, not {quota!r}") from None
+    return changes | {"weight": options.weight}
 
 
 @contextmanager

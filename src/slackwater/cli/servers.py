@@ -4,19 +4,25 @@ from __future__ import annotations
 
 import argparse
 import contextlib
+import logging
+import os
+import sys
 from dataclasses import replace
 
 from slackwater.cli.locate import given_token, kept_token, scheduler_address, wait_for_token
-from slackwater.config.settings import SchedulerSettings, WorkerSettings
+from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine
 from slackwater.deploy.outcome import Outcome
 from slackwater.deploy.sources import load
 from slackwater.net.links import format_address
-from slackwater.net.tokens import published_token
+from slackwater.net.tokens import TOKEN_VARIABLE, published_token
 
 
 def scheduler(options: argparse.Namespace) -> None:
     settings = load(SchedulerSettings, vars(options), options.config)
+    if settings.etcd and not given_token():
+        raise SettingError(f"with etcd, give every scheduler the same {TOKEN_VARIABLE}")
+    from slackwater.runtime.leading import Deposed
     from slackwater.runtime.scheduler import run_scheduler
 
     machine.raise_file_limit()
@@ -32,7 +38,12 @@ def scheduler(options: argparse.Namespace) -> None:
                 address = format_address(machine.reachable_name(settings.host), port)
                 print(f"Scheduler at tcp://{address}", flush=True)
 
-        run_scheduler(settings, token, ready)
+        try:
+            run_scheduler(settings, token, ready, machine.reachable_name(settings.host))
+        except Deposed as reason:
+            # A new program in the same process, since the collector never frees task records.
+            logging.getLogger(__name__).warning("starting again as a standby: %s", reason)
+            os.execv(sys.executable, sys.orig_argv)
 
 
 def worker(options: argparse.Namespace) -> None:

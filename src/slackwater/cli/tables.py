@@ -16,6 +16,7 @@ from slackwater.protocol.views import (
     Report,
     ResultView,
     Status,
+    UserView,
     WorkerView,
 )
 
@@ -35,6 +36,12 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
         f"{size_text(totals.bytes_read_back)} read back, "
         f"{seconds_text(totals.paused_seconds)} paused"
     )
+    waits = totals.slot_seconds_memory, totals.slot_seconds_disk, totals.slot_seconds_copies
+    if busy := totals.slot_seconds_running + sum(waits):
+        shares = "Slot time waiting: {:.0%} for memory, {:.0%} for disk, {:.0%} for copies"
+        _say(shares.format(*(wait / busy for wait in waits)))
+    if status.standbys and status.standbys.in_step:
+        _say(f"Standbys in step: {', '.join(status.standbys.in_step)}")
     _say(f"Dashboard: {dashboard_link}")
     for finding in findings(status):
         _say(f"! {finding}")
@@ -42,6 +49,20 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
     _show_jobs(sorted(status.jobs, key=lambda job: (job.state != "running", job.user)))
     _show_results("LARGEST", status.largest)
     _show_results("HOTTEST", status.hottest)
+
+
+def show_users(users: list[UserView]) -> None:
+    _table(
+        ["USER", "TOKEN", ">WEIGHT", ">CLIENTS", ">IN STATE FOLDER", ">QUOTA THERE"],
+        (
+            [
+                *(user.name, "yes" if user.has_token else "no", f"{user.weight:g}"),
+                *(f"{user.clients:,}", size_text(user.stored)),
+                size_text(user.state_quota) if user.state_quota else "auto",
+            ]
+            for user in users
+        ),
+    )
 
 
 def show_explanations(explanations: list[Explanation]) -> None:

@@ -108,7 +108,7 @@ class Connection:
 
     @property
     def dashboard_link(self) -> str:
-        host, _ = parse_address(self.link.address)
+        host, _ = parse_address(self.link.leader)
         welcome = self.link.welcome
         return link_with_key(host, welcome.dashboard_port, welcome.dashboard_key)
 

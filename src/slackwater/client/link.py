@@ -19,14 +19,13 @@ from slackwater.client.output import Printer
 from slackwater.client.session import Outgoing, Session
 from slackwater.client.transfers import Transfers
 from slackwater.config.limits import STALL_SECONDS
+from slackwater.net.addresses import first_port, normal_addresses
 from slackwater.net.channel import Channel
 from slackwater.net.links import (
     Purpose,
     WrongToken,
     WrongVersion,
     connect,
-    format_address,
-    parse_address,
 )
 from slackwater.net.tokens import find_token
 from slackwater.protocol.base import Output, Ping, Rejected, superseded
@@ -44,7 +43,7 @@ T = TypeVar("T")
 _FRAMES = msgspec.msgpack.Decoder(list[ToClient])
 
 
-class _TurnedAway(PermissionError):
+class TurnedAway(PermissionError):
     """The scheduler will never take this client."""
 
 
@@ -55,8 +54,8 @@ class Link:
 
     def __init__(self, address: str, token: str | None, user: str, timeout: float) -> None:
         """Returns once connected."""
-        host, self._port = parse_address(address)
-        self.address = format_address(host, self._port)
+        self.address = normal_addresses(address)
+        self.leader = ""  # the one of those that it last reached
         self.patience = max(timeout, RECONNECT_SECONDS)
         self.printer = Printer()
         self.session = Session(self._wake)
@@ -107,7 +106,7 @@ class Link:
                 self._loop.call_soon_threadsafe(self._flush)
 
     async def _stay_connected(self) -> None:
-        self.transfers = Transfers(self.address)
+        self.transfers = Transfers()
         error: Exception = CancelledError("the client is closed")
         try:
             while True:
@@ -127,7 +126,7 @@ class Link:
         token_deadline = None
         pause = 0.01
         while True:
-            token = self._token or find_token(self._port)
+            token = self._token or find_token(first_port(self.address))
             try:
                 async with asyncio.timeout_at(max(deadline, self._loop.time() + TICK_SECONDS)):
                     return await self._greet(token or "no token")
@@ -139,7 +138,7 @@ class Link:
                         + ("has a different token" if token else "needs a token")
                         + ": set SLACKWATER_TOKEN or pass token= to Client"
                     ) from None
-            except (WrongVersion, _TurnedAway):
+            except (WrongVersion, TurnedAway):
                 raise
             except OSError as error:
                 token_deadline = None
@@ -162,15 +161,15 @@ class Link:
                 while not frame:
                     frame = [m for m in await channel.receive(_FRAMES) if not isinstance(m, Ping)]
             if isinstance(frame[0], Rejected) and frame[0].final:
-                raise _TurnedAway(f"the scheduler refused this client: {frame[0].reason}")
+                raise TurnedAway(f"the scheduler refused this client: {frame[0].reason}")
             if not isinstance(frame[0], ClientWelcome):
                 reason = frame[0].reason if isinstance(frame[0], Rejected) else "it sent no welcome"
                 raise ConnectionRefusedError(f"it turned this client away: {reason}")
         except BaseException:
             channel.abort()
             raise
-        self.token = token
-        self.transfers.use_token(token)
+        self.token, self.leader = token, channel.address
+        self.transfers.use(channel.address, token)
         return channel, frame
 
     async def _converse(self, channel: Channel, frame: list[ToClient]) -> None:
@@ -239,7 +238,7 @@ class Link:
                 if whole := self._parts.add(message):
                     self._handle(_FRAMES.decode(whole))
             elif isinstance(message, Rejected):
-                raise SessionLost(f"the scheduler dropped this client: {message.reason}")
+                raise ConnectionRefusedError(message.reason)  # the next greeting hears it again
             else:
                 self.session.handle(message)
 

@@ -38,14 +38,15 @@ def _runs(uploads: Uploads) -> Iterator[Uploads]:
 
 
 class Transfers:
-    def __init__(self, scheduler: str) -> None:
-        self._scheduler = scheduler
-        self._token = ""
+    def __init__(self) -> None:
+        self._scheduler = self._token = ""
         self._pool = Pool(self._token, PEERS_AT_ONCE)
         self._putting = asyncio.Semaphore(PEERS_AT_ONCE)
         self._avoid_until: dict[str, float] = {}
 
-    def use_token(self, token: str) -> None:
+    def use(self, scheduler: str, token: str) -> None:
+        """An upload must go to the very scheduler that gets its Submit."""
+        self._scheduler = scheduler
         if token != self._token:
             self._pool.close()
             self._token, self._pool = token, Pool(token, PEERS_AT_ONCE)

@@ -36,5 +36,15 @@ def parse_address(text: str) -> tuple[str, int]:
     return host, int(port)
 
 
+def normal_addresses(text: str) -> str:
+    """Reads one address, or a scheduler's and its standbys' with commas between them."""
+    found = [each for each in text.split(",") if each.strip()] or [text]
+    return ",".join(dict.fromkeys(format_address(*parse_address(each)) for each in found))
+
+
+def first_port(addresses: str) -> int:
+    return parse_address(addresses.partition(",")[0])[1]
+
+
 def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

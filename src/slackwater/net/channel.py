@@ -49,6 +49,7 @@ class Channel(asyncio.BufferedProtocol):
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
+        self.address = ""  # that was dialled, if this end did that
         self.peer_host = ""
         self.local_host = ""
         self.ticket = 0  # of the user's token that the peer proved, or 0 for the cluster's own

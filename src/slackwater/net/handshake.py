@@ -41,6 +41,7 @@ class Flags(IntFlag):
 class Purpose(IntEnum):
     CONTROL = 0
     DATA = 1
+    STANDBY = 2
 
 
 class Verdict(IntEnum):

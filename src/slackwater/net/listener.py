@@ -152,10 +152,14 @@ async def listen(
     host: str, port: int, token: str, handle: Handler, *, max_connections: int
 ) -> Listener:
     """Runs `handle` for each peer that proves the token, and closes its channel afterwards."""
+    return Listener(bind(host, port), token, handle, max_connections)
+
+
+def bind(host: str, port: int) -> socket.socket:
     found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
     family, _, _, _, address = min(found, key=lambda entry: entry[0] != socket.AF_INET)
     sock = socket.create_server(
         address, family=family, backlog=_BACKLOG, dualstack_ipv6=host == "::"
     )
     sock.setblocking(False)
-    return Listener(sock, token, handle, max_connections)
+    return sock

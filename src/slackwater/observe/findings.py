@@ -22,7 +22,7 @@ def findings(status: Status) -> list[str]:
         found.append("The scheduler has restarted, and is waiting for its workers to return.")
     elif not status.workers:
         found.append("No worker is connected.")
-    found += _storage(status)
+    found += _storage(status) + _standbys(status)
     found += _pauses(status.workers)
     if spilling := [worker for worker in status.workers if worker.on_disk]:
         on_disk = size_text(sum(worker.on_disk for worker in spilling))
@@ -63,6 +63,19 @@ def _storage(status: Status) -> list[str]:
         found.append(
             f"{size_text(sum(keeping))} on {count_text(len(keeping), 'worker')} is unknown to this "
             "state folder, and is kept for an hour. Is it the right folder?"
+        )
+    return found
+
+
+def _standbys(status: Status) -> list[str]:
+    found = []
+    if (standbys := status.standbys) and not standbys.in_step:
+        why = f"{standbys.behind[0]} is behind" if standbys.behind else "no standby is connected"
+        found.append(f"The cluster is unprotected against losing its scheduler: {why}.")
+    if standbys and standbys.etcd_down:
+        found.append(
+            f"etcd does not answer at {', '.join(standbys.etcd_down)}. "
+            "The cluster stops if half of its members are down."
         )
     return found
 

@@ -19,6 +19,8 @@ LONGEST_LABEL = 200
 COUNTERS = {  # field of Totals: (metric, meaning)
     "tasks_finished": ("tasks_finished", "Users' tasks that finished"),
     "tasks_recomputed": ("tasks_recomputed", "Finished tasks that had to run again"),
+    "tasks_restarted": ("tasks_restarted", "Tasks that were started again for want of memory"),
+    "bytes_exchanged": ("exchanged_bytes", "Bytes that shuffles and rechunks moved"),
     "bytes_copied": ("copied_bytes", "Bytes copied to workers"),
     "bytes_refetched": ("refetched_bytes", "Bytes copied to a worker that had dropped them"),
     "bytes_dropped": ("dropped_bytes", "Bytes of replicas dropped"),
@@ -28,6 +30,10 @@ COUNTERS = {  # field of Totals: (metric, meaning)
     "drops_unconfirmed": ("drops_unconfirmed", "Drops refused because no other holder answered"),
     "workers_lost": ("workers_lost", "Workers that fell silent or disconnected"),
     "policy_errors": ("policy_errors", "Times that a policy failed"),
+    "slot_seconds_running": ("slot_running_seconds", "Time that slots ran tasks"),
+    "slot_seconds_memory": ("slot_memory_wait_seconds", "Time that slots waited for memory"),
+    "slot_seconds_disk": ("slot_disk_wait_seconds", "Time that slots waited for a disk"),
+    "slot_seconds_copies": ("slot_copy_wait_seconds", "Time that slots waited for copies"),
 }
 
 
@@ -51,7 +57,7 @@ class _StatusCollector(Collector):
 
 
 def _plain_gauges(status: Status) -> list[tuple[str, str, float]]:
-    workers = status.workers
+    workers, standbys = status.workers, status.standbys
     return [
         ("start_time_seconds", "When the scheduler started", status.started),
         ("recovering", "1 while a restarted scheduler waits for workers", int(status.recovering)),
@@ -67,6 +73,9 @@ def _plain_gauges(status: Status) -> list[tuple[str, str, float]]:
         ),
         ("longest_policy_cycle_seconds", "The longest policy cycle", status.longest_cycle),
         ("longest_stall_seconds", "The scheduler's longest stall", status.longest_stall),
+        ("state_free_bytes", "Free on the state folder's disk", status.storage.free),
+        ("state_failing", "1 while the state folder can't be written", bool(status.storage.error)),
+        ("standbys", "Standbys that could take over now", len(standbys.in_step) if standbys else 0),
     ]
 
 

@@ -98,6 +98,12 @@ class Storage(Struct):
     outdated: list[str] = []  # datasets that changed after this copy of the folder was made
 
 
+class Standbys(Struct):
+    in_step: list[str]  # the addresses of those that could take over now
+    behind: list[str]
+    etcd_down: list[str] = []  # members that don't answer
+
+
 class Status(Struct):
     time: float
     started: float
@@ -114,6 +120,7 @@ class Status(Struct):
     longest_cycle: float = 0.0  # seconds, of the policy loop
     longest_stall: float = 0.0  # seconds for which the scheduler did not listen
     storage: Storage = field(default_factory=Storage)
+    standbys: Standbys | None = None  # None for a scheduler that runs alone
 
 
 class Holder(Struct):

@@ -146,11 +146,12 @@ class Journal:
             )
         return commits
 
-    def load(self) -> Iterator[tuple[int, int, bytes]]:
-        """Yields every durable row in the order appended. Raises StartError at a damaged one."""
+    def load(self, only: int | None = None) -> Iterator[tuple[int, int, bytes]]:
+        """Yields the rows of one shelf or all, in order. Raises StartError at a damaged one."""
         with self._refusing(), self._connect() as database:
             rows = database.execute(
-                "SELECT shelf, name, checksum, blob FROM entries ORDER BY position"
+                "SELECT shelf, name, checksum, blob FROM entries "
+                + ("ORDER BY position" if only is None else f"WHERE shelf = {only:d}")
             )
             for shelf, name, checksum, blob in rows:
                 typed = type(shelf) is type(name) is int and type(blob) is bytes

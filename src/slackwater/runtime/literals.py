@@ -33,6 +33,7 @@ class Literals:
     """A file appears whole, checked and synced, or not at all. Safe to call from any thread."""
 
     def __init__(self, folder: Path) -> None:
+        self.watcher: Callable[[list[int], bool], object] = lambda keys, stored: None
         self._folder = folder
         # A key may be uploaded again while its deletion is queued, which calls the deletion off.
         self._doomed: dict[int, list[int]] = {}
@@ -44,7 +45,7 @@ class Literals:
     async def receive(self, key: int, size: int, checksum: int, channel: Channel) -> str:
         """Reads `size` raw bytes and stores them durably. Returns "", or why they were not kept.
 
-        Raises OSError only if the channel fails.
+        A checksum of 0 is not checked. Raises OSError only if the channel fails.
         """
         piece = memoryview(bytearray(min(size, _PIECE_BYTES)))
         draft = self._draft(size)
@@ -78,11 +79,12 @@ class Literals:
             sync_folder(self._folder)
         except OSError as error:
             return [self._explain(error)] * len(drafts)
+        self.watcher([key for key, _, _ in compress(drafts, map(not_, errors))], True)
         return errors
 
     def _seal(self, draft: _Draft, checksum: int) -> str:
         try:
-            return "" if draft.seal() == checksum else "the upload does not match its checksum"
+            return "" if checksum in (draft.seal(), 0) else "the upload does not match its checksum"
         except OSError as error:
             return self._explain(error)
 
@@ -106,6 +108,7 @@ class Literals:
         """Makes these absent at once. The function that it returns deletes their files."""
         doomed = list(keys)
         self._doomed.update(dict.fromkeys(doomed, doomed))
+        self.watcher(doomed, False)
 
         def delete() -> None:
             for key in doomed:

@@ -10,7 +10,7 @@ import resource
 import signal
 import time
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
@@ -24,20 +24,25 @@ from slackwater.config.versions import versions
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.events import Event, Ready
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
+from slackwater.core.state.stored import Row
+from slackwater.net.addresses import format_address
 from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose
+from slackwater.net.listener import bind
 from slackwater.observe.access import dashboard_key
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output, Ping, Rejected
 from slackwater.runtime import StartError
 from slackwater.runtime.journal import Journal
+from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.mail import frames_of
 from slackwater.runtime.policies import TimeLimit, load_policies
 from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
 from slackwater.runtime.serving import cannot_listen, listen_or_refuse, stop_on_error
+from slackwater.runtime.standby import Standby
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -64,25 +69,55 @@ def now() -> float:
 
 
 def run_scheduler(
-    settings: SchedulerSettings, token: str, ready: Callable[[int, int], None]
+    settings: SchedulerSettings, token: str, ready: Callable[[int, int], None], host: str
 ) -> None:
+    """`ready` gets the two ports once it serves. `host` is its name to other schedulers."""
     # Tasks are untracked, but their lists are not, so only the young are collected routinely.
     gc.set_threshold(2_000, 1 << 30, 1 << 30)
+    policies = load_policies(settings.policies)
+
+    def build(rows: Iterable[Row]) -> SchedulerMachine:
+        return SchedulerMachine(settings, now(), rows, policies, TimeLimit(), standby=True)
 
     async def main(journal: Journal) -> None:
         loop = asyncio.get_running_loop()
         stopped: asyncio.Future[None] = loop.create_future()
         stop_on_error(stopped)
         for number in (signal.SIGINT, signal.SIGTERM):
-            loop.add_signal_handler(
-                number, lambda: None if stopped.done() else stopped.set_result(None)
-            )
-        policies = load_policies(settings.policies)
-        machine = SchedulerMachine(settings, now(), journal.load(), policies, TimeLimit(), True)
-        await Scheduler(settings, token, journal, machine, stopped).run(ready)
+            loop.add_signal_handler(number, _end, stopped, None)
+        if not settings.etcd:
+            machine = build(journal.load())
+            return await Scheduler(settings, token, journal, machine, stopped).run(ready)
+        _check_ports(settings)
+        standby = Standby(settings, format_address(host, settings.port), token, journal, build, now)
+        winning: asyncio.Future[Any] = asyncio.create_task(standby.win(partial(_end, stopped)))
+        await asyncio.wait([winning, stopped], return_when=asyncio.FIRST_COMPLETED)
+        if not winning.done():
+            return stopped.result()
+        machine, leading = winning.result()
+        with contextlib.closing(leading):
+            await Scheduler(settings, token, journal, machine, stopped, leading).run(ready)
 
     with contextlib.closing(Journal(settings.state_dir)) as journal:
         uvloop.run(main(journal))
+
+
+def _end(stopped: asyncio.Future[None], error: Exception | None) -> None:
+    if stopped.done():
+        return
+    if error is None:
+        stopped.set_result(None)
+    else:
+        stopped.set_exception(error)
+
+
+def _check_ports(settings: SchedulerSettings) -> None:
+    """A standby listens only once it leads, which is too late to find a port taken."""
+    for port in filter(None, (settings.port, settings.dashboard_port)):
+        try:
+            bind(settings.host, port).close()
+        except OSError as error:
+            raise cannot_listen(settings.host, port, error) from None
 
 
 class Scheduler:
@@ -95,7 +130,11 @@ class Scheduler:
         journal: Journal,
         machine: SchedulerMachine,
         stopped: asyncio.Future[None],
+        leading: Leading | None = None,
     ) -> None:
+        self._leading = leading
+        if leading is not None:
+            leading.confirm = self._written
         self._settings = settings
         self._token = token
         self._journal = journal
@@ -125,10 +164,20 @@ class Scheduler:
             stack.push_async_callback(pages.close)
             hints, key = self._recent.read(), dashboard_key(self._token)
             self._handle(
-                events.Lead(time.time_ns(), hints, certificate, versions(), pages.port, key)
+                events.Lead(
+                    time.time_ns(),
+                    hints,
+                    certificate,
+                    versions(),
+                    pages.port,
+                    key,
+                    bool(self._leading),
+                )
             )
             self._tick(now(), 0)
             await asyncio.wait([self._listening, self._stopped], return_when="FIRST_COMPLETED")
+            if self._stopped.done():
+                return self._stopped.result()
             listener = await listen_or_refuse(
                 host, settings.port, self._token, self._serve, MOST_CONNECTIONS
             )
@@ -138,10 +187,6 @@ class Scheduler:
             ready(listener.port, pages.port)
             await self._stopped
             self._perform(self._machine.ready(now() + 1))  # so that all that is pending is written
-
-    def _stop(self, error: Exception) -> None:
-        if not self._stopped.done():
-            self._stopped.set_exception(error)
 
     def _handle(self, event: Event[T]) -> T:
         self._wake()
@@ -154,6 +199,10 @@ class Scheduler:
         try:
             if purpose is Purpose.DATA:
                 return await self._relay.serve(channel)
+            if purpose is Purpose.STANDBY:
+                if self._leading and not channel.ticket:
+                    await self._leading.serve(channel)
+                return
             async with asyncio.timeout(HELLO_SECONDS):
                 (hello,) = await channel.receive(_HELLO)
             if refusal := self._refusal(channel, isinstance(hello, clients.ClientHello)):
@@ -165,7 +214,7 @@ class Scheduler:
         except Exception as error:
             if isinstance(error, OSError):
                 raise
-            self._stop(error)
+            _end(self._stopped, error)
 
     def _refusal(self, channel: Channel, is_client: bool) -> Rejected | None:
         if channel.ticket and not is_client:
@@ -261,7 +310,9 @@ class Scheduler:
                 channel.send(frame)
         for channel in ready.close:
             channel.close()
-        if ready.write is not None:
+        if ready.write is not None and self._leading:
+            self._leading.write(ready.write.number, ready.write.rows)
+        elif ready.write is not None:
             self._journal.write(ready.write.rows, partial(self._written, ready.write.number))
         if ready.dead_literals:
             self._journal.delete_literals(ready.dead_literals)
@@ -270,7 +321,8 @@ class Scheduler:
         if ready.listening and not self._listening.done():
             self._listening.set_result(None)
         if ready.replaced:
-            self._stop(StartError("another scheduler has taken over this cluster"))
+            kind = Deposed if self._leading else StartError
+            _end(self._stopped, kind("another scheduler has taken over this cluster"))
 
     def _written(self, number: int) -> None:
         self._handle(events.DiskState(self._journal.free, self._journal.error))
@@ -281,6 +333,8 @@ class Scheduler:
             return
         try:
             self._handle(events.DiskState(self._journal.free, self._journal.error))
+            if self._leading:
+                self._handle(events.StandbyState(self._leading.view()))
             self._now = began = now()
             late = max(began - due, self._unread_for())
             self._handle(events.Tick(self._unread, late, self._tick_took))

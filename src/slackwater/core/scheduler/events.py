@@ -9,6 +9,7 @@ from typing import Any, Generic, TypeVar
 from slackwater.core.state.stored import Row
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message
+from slackwater.protocol.views import Standbys
 
 T = TypeVar("T")
 Link = Any  # hashable: whatever the driver uses for one connection
@@ -37,6 +38,7 @@ class Lead(Event[None]):
     versions: dict[str, str] = field(default_factory=dict)
     dashboard_port: int = 0
     dashboard_key: str = ""
+    replicated: bool = False  # it has, or may have, standbys
 
 
 @dataclass(slots=True)
@@ -77,6 +79,11 @@ class Written(Event[None]):
 class DiskState(Event[None]):
     free: int  # bytes
     error: str  # why writes are failing, or ""
+
+
+@dataclass(slots=True)
+class StandbyState(Event[None]):
+    standbys: Standbys
 
 
 @dataclass(slots=True)

@@ -69,6 +69,7 @@ class SchedulerMachine:
             events.Tick: self._tick,
             events.Written: self._written,
             events.DiskState: self._disk_state,
+            events.StandbyState: lambda event: setattr(reports, "standbys", event.standbys),
             events.Replay: self._replay,
             events.Lead: self._lead,
             events.FindSource: self._find_source,
@@ -152,7 +153,7 @@ class SchedulerMachine:
     def _replay(self, event: events.Replay) -> None:
         self.durable.replay(event.rows)
         # What applying them would journal in its turn is already among the leader's rows.
-        self._dead_literals += self.durable.settle()
+        self.durable.settle()
         self.history.take()
         self.history.confirm(self.history.taken)
 
@@ -162,7 +163,7 @@ class SchedulerMachine:
         self.durable.end_replay()
         self.names.lead(event.instance)
         self.history.urgent, self._first_write = True, self.history.taken + 1
-        self.links.identity = event
+        self.links.identity, self.questions.replicated = event, event.replicated
         recovery.await_workers(self.durable.roster)
         recovery.hints = event.hints if cluster.tasks else []
         cluster.recovering = bool(cluster.tasks or cluster.sessions)

@@ -173,7 +173,7 @@ class Questions:
         _, dataset = self._durable.datasets[name]
         if dataset.outdated and not question.allow_older:
             raise OrderFailed(
-                f"the dataset {name!r} has been changed since, for {OLD_FOLDER}: publish it "
+                f"the dataset {name!r} is out of date, because {OLD_FOLDER}: publish it "
                 "again with override=True, or pass allow_older=True to get the older value"
             )
         return dataset.keys, dataset.description

@@ -33,6 +33,7 @@ def is_running(job: Job) -> bool:
 
 class Reports:
     def __init__(self, engine: Engine, durable: Durable, quota: Quota) -> None:
+        self.standbys: views.Standbys | None = None
         self._cluster = engine.cluster
         self._engine = engine
         self._durable = durable
@@ -67,6 +68,7 @@ class Reports:
             cluster.longest_cycle,
             cluster.longest_stall,
             self._storage(),
+            self.standbys,
         )
 
     def users(self) -> list[views.UserView]:

@@ -1,0 +1,121 @@
+"""`slackwater up --standbys N`: etcd, several schedulers and workers, all on this machine."""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import os
+import shutil
+import socket
+import time
+from collections.abc import Sequence
+from dataclasses import replace
+from pathlib import Path
+
+from slackwater.cli import CommandError
+from slackwater.cli.locate import given_token, kept_token
+from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
+from slackwater.deploy import machine, nodes
+from slackwater.deploy.sources import as_flags
+from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
+from slackwater.net.addresses import format_address
+from slackwater.net.tokens import TOKEN_VARIABLE, published_token, token_path
+from slackwater.observe.text import size_text
+
+ETCD_MEMBERS = 3
+MOST_STANDBYS = 4
+PORT_GAP = 10  # the others' ports follow one another from this far above the first scheduler's
+
+
+def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, standbys: int) -> None:
+    if not 0 < standbys <= MOST_STANDBYS:
+        raise SettingError(f"standbys must be from 0 to {MOST_STANDBYS}, not {standbys}")
+    if not first.etcd and not shutil.which("etcd"):
+        raise SettingError("--standbys needs the etcd program, as from `apt install etcd-server`")
+    count = nodes.default_count(worker) if count is None else count
+    nodes.check_count(count)
+    worker = nodes.with_memory_share(worker, count or machine.cores())
+    ports = _ports(first.port, standbys + 2 * ETCD_MEMBERS)
+    machine.raise_file_limit()
+    with contextlib.ExitStack() as stack:
+        supervisor = stack.enter_context(contextlib.closing(Supervisor(worker.spill_dir)))
+        state = (
+            supervisor.folder / "state" if first.state_dir == os.devnull else Path(first.state_dir)
+        )
+        token = given_token() or kept_token(str(state))
+        environment = nodes.child_environment(
+            {TOKEN_VARIABLE: token, "SLACKWATER_LOG_LEVEL": str(logging.root.level)}
+        )
+        etcd = first.etcd or start_etcd(supervisor, state, ports[1 + standbys :])
+        host, addresses = machine.reachable_name(first.host), []
+        for index, port in enumerate(ports[: 1 + standbys]):
+            settings = replace(
+                first,
+                port=port,
+                dashboard_port=first.dashboard_port and first.dashboard_port + index,
+                state_dir=str(state / f"standby-{index}" if index else state),
+                etcd=etcd,
+            )
+            supervisor.start(f"scheduler-{index}", ["scheduler", *as_flags(settings)], environment)
+            addresses.append(f"tcp://{format_address(host, port)}")
+            if not given_token():
+                stack.enter_context(published_token(port, token))
+                supervisor.remove_afterwards(token_path(port), if_holds=token)
+        for index in range(count):
+            nodes.start_node(supervisor, ",".join(addresses), worker, index, environment)
+        _await_cluster(supervisor, ",".join(addresses), token, count, standbys)
+        print(f"Scheduler at {','.join(addresses)}")
+        print(f"Workers: {count} of {size_text(worker.memory_limit)}")
+        print("Give clients and `slackwater status` all of those. Ctrl-C stops all.", flush=True)
+        while any(name.startswith("scheduler") for name in supervisor.names()):
+            time.sleep(POLL_SECONDS)
+
+
+def start_etcd(supervisor: Supervisor, folder: Path, ports: list[int]) -> str:
+    """Takes two ports for each member, and returns the value of the `etcd` setting."""
+    urls = [f"http://127.0.0.1:{port}" for port in ports]
+    members = {f"etcd-{n}": pair for n, pair in enumerate(zip(urls[::2], urls[1::2], strict=True))}
+    peers = ",".join(f"{name}={peer}" for name, (_, peer) in members.items())
+    for name, (client, peer) in members.items():
+        flags = [
+            *(f"--name={name}", f"--data-dir={folder / name}", f"--initial-cluster={peers}"),
+            *(f"--listen-client-urls={client}", f"--advertise-client-urls={client}"),
+            *(f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"),
+            *("--logger=zap", "--log-level=fatal"),
+        ]
+        supervisor.start(name, ["run-etcd", *flags], os.environ)
+    return ",".join(urls[::2])
+
+
+def main(arguments: Sequence[str]) -> None:
+    """`slackwater run-etcd`, since a supervisor runs only Slackwater's commands."""
+    os.execvp("etcd", ["etcd", *(each for each in arguments if "--outcome-file" not in each)])
+
+
+def _ports(first: int, others: int) -> list[int]:
+    wanted = [first, *(first and first + PORT_GAP + index for index in range(others))]
+    with contextlib.ExitStack() as stack:
+        try:
+            held = [stack.enter_context(socket.create_server(("127.0.0.1", n))) for n in wanted]
+        except (OSError, OverflowError) as error:
+            raise SettingError(f"--standbys needs the ports {wanted}: {error}") from None
+        return [each.getsockname()[1] for each in held]
+
+
+def _await_cluster(
+    supervisor: Supervisor, address: str, token: str, workers: int, standbys: int
+) -> None:
+    from slackwater.client import Client
+
+    deadline = time.monotonic() + 120 + workers
+    while time.monotonic() < deadline:
+        supervisor.check()
+        with (
+            contextlib.suppress(TimeoutError),
+            Client(address, token=token, timeout=1, set_as_default=False) as client,
+        ):
+            status = client.ask("status")
+            if len(status["workers"]) >= workers and len(status["standbys"]["in_step"]) >= standbys:
+                return
+        time.sleep(2 * POLL_SECONDS)
+    raise CommandError("the cluster did not start; see its output above")

@@ -1,0 +1,131 @@
+"""Which scheduler may lead, and when the leader may acknowledge a write.
+
+etcd holds a lease, which names the leader, and a mark: the head of the latest write that may
+have been acknowledged. Only the lease's holder can move the mark, and it does so before it
+acknowledges. Only a scheduler whose journal has reached the mark may take the lease. So nothing
+acknowledged is ever lost, whatever the clocks say and however old a disk is.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Hashable
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from slackwater.core.state.history import encode
+from slackwater.core.state.stored import Head, Row, Shelf
+from slackwater.protocol.views import Standbys
+
+BEAT_SECONDS = 0.25  # between renewals, looks at etcd, and signs of life on a standby's link
+LEASE_SECONDS = 3  # etcd's least is 2; a takeover takes this long, and up to twice with etcd's own
+UNRENEWED_SECONDS = 7.0  # then a leader gives up; etcd extends leases when it elects its own
+SILENT_BEATS = 12  # from a standby, before writes stop waiting for it
+LOST_BEATS = 120  # and before its link is given up, so that it must catch up from the start
+NEARLY_WRITES = 50  # behind, from where a standby is waited for, or it might never catch up
+COLD_SECONDS = 0.5  # a vacancy is first left to standbys, which have no journal to read
+FOUNDING_SECONDS = 2.0  # and a new cluster to a state folder that has something in it
+
+
+class Step(Enum):
+    WAIT = auto()
+    CAMPAIGN = auto()
+    FOLLOW = auto()
+    BEHIND = auto()  # no one leads, and this one must not
+    FOREIGN = auto()  # following would overwrite another cluster's data
+
+
+@dataclass(slots=True)
+class Seen:
+    """What etcd holds."""
+
+    leader: str  # its address, or ""
+    mark: Head | None  # None until the cluster's first write
+    revision: int = 0  # of the mark; a campaign fails if that has changed
+
+
+def next_step(head: Head, has_data: bool, warm: bool, seen: Seen, vacant_for: float) -> Step:
+    """For a scheduler that does not lead. It is `warm` if it has been replaying the leader."""
+    if seen.mark is None:
+        founds = not seen.leader and (has_data or vacant_for >= FOUNDING_SECONDS)
+        return Step.CAMPAIGN if founds else Step.WAIT
+    if head.cluster != seen.mark.cluster and has_data:
+        return Step.FOREIGN
+    if seen.leader:
+        return Step.FOLLOW
+    if head.cluster != seen.mark.cluster or head < seen.mark:
+        return Step.BEHIND
+    return Step.CAMPAIGN if warm or vacant_for >= COLD_SECONDS else Step.WAIT
+
+
+@dataclass(slots=True)
+class _Standby:
+    address: str
+    stored: int = 0
+    silent_beats: int = 0
+    awaited: bool = False  # by every mark
+
+
+class Term:
+    """One scheduler's time as leader. A write is confirmed once it is on this disk, on that of
+    every standby in step, and then marked in etcd."""
+
+    def __init__(self, epoch: int, cluster: int, now: float) -> None:
+        self._epoch, self._cluster = epoch, cluster
+        self._standbys: dict[Hashable, _Standby] = {}
+        self._stored = self._marking = self._marked = 0
+        self._renewed = now
+
+    def head(self, number: int) -> Head:
+        return Head(self._epoch, number, self._cluster)
+
+    def with_head(self, number: int, rows: list[Row]) -> list[Row]:
+        return [*rows, (Shelf.HEAD, 0, None), (Shelf.HEAD, 0, encode(self.head(number)))]
+
+    def stored(self, number: int) -> None:
+        self._stored = number
+
+    def joined(self, link: Hashable, address: str) -> None:
+        self._standbys[link] = _Standby(address)
+
+    def heard(self, link: Hashable, stored: int) -> None:
+        if standby := self._standbys.get(link):
+            standby.stored, standby.silent_beats = stored, 0
+            standby.awaited = stored >= max(self._marking - NEARLY_WRITES, 1)
+
+    def left(self, link: Hashable) -> None:
+        self._standbys.pop(link, None)
+
+    def beat(self) -> list[Hashable]:
+        """Returns the links to close. Beats are counted, so the leader's stalls blame no one."""
+        for standby in self._standbys.values():
+            standby.silent_beats += 1
+            standby.awaited &= standby.silent_beats <= SILENT_BEATS
+        return [link for link, each in self._standbys.items() if each.silent_beats > LOST_BEATS]
+
+    def next_mark(self) -> Head | None:
+        """What to put in etcd now, if anything. One at a time, until it is `marked`."""
+        safe = min([self._stored, *(s.stored for s in self._standbys.values() if s.awaited)])
+        if self._marking > self._marked or safe <= self._marked:
+            return None
+        self._marking = safe
+        return self.head(safe)
+
+    def marked(self) -> None:
+        self._marked = self._marking
+
+    def renewed(self, asked_at: float) -> None:
+        self._renewed = max(self._renewed, asked_at)
+
+    def confirmed(self, now: float) -> int:
+        """The latest write that may be acknowledged; none while a successor may have begun."""
+        return self._marked if now < self._renewed + LEASE_SECONDS else 0
+
+    def is_over(self, now: float) -> bool:
+        return now > self._renewed + UNRENEWED_SECONDS
+
+    def view(self) -> Standbys:
+        view = Standbys([], [])
+        for each in self._standbys.values():
+            in_step = each.awaited and each.stored >= self._marking
+            (view.in_step if in_step else view.behind).append(each.address)
+        return view

@@ -1,0 +1,136 @@
+"""A cluster's lease and mark in etcd, through its JSON gateway. Every call blocks."""
+
+from __future__ import annotations
+
+import http.client
+import json
+from base64 import b64decode, b64encode
+from collections import deque
+from typing import Any
+from urllib.parse import urlsplit
+
+from slackwater.config.settings import SettingError
+from slackwater.core.scheduler.succession import LEASE_SECONDS, Seen
+from slackwater.core.state.stored import Head
+
+REQUEST_SECONDS = 1.0  # then the next member is tried
+CLIENT_PORT = 2379
+_NO_MARK = "-"  # sorts before any mark
+
+
+def _text(text: str) -> str:
+    return b64encode(text.encode()).decode()
+
+
+def _connection(url: str) -> http.client.HTTPConnection:
+    kinds: dict[str, type[http.client.HTTPConnection]] = {
+        "http": http.client.HTTPConnection,
+        "https": http.client.HTTPSConnection,
+    }
+    try:
+        parts = urlsplit(url if "://" in url else f"http://{url}")
+        if parts.scheme in kinds and parts.hostname:
+            port = parts.port or CLIENT_PORT
+            return kinds[parts.scheme](parts.hostname, port, timeout=REQUEST_SECONDS)
+    except (ValueError, http.client.InvalidURL):
+        pass
+    raise SettingError(f"etcd must be URLs such as http://HOST:2379, not {url!r}")
+
+
+class Etcd:
+    """For one thread at a time. A call that raises OSError may or may not have taken effect."""
+
+    def __init__(self, urls: str, cluster_name: str) -> None:
+        self._members = deque(map(_connection, urls.replace(",", " ").split() or [urls]))
+        self._leader = _text(f"/slackwater/{cluster_name}/leader")
+        self._mark = _text(f"/slackwater/{cluster_name}/mark")
+
+    def look(self) -> Seen:
+        ranges = [{"request_range": {"key": key}} for key in (self._leader, self._mark)]
+        leader, mark = map(_found, self._call("kv/txn", success=ranges)["responses"])
+        address, text = (b64decode(each.get("value", "")).decode() for each in (leader, mark))
+        head = None if text in ("", _NO_MARK) else Head(*(int(n, 16) for n in text.split()))
+        return Seen(address, head, int(mark.get("mod_revision", 0)))
+
+    def campaign(self, address: str, seen: Seen) -> tuple[int, int] | None:
+        """If this scheduler now leads, its lease and the revision at which it began."""
+        lease = int(self._call("lease/grant", TTL=LEASE_SECONDS)["ID"])
+        puts = [{"key": self._leader, "value": _text(address), "lease": lease}]
+        if seen.mark is None:
+            puts.append({"key": self._mark, "value": _text(_NO_MARK)})
+        answer = self._call(
+            "kv/txn",
+            compare=[
+                {"key": self._leader, "target": "CREATE", "create_revision": 0},
+                {"key": self._mark, "target": "MOD", "mod_revision": seen.revision},
+            ],
+            success=[{"request_put": put} for put in puts],
+        )
+        return (lease, int(answer["header"]["revision"])) if answer.get("succeeded") else None
+
+    def renew(self, lease: int) -> bool:
+        return int(self._call("lease/keepalive", ID=lease)["result"].get("TTL", 0)) > 0
+
+    def resign(self, lease: int) -> None:
+        self._call("lease/revoke", ID=lease)
+
+    def mark(self, began: int, head: Head) -> int:
+        """Returns etcd's revision, or 0 if the leader that `began` then leads no more."""
+        value = _text(f"{head.epoch:016x} {head.position:016x} {head.cluster:016x}")
+        answer = self._call(
+            "kv/txn",
+            compare=[
+                {"key": self._leader, "target": "CREATE", "create_revision": began},
+                # A request that was given up on may still arrive, and must not move it back.
+                {"key": self._mark, "target": "VALUE", "result": "LESS", "value": value},
+            ],
+            success=[{"request_put": {"key": self._mark, "value": value}}],
+            failure=[{"request_range": {"key": key}} for key in (self._leader, self._mark)],
+        )
+        if not answer.get("succeeded"):
+            leader, mark = map(_found, answer["responses"])
+            if int(leader.get("create_revision", 0)) != began or mark.get("value") != value:
+                return 0
+        return int(answer["header"]["revision"])
+
+    def compact(self, revision: int) -> None:
+        self._call("kv/compaction", revision=revision)
+
+    def unhealthy(self) -> list[str]:
+        found = []
+        for member in self._members:
+            try:
+                _request(member, "kv/range", {"key": self._leader})
+            except OSError:
+                found.append(f"{member.host}:{member.port}")
+        return sorted(found)
+
+    def close(self) -> None:
+        for member in self._members:
+            member.close()
+
+    def _call(self, method: str, **body: Any) -> Any:
+        for _ in range(len(self._members) - 1):
+            try:
+                return _request(self._members[0], method, body)
+            except OSError:
+                self._members.rotate(-1)
+        return _request(self._members[0], method, body)
+
+
+def _request(member: http.client.HTTPConnection, method: str, body: dict[str, Any]) -> Any:
+    try:
+        member.request("POST", f"/v3/{method}", json.dumps(body).encode())
+        response = member.getresponse()
+        text = response.read()
+        if response.status != 200 or "error" in (answer := json.loads(text)):
+            raise ValueError(text[:200].decode(errors="replace").strip())
+    except (OSError, ValueError, http.client.HTTPException) as error:
+        member.close()
+        raise ConnectionError(f"etcd at {member.host}:{member.port}: {error}") from None
+    return answer
+
+
+def _found(response: dict[str, Any]) -> dict[str, str]:
+    found: list[dict[str, str]] = response["response_range"].get("kvs", [{}])
+    return found[0]

@@ -1,0 +1,130 @@
+"""The scheduler's driver, in this process, with real sockets and a real journal."""
+
+import asyncio
+import contextlib
+import gc
+import resource
+import threading
+
+import pytest
+import uvloop
+from msgspec.msgpack import Decoder
+
+from slackwater.config.settings import SchedulerSettings
+from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.net.links import Purpose, WrongToken, connect
+from slackwater.net.tokens import user_token
+from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Rejected
+from slackwater.runtime import StartError
+from slackwater.runtime import scheduler as driver
+from slackwater.runtime.journal import Journal
+from slackwater.runtime.serving import stop_on_error
+
+TOKEN = "a token for tests"
+FRAMES = Decoder(list[clients.ToClient])
+
+
+class Running:
+    async def start(self, folder, journal):
+        settings = SchedulerSettings(port=0, state_dir=str(folder))
+        loop, self.journal = asyncio.get_running_loop(), journal
+        self.stopped, port = loop.create_future(), loop.create_future()
+        stop_on_error(self.stopped)
+        machine = SchedulerMachine(settings, driver.now(), [], [], standby=True)
+        self.scheduler = driver.Scheduler(settings, TOKEN, journal, machine, self.stopped)
+        self.life = asyncio.create_task(self.scheduler.run(lambda n, _: port.set_result(n)))
+        self.address = f"127.0.0.1:{await port}"
+
+    async def call(self, hello, token=TOKEN):
+        channel = await connect(self.address, token, Purpose.CONTROL)
+        channel.send([hello])
+        return channel
+
+
+async def expect(channel, wanted, seconds=10):
+    async with asyncio.timeout(seconds):
+        while True:
+            for message in await channel.receive(FRAMES):
+                if message == wanted or type(message) is wanted:
+                    return message
+
+
+@pytest.fixture
+def play(tmp_path):
+    async def main(journal, story):
+        await (running := Running()).start(tmp_path, journal)
+        await story(running)
+        if not running.stopped.done():
+            running.stopped.set_result(None)
+            await running.life
+
+    with contextlib.closing(Journal(tmp_path)) as journal:
+        yield lambda story: uvloop.run(main(journal, story))
+    gc.unfreeze()
+
+
+def test_no_change_is_acknowledged_before_the_journal_has_it(play, monkeypatch):
+    async def story(running):
+        channel = await running.call(clients.ClientHello(1, "ann"))
+        await expect(channel, clients.Ack(0))
+        disk, commit = threading.Event(), running.journal._commit
+        monkeypatch.setattr(running.journal, "_commit", lambda c: disk.wait(10) and commit(c))
+        channel.send([clients.Release(1, [])])
+        with pytest.raises(TimeoutError):
+            await expect(channel, clients.Ack(1), 0.3)
+        disk.set()
+        await expect(channel, clients.Ack(1))
+
+    play(story)
+
+
+def test_a_scheduler_stops_when_a_peer_has_seen_its_successor(play):
+    async def story(running):
+        first = await running.call(clients.ClientHello(1, "ann"))
+        instance = (await expect(first, clients.ClientWelcome)).instance
+        await expect(await running.call(clients.ClientHello(2, "bob", [instance])), Rejected, 2)
+        with pytest.raises(StartError, match="taken over"):
+            await asyncio.wait_for(running.life, 2)
+
+    play(story)
+
+
+def test_an_error_in_one_tick_does_not_stop_the_next(play, monkeypatch):
+    async def story(running):
+        ticks = asyncio.Queue()
+
+        def fail(turn):
+            ticks.put_nowait(turn)
+            raise OSError("too many open files")
+
+        monkeypatch.setattr(running.scheduler, "_ping", fail)
+        assert len({await asyncio.wait_for(ticks.get(), 5) for _ in range(3)}) == 3
+
+    play(story)
+
+
+def test_clients_cannot_take_the_last_descriptors(play, monkeypatch):
+    async def story(running):
+        monkeypatch.setattr(resource, "getrlimit", lambda _: (driver.SPARE_DESCRIPTORS + 1, 0))
+        first = await running.call(clients.ClientHello(1, "ann"))
+        await expect(first, clients.ClientWelcome)
+        second = await running.call(clients.ClientHello(2, "bob"))
+        assert "open files" in (await expect(second, Rejected)).reason
+
+    play(story)
+
+
+def test_a_users_token_admits_that_user_and_no_worker(play):
+    async def story(running):
+        operator = await running.call(clients.ClientHello(1, "root"))
+        operator.send([clients.Ask(1, "set_user", {"name": "ann", "ticket": 5})])
+        await expect(operator, clients.Answer)
+        ann = await running.call(clients.ClientHello(2, "bob"), token := user_token(TOKEN, 5))
+        assert (await expect(ann, clients.ClientWelcome)).user == "ann"
+        hello = workers.Register("w", "w:1", 1, 1, 1 << 30, {}, [], [], [], workers.Health())
+        assert "own token" in (await expect(await running.call(hello, token), Rejected)).reason
+        with pytest.raises(WrongToken):
+            await running.call(clients.ClientHello(3, "ann"), user_token("another cluster's", 5))
+
+    play(story)
