@@ -87,8 +87,10 @@ def show_report(report: Report) -> None:
         f"{size_text(sum(group.bytes_spilled for group in groups))} spilled, "
         f"{count_text(sum(group.recomputed for group in groups), 'task')} recomputed"
     )
+    restarted = any(group.restarts for group in groups)
     _table(
-        ["GROUP", ">TASKS", ">TASK TIME", ">PEAK", ">COPIED", ">SPILLED", ">RECOMPUTED"],
+        ["GROUP", ">TASKS", ">TASK TIME", ">PEAK", ">COPIED", ">SPILLED", ">RECOMPUTED"]
+        + [">STARTED AGAIN"] * restarted,
         (
             [
                 group.name,
@@ -96,6 +98,7 @@ def show_report(report: Report) -> None:
                 seconds_text(group.seconds),
                 *map(size_text, (group.peak_bytes, group.bytes_copied, group.bytes_spilled)),
                 f"{group.recomputed:,}",
+                *[f"{group.restarts:,}"] * restarted,
             ]
             for group in groups
         ),

@@ -13,6 +13,7 @@ class Totals(Struct):
 
     tasks_finished: int = 0  # users' tasks, counting each step of a fused chain
     tasks_recomputed: int = 0
+    tasks_restarted: int = 0  # because running tasks did not fit in memory together
     bytes_copied: int = 0
     bytes_refetched: int = 0  # copied to a worker that had dropped the same result
     bytes_dropped: int = 0
@@ -151,6 +152,7 @@ class GroupReport(Struct):
     bytes_spilled: int = 0
     recomputed: int = 0
     bytes_exchanged: int = 0
+    restarts: int = 0  # for want of memory
 
 
 class Report(Struct):
