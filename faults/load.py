@@ -6,6 +6,8 @@ stops when its input closes.
 
 from __future__ import annotations
 
+import faulthandler
+import signal
 import sys
 import threading
 import time
@@ -158,6 +160,7 @@ def _print(lock: threading.Lock, outcome: Outcome) -> None:
 
 
 def _main() -> None:
+    faulthandler.register(signal.SIGUSR1)  # sent at a hang, to put every thread's stack in the log
     loader = Loader(msgspec.json.decode(sys.argv[1], type=Load), partial(_print, threading.Lock()))
 
     def await_end_of_input() -> None:

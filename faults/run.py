@@ -159,6 +159,9 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
         seen, status = None, None
         while status is None and seen != (seen := record.outcomes):
             status = await clients.exit_status(HANG_SECONDS)
+    if status is None:
+        clients.child.send_signal(signal.SIGUSR1)
+        await asyncio.sleep(1)
     if status != 0:
         record.violate("crash" if status else "hang", f"the clients' exit status is {status}")
     return status == 0

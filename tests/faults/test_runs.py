@@ -12,7 +12,7 @@ from faults.processes import ROOT
 from faults.record import Load
 from faults.run import run_seed
 
-NOT_YET_KEPT = ["growing", "cancelled", "abandoned", "written", "uploaded"]
+NOT_YET_KEPT = ["growing", "cancelled", "abandoned"]
 
 
 @pytest.mark.parametrize("seed", [0, 2, 3, 7])
