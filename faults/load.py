@@ -64,9 +64,8 @@ class Loader:
 
     def check_answers(self) -> None:
         """Call it after the load, since the references would compete with clients for the GIL."""
-        with ThreadPoolExecutor(len(self._load.addresses)) as pool:
-            for check in [pool.submit(self._check, *each) for each in self._unchecked[:]]:
-                check.result()
+        for outcome, reference in self._unchecked[:]:
+            self._tell(replace(outcome, expected=reference()))
 
     def keep(self, job: Job) -> Answer:
         """Leaves originals, a scattered value and a replicated result there for the whole run."""
@@ -136,9 +135,6 @@ class Loader:
             outcome = replace(outcome, ended=time.monotonic(), got=got, expected=None)
             self._tell(outcome)
             self._unchecked.append((outcome, reference))
-
-    def _check(self, outcome: Outcome, reference: Callable[[], str]) -> None:
-        self._tell(replace(outcome, expected=reference()))
 
 
 def _require_two_machines(client: Client, future: Future[Any], patience: float) -> None:
