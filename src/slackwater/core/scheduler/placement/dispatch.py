@@ -86,6 +86,7 @@ class Placement:
         if worker is None or worker.assigned.pop(task.key, None) is None:
             return
         self._shares.returned(task.group.session, task.key)
+        self._pacing.ended(task)
         self._backlogs.touch(worker)
         for following in worker.assigned.values():
             self._backlogs[worker].due = self._cluster.now + following.group.seconds / worker.slots
@@ -105,7 +106,7 @@ class Placement:
         ones would only spill to take its inputs.
         """
         self._idle.discard(worker)
-        self._pacing.forget(worker)
+        self._pacing.closed(worker)
         if worker.worth_waiting_for:
             return []
         self._teams.reset()
@@ -223,7 +224,6 @@ class Placement:
             queue.drop_first()
             if not queue:
                 del queues[share]
-            pacing.release(worker)
             self._assign(task, share, backlog, urgent=False)
 
     def _next_share(self, backlog: Backlog, from_lanes: bool) -> Share | None:

@@ -5,20 +5,18 @@ Workers keep to the lanes whose inputs they hold, and take runs of neighbouring 
 
 from __future__ import annotations
 
-from heapq import heappop, heappush
 from itertools import islice
 
 from slackwater.core.scheduler.placement import shuffles
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.locality import missing_bytes
-from slackwater.core.scheduler.placement.pacing import last_use
+from slackwater.core.scheduler.placement.neighbours import take_neighbours
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
 from slackwater.core.scheduler.placement.tuning import (
     CHEAP_TO_JOIN,
     LANE_INPUT,
     LEAST_DEPTH,
-    LEAST_WAITING,
     LONGEST_RUN,
     RUN_ROOM,
     SAMPLE,
@@ -141,16 +139,10 @@ class Lanes:
     def take_run(self, lane: Lane, worker: Worker) -> None:
         """Moves the first tasks of a lane to a worker's backlog."""
         if (task := lane.first()) is not None:
-            run, length = [], min(self._run_length(lane, task, worker), LONGEST_RUN)
-            while task is not None:
-                run.append(task)
-                lane.drop_first()
-                task = lane.first() if len(run) < length else None
-            fitting = self._fitting(run, worker)
-            for task in run[fitting:]:
-                lane.push(task)
-            for task in run[:fitting]:
-                self._backlogs.add(task, lane.share, worker)
+            length = min(self._run_length(lane, task, worker), LONGEST_RUN)
+            budget = int(RUN_ROOM * self._cluster.room * worker.slots / self._cluster.slots)
+            for each in take_neighbours(lane, length, budget):
+                self._backlogs.add(each, lane.share, worker)
         if lane:
             self._served(lane.share)
         else:
@@ -180,28 +172,6 @@ class Lanes:
         to_come = max(job.declared - job.received, 0) // TASKS_A_ROOT
         part = (lane.added + to_come) * worker.slots // self._cluster.slots
         return max(part, int(SHORTEST_RUN_SECONDS / (head.group.seconds + 5e-5)), 1)
-
-    def _fitting(self, run: list[Task], worker: Worker) -> int:
-        """How much of a run to take, so that results that are soon used don't overfill a worker.
-
-        Several workers then share the roots of one reduction, and end it before they start more.
-        """
-        budget = int(RUN_ROOM * self._cluster.room * worker.slots / self._cluster.slots)
-        waiting: list[tuple[int, int]] = []  # a heap of last uses, with sizes
-        used = 0
-        for count, task in enumerate(run if budget else ()):
-            group = task.group
-            if (size := group.size or budget // LEAST_WAITING) * len(run) <= budget:
-                continue
-            while waiting and waiting[0][0] < task.key:
-                used -= heappop(waiting)[1]
-            if used + size > budget and len(waiting) >= LEAST_WAITING:
-                return count
-            # One that outlasts its group is kept wherever it runs, so it is no reason to stop.
-            if 0 < (freed := last_use(task.result)) < group.last_key:
-                heappush(waiting, (freed, size))
-                used += size
-        return len(run)
 
 
 def _is_expecting(worker: Worker, lane: Lane) -> bool:

@@ -1,12 +1,14 @@
 """Keeps workers from making large results faster than they are used, which would only spill them.
 
 Keys are in running order, so a result whose users all precede a task will be freed without that
-task. A full worker waits for such results to go. The earliest unfinished task never waits.
+task. A full worker waits for such results to go, for as long as the work before them goes on. The
+earliest unfinished task never waits.
 """
 
 from __future__ import annotations
 
-from itertools import islice, takewhile
+from dataclasses import dataclass
+from itertools import islice
 
 from slackwater.core.scheduler.placement.locality import growth
 from slackwater.core.scheduler.placement.tuning import (
@@ -21,7 +23,7 @@ from slackwater.core.scheduler.placement.tuning import (
     WORTH_WAITING,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Result, Task, Worker
+from slackwater.core.state.records import Result, Session, Task, Worker
 
 
 def last_use(result: Result) -> int:
@@ -33,13 +35,24 @@ def _coming(task: Task, worker: Worker) -> int:
     return task.group.size + sum(each.group.size for each in worker.assigned.values())
 
 
+@dataclass(slots=True)
+class _Wait:
+    session: Session
+    awaited: int  # the key of the first task that will free any of the worker's memory
+    patience: float
+    since: float  # when the wait began, or work up to `awaited` was last seen to go on
+
+
 class Pacing:
-    """Knows which workers are waiting for memory to be freed, and since when."""
+    """Knows which workers are waiting for memory to be freed, and whether that is in vain."""
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._waiting: dict[Worker, float] = {}  # since when, the earliest first
-        self._impatient: dict[Worker, None] = {}
+        self._waits: dict[Worker, _Wait] = {}
+        self._earliest_ended: dict[Session, int] = {}  # keys, since the last review
+        self._reviewed = 0.0
+        # Tasks to let through before looking again, so that looking costs little for each.
+        self._unchecked: dict[Worker, int] = {}
 
     def overfills_window(self, task: Task, worker: Worker) -> bool:
         """Whether a task would take too much memory to be sent beyond the least window."""
@@ -52,55 +65,69 @@ class Pacing:
         return self._is_large(task, worker) and _coming(task, worker) > WINDOW_ROOM * room
 
     def delays(self, task: Task, worker: Worker) -> bool:
-        """If so, the worker waits until it is released or woken."""
-        if not self._would_run_ahead(task, worker):
-            self._impatient.pop(worker, None)
+        """If so, the worker is waiting until `woken` returns it, or it has other work."""
+        if not (self._is_large(task, worker) and (awaited := self._awaited(task, worker))):
+            self._waits.pop(worker, None)
             return False
-        if worker in self._impatient:
-            return False
-        self._waiting.setdefault(worker, self._cluster.now)
-        return True
+        now, group = self._cluster.now, task.group
+        if (wait := self._waits.get(worker)) is None:
+            patience = PATIENCE_SECONDS + LEAST_DEPTH * group.seconds
+            wait = self._waits[worker] = _Wait(group.session, awaited, patience, now)
+        wait.awaited = awaited
+        return now - wait.since < wait.patience
 
     def is_waiting(self, worker: Worker) -> bool:
-        return worker in self._waiting
+        return worker in self._waits
 
     def release(self, worker: Worker) -> None:
-        self._waiting.pop(worker, None)
+        self._waits.pop(worker, None)
+
+    def closed(self, worker: Worker) -> None:
+        self.release(worker)
+        self._unchecked.pop(worker, None)
+
+    def ended(self, task: Task) -> None:
+        if self._waits:
+            session, earliest = task.group.session, self._earliest_ended
+            earliest[session] = min(task.key, earliest.get(session, task.key))
 
     def woken(self, new_work: bool) -> list[Worker]:
         """Waiting workers that have lost their patience, or may have lost a result.
 
         What they wait for may also be among `new_work`.
         """
-        if not (waiting := self._waiting):
+        if not (waits := self._waits):
             return []
-        overdue = self._cluster.now - PATIENCE_SECONDS
-        woken = list(takewhile(lambda worker: waiting[worker] < overdue, waiting))
-        for worker in woken:
-            del waiting[worker]
-            self._impatient[worker] = None
-        woken += [worker for worker in self._cluster.worker_mail if worker in waiting]
-        return [*woken, *islice(waiting, SAMPLE if new_work else 0)]
-
-    def forget(self, worker: Worker) -> None:
-        self.release(worker)
-        self._impatient.pop(worker, None)
+        woken = [worker for worker in self._cluster.worker_mail if worker in waits]
+        woken += islice(waits, SAMPLE if new_work else 0)
+        if (now := self._cluster.now) - self._reviewed > PATIENCE_SECONDS / 4:
+            earliest, self._earliest_ended, self._reviewed = self._earliest_ended, {}, now
+            for worker, wait in waits.items():
+                if 0 < earliest.get(wait.session, 0) <= wait.awaited:
+                    wait.since = now
+                elif now - wait.since >= wait.patience:
+                    woken.append(worker)
+        return woken
 
     def _is_large(self, task: Task, worker: Worker) -> bool:
-        large = task.group.size * worker.slots >= PACED_SIZE * worker.health.room > 0
+        large = task.group.size >= PACED_SIZE * worker.health.room > 0
         return large and self._cluster.room > 0
 
-    def _would_run_ahead(self, task: Task, worker: Worker) -> bool:
+    def _awaited(self, task: Task, worker: Worker) -> int:
+        """If a task should wait for earlier ones to free memory, the key of the first. Else 0."""
         room, session = worker.health.room, task.group.session
-        if not self._is_large(task, worker):
-            return False
         if worker.in_memory + _coming(task, worker) < FULL * room:
-            return False
+            return 0
+        if unchecked := self._unchecked.get(worker):
+            self._unchecked[worker] = unchecked - 1
+            return 0
         if growth(task) * worker.slots <= task.group.seconds * SPILL_RATE:
-            return False
-        freed_soon = sum(
-            each.size
-            for each in islice(reversed(worker.held.values()), LATEST_RESULTS * worker.slots)
-            if each.group.session is session and 0 < last_use(each) < task.key
-        )
-        return freed_soon >= WORTH_WAITING * room
+            return 0
+        first, freed, fitting = task.key, 0, room // task.group.size
+        for each in islice(reversed(worker.held.values()), max(fitting // 2, LATEST_RESULTS)):
+            if each.group.session is session and 0 < (use := last_use(each)) < task.key:
+                first, freed = min(first, use), freed + each.size
+        if freed >= WORTH_WAITING * room:
+            return first
+        self._unchecked[worker] = fitting // 16
+        return 0

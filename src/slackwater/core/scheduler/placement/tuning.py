@@ -40,10 +40,10 @@ WINDOW_ROOM = 1 / 6  # of a worker's room, for results of tasks sent ahead: thei
 
 # --- Pacing, in shares of a worker's room
 
-PACED_SIZE = 1 / 64  # for one result of each slot; smaller ones can't fill a worker in a window
+PACED_SIZE = 1 / 2048  # smaller results are not paced, which bounds the time of a search
 FULL = 0.7
 WORTH_WAITING = 0.25  # must be about to be freed, or a full worker is better off spilling
-LATEST_RESULTS = 64  # for each slot, that are searched for those
+LATEST_RESULTS = 64  # that are searched for those, or as many as fill half of the room
 PATIENCE_SECONDS = 0.3  # after which a straggler is to blame, and spilling is quicker
 SPILL_RATE = 50e6  # results that are made more slowly than this are spilled at no cost in time
 
