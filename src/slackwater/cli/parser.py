@@ -117,6 +117,7 @@ def build_parser() -> Parser:
     user.add_argument("--weight", type=float, help="its share beside other users' (default: 1)")
     meaning = "most that it may keep in the state folder, or auto"
     user.add_argument("--state-quota", metavar="SIZE", help=meaning)
+    user.add_argument("--kept-quota", metavar="SIZE", help="the same, for its results on workers")
 
     commands.add_parser("demo", help="run a nightly job on a local cluster, and check it")
     commands.add_parser("bench", help="compare with dask.distributed on this machine")

@@ -89,11 +89,12 @@ def _user_changes(options: argparse.Namespace) -> dict[str, Any]:
     if not (options.name or "").strip():
         raise SettingError(f"give a name, as in `slackwater user {options.action} ann`")
     changes = {"ticket": {"add": new_ticket(), "revoke": 0}.get(options.action)}
-    if (quota := options.state_quota) is not None:
-        try:
-            changes["state_quota"] = 0 if quota.strip().lower() == "auto" else parse_size(quota)
-        except ValueError:
-            raise SettingError(f"state-quota must be a size such as 10GB, not {quota!r}") from None
+    for name in ("state_quota", "kept_quota"):
+        if (quota := getattr(options, name)) is not None:
+            try:
+                changes[name] = 0 if quota.strip().lower() == "auto" else parse_size(quota)
+            except ValueError:
+                raise SettingError(f"{name} must be a size such as 10GB, not {quota!r}") from None
     return changes | {"weight": options.weight}
 
 

@@ -53,12 +53,23 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
 
 def show_users(users: list[UserView]) -> None:
     _table(
-        ["USER", "TOKEN", ">WEIGHT", ">CLIENTS", ">IN STATE FOLDER", ">QUOTA THERE"],
+        [
+            "USER",
+            "TOKEN",
+            ">WEIGHT",
+            ">CLIENTS",
+            ">IN STATE FOLDER",
+            ">QUOTA",
+            ">ON WORKERS",
+            ">QUOTA",
+        ],
         (
             [
                 *(user.name, "yes" if user.has_token else "no", f"{user.weight:g}"),
                 *(f"{user.clients:,}", size_text(user.stored)),
                 size_text(user.state_quota) if user.state_quota else "auto",
+                size_text(user.kept),
+                size_text(user.kept_quota) if user.kept_quota else "auto",
             ]
             for user in users
         ),

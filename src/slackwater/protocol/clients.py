@@ -71,7 +71,7 @@ class TaskSpec(Record):
     steps: Count = 1  # how many of the user's tasks are fused into this one
     options: Options | None = None
     literal: Literal | None = None
-    divided: bool = False  # each task that takes this result only cuts a piece out of it
+    divided: bool = False  # unused; stored batches have it
     sections: list[int] = []  # makes it an exchange: result key + i is sections[i] of all its deps
 
 

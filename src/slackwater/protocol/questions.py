@@ -78,6 +78,7 @@ class SetUser(Question):
     ticket: Annotated[int, Meta(ge=0)] | None = None  # names the user's token; 0 revokes it
     weight: Annotated[float, Meta(ge=0.001, le=1_000_000)] | None = None
     state_quota: Annotated[int, Meta(ge=0)] | None = None  # bytes; 0 for the default
+    kept_quota: Annotated[int, Meta(ge=0)] | None = None
 
 
 VERBS: dict[str, type[Question]] = {

@@ -81,11 +81,13 @@ class Decision(Struct):
 
 class UserView(Struct):
     name: str
-    has_token: bool
-    weight: float
-    clients: int
-    stored: int  # in the state folder
-    state_quota: int  # 0 for the default
+    has_token: bool = False
+    weight: float = 1.0
+    clients: int = 0
+    stored: int = 0  # in the state folder
+    state_quota: int = 0  # 0 for the default
+    kept: int = 0  # its results on workers, counting every copy
+    kept_quota: int = 0
 
 
 class Storage(Struct):

@@ -35,6 +35,7 @@ _STATEMENT_ROWS = 4_000  # SQLite takes 32,766 values in a statement
 _WAL_BYTES = 4 * MIB  # what the log shrinks back to after a burst
 _BALLAST_BYTES = 4 * MIB  # given up when the disk is full, since deleting rows takes room too
 _VACUUM_PAGES = 256  # moved in one step, which must fit in the ballast's room
+_AMPLE_BYTES = 4096 * MIB  # of free disk, beside which unused pages are worth nothing to anyone
 _COMMITS = -1  # the shelf of the journal's own row, which counts its commits
 _COUNT = struct.Struct("<qq")  # a count of commits, and its checksum
 _SCHEMA = """
@@ -262,7 +263,8 @@ class Journal:
     def _tidy(self, idle: bool = False) -> None:
         """Gives space back to the disk, in steps that need little of it. A write comes first."""
         with contextlib.suppress(OSError, sqlite3.Error):
-            if self._unused_bytes() > _WAL_BYTES:
+            # While writes keep coming they reuse free pages, which is cheaper.
+            if (idle or self.free < _AMPLE_BYTES) and self._unused_bytes() > _WAL_BYTES:
                 while self._unused_bytes() and self._calls.empty():
                     self._database.executescript(f"""
                         PRAGMA incremental_vacuum({_VACUUM_PAGES});

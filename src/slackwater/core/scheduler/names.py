@@ -100,7 +100,7 @@ class Names:
                 )
         for user in list(durable.tickets.values()):
             if has_changed(Shelf.USER, user.name):
-                revoked = StoredUser(user.name, 0, user.weight, user.state_quota)
+                revoked = StoredUser(user.name, 0, user.weight, user.state_quota, user.kept_quota)
                 durable.commit(Shelf.USER, user.number, revoked)
         text = (
             f"the state folder lacks the latest changes to {len(news)} names that workers remember"

@@ -229,6 +229,7 @@ class Questions:
             user.ticket if question.ticket is None else question.ticket,
             question.weight or user.weight,
             user.state_quota if question.state_quota is None else question.state_quota,
+            user.kept_quota if question.kept_quota is None else question.kept_quota,
         )
         self._names.set_user(user, stored)
         return had_token

@@ -73,11 +73,17 @@ class Reports:
 
     def users(self) -> list[views.UserView]:
         clients = Counter(each.user for each in self._cluster.sessions.values() if each.connected)
-        return [
-            views.UserView(name, bool(u.ticket), u.weight, clients[name], u.stored, u.state_quota)
-            for name, u in sorted(self._cluster.users.items())
-            if u.ticket or u.stored or u.state_quota or u.weight != 1 or clients[name]
-        ]
+        kept = Counter[str]()
+        for job in self._cluster.jobs.values():
+            kept[job.session.user] += job.held
+        found = (
+            views.UserView(
+                *(name, bool(user.ticket), user.weight, clients[name]),
+                *(user.stored, user.state_quota, kept[name], user.kept_quota),
+            )
+            for name, user in sorted(self._cluster.users.items())
+        )
+        return [each for each in found if each != views.UserView(each.name)]
 
     def has_what(self) -> Order:
         found: dict[str, list[tuple[int, str]]] = {}

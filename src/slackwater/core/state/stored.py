@@ -72,6 +72,7 @@ class StoredUser(Struct, array_like=True):
     ticket: int
     weight: float
     state_quota: int
+    kept_quota: int = 0
 
 
 class StoredFolder(Struct, array_like=True):

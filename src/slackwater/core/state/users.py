@@ -16,6 +16,7 @@ class User:
     weight: float = 1.0  # its share of a contended resource, relative to other users'
     stored: int = 0  # bytes in the state folder
     state_quota: int = 0  # most of those, if an operator has set it
+    kept_quota: int = 0  # most bytes of its results on workers, likewise
     ticket: int = 0  # names its token, or 0 if it has none
 
 

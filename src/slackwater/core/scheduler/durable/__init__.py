@@ -179,11 +179,8 @@ class Durable:
     def _set_user(self, stored: StoredUser) -> None:
         user = self._cluster.users.named(stored.name)
         self.tickets.pop(user.ticket, None)
-        user.ticket, user.weight, user.state_quota = (
-            stored.ticket,
-            stored.weight,
-            stored.state_quota,
-        )
+        user.ticket, user.weight = stored.ticket, stored.weight
+        user.state_quota, user.kept_quota = stored.state_quota, stored.kept_quota
         if user.ticket:
             self.tickets[user.ticket] = user
 
