@@ -9,6 +9,7 @@ from simulator.clock import Violation
 from simulator.space import Content
 from simulator.work import Task, checksum_of, tiny_bytes
 from slackwater.config.limits import MIB
+from slackwater.core.worker.events import SlotDied
 from slackwater.protocol import slots as link
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.memory import Allow, Holding, NeedMemory, Recount, Stage, ToGate
@@ -74,7 +75,7 @@ class Slot:
     def die(self, code: int) -> None:
         if not self._ended:
             self._ended, self.resident = True, 0
-            self._worker.machine.slot_died(self._index, code)
+            self._worker.report(SlotDied(self._index, code))
 
     @property
     def _allowance(self) -> int:

@@ -1,11 +1,15 @@
 """Fixed sizes and times that several parts of the system must agree on."""
 
+import mmap
+
 KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
 
 PROTOCOL_VERSION = 2
-PAGE = 4096
+PAGE = mmap.PAGESIZE
+# The arena's address space is sparse, and this many caps wide so that it never fragments.
+ARENA_SPAN = 64
 
 INLINE_BYTES = KIB  # a result this small travels inside control messages
 EMBEDDED_LITERAL_BYTES = 64 * KIB  # a larger literal is uploaded on a data connection

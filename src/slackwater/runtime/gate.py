@@ -65,8 +65,8 @@ class Gate:
 
     def begin_task(self, limit: int) -> None:
         page = self._page
-        page.refused = page.peak = page.waited = page.stage = 0
-        self.allow(limit, tight=False)
+        page.refused = page.peak = page.waited = page.stage = page.tight = 0
+        page.limit = limit
 
     def allow(self, limit: int, tight: bool) -> None:
         page = self._page

@@ -50,6 +50,11 @@ def shared_memory(pids: Iterable[int], in_maps: bool) -> int:
     return sizes.total()
 
 
+def ancestors(pid: int) -> Iterator[int]:
+    while (fields := _read(f"/proc/{pid}/stat").rpartition(b")")[2].split()) and int(fields[1]):
+        yield (pid := int(fields[1]))
+
+
 def _is_shared_memory(path: str) -> bool:
     return path.startswith(_SHARED_MEMORY) and not path.startswith(OURS)
 

@@ -1,30 +1,60 @@
-"""Measures what a worker holds that its ledger has not handed out."""
+"""Measures what a node holds that its ledger has not handed out."""
 
 from __future__ import annotations
 
 import gc
 import os
 import time
+from pathlib import Path
 
 from slackwater.config.limits import MIB
-from slackwater.runtime.measures import anonymous_memory
-from slackwater.system.linux import trim_heap
+from slackwater.runtime.measures import ancestors, anonymous_memory, process_tree
+from slackwater.system import cgroups
+from slackwater.system.linux import trim_heap, use_one_heap
 
 TRIM_BYTES = 4 * MIB  # of unexplained growth, after which the worker gives free heap back
 TRIM_SECONDS = 1.0
+MEMBERSHIP_SECONDS = 5.0  # between looks at who else is in the worker's cgroup
 
 
 class Watchdog:
-    def __init__(self, cap: int) -> None:
-        self.slack = max(8 * MIB, cap // 64)
+    def __init__(self, cap: int, proc: Path = cgroups.PROC) -> None:
+        use_one_heap()
+        self.slack = max(8 * MIB, cap // 64)  # for what is seen only at the next look or tick
         self._least = anonymous_memory(os.getpid())
-        self._next_trim = 0.0
+        self._next_trim = self._next_membership = 0.0
+        self._cgroup = cgroups.memory_folder(proc)
+        self._companions: list[int] | None = None  # None unless the cgroup is this node's alone
+        self._unexplained = (0, 0)  # at the last two looks
 
     def overhead(self, heap: int) -> int:
+        """The worker process beyond the ledger's `heap`, what nothing explains, and slack."""
         held = anonymous_memory(os.getpid()) - heap
         if held > self._least + TRIM_BYTES and time.monotonic() > self._next_trim:
             gc.collect()  # it also empties Python's free lists, which pin whole arenas
             trim_heap()
             self._next_trim = time.monotonic() + TRIM_SECONDS
             held = anonymous_memory(os.getpid()) - heap
-        return max(held, self._least) + self.slack
+        # The counters are not read at one instant, so only what two looks agree on is believed.
+        return max(held, self._least) + min(self._unexplained) + self.slack
+
+    def compare_with_cgroup(self, tasks_and_arena: int) -> None:
+        """Finds memory that is charged to the node and is no process's, such as /dev/shm's."""
+        if self._cgroup is None:
+            return
+        if time.monotonic() > self._next_membership:
+            self._next_membership = time.monotonic() + MEMBERSHIP_SECONDS
+            self._companions = _companions(self._cgroup)
+        unexplained = 0
+        if self._companions is not None:
+            known = tasks_and_arena + sum(map(anonymous_memory, [os.getpid(), *self._companions]))
+            unexplained = max(cgroups.unreclaimable(self._cgroup) - known, 0)
+        self._unexplained = (self._unexplained[1], unexplained)
+
+
+def _companions(cgroup: Path) -> list[int] | None:
+    """The cgroup's processes that started this one, or None if any other is not its descendant."""
+    members, above = cgroups.members(cgroup), set(ancestors(os.getpid()))
+    if members is None or not members <= above.union(process_tree(os.getpid())):
+        return None
+    return sorted(members & above)

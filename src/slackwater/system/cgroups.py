@@ -59,3 +59,21 @@ def usable_cores(proc: Path = PROC) -> int:
                 if quota > 0:
                     counts.append(math.ceil(quota / period))
     return min(counts)
+
+
+def memory_folder(proc: Path = PROC) -> Path | None:
+    """Of the innermost group that counts this process's memory."""
+    return next((each for each in folders("memory", proc) if (each / "memory.stat").exists()), None)
+
+
+def members(folder: Path) -> set[int] | None:
+    """None if the group has groups within it, whose memory it counts too."""
+    if any(each.is_dir() for each in folder.iterdir()):
+        return None
+    return set(map(int, (folder / "cgroup.procs").read_text().split()))
+
+
+def unreclaimable(folder: Path) -> int:
+    """The anonymous and shared memory that is charged to a group."""
+    counters = dict(line.split() for line in (folder / "memory.stat").read_text().splitlines())
+    return sum(int(counters.get(name, 0)) for name in ("anon", "rss", "shmem"))  # rss: version 1

@@ -10,6 +10,7 @@ _SYS_PIDFD_OPEN = 434  # since Linux 5.3; glibc has wrapped it only since 2.36
 
 _SYS_FUTEX = 202 if os.uname().machine == "x86_64" else 98
 _FUTEX_WAKE = 1
+_M_ARENA_MAX = -8
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -34,6 +35,11 @@ def checked(outcome: int) -> int:
         number = ctypes.get_errno()
         raise OSError(number, os.strerror(number))
     return outcome
+
+
+def use_one_heap() -> None:
+    """Or malloc reserves 64 MiB of address space for each thread, and can't trim all of it."""
+    libc.mallopt(_M_ARENA_MAX, 1)
 
 
 def trim_heap() -> None:

@@ -8,10 +8,10 @@ from __future__ import annotations
 import ctypes
 import mmap
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import MIB, PAGE
 from slackwater.system.linux import checked, libc
 
-HUGE_PAGE = 2 * MIB
+HUGE_PAGE = PAGE * (PAGE // 8)  # what one page of page table maps: 2 MiB with 4 KiB pages
 LEAST_HUGE = 64 * MIB  # a smaller result mostly reuses ordinary pages, which is cheaper
 WRITABLE = mmap.PROT_READ | mmap.PROT_WRITE
 
@@ -41,10 +41,6 @@ def map_file(descriptor: int, offset: int, size: int, sharing: int) -> int:
     libc.munmap(room, address - room)
     libc.munmap(address + size, room + HUGE_PAGE - address)
     return address
-
-
-def map_shared(descriptor: int, size: int, protection: int) -> int:
-    return map_file(descriptor, 0, size, mmap.MAP_SHARED)
 
 
 def unmap(address: int, size: int) -> None:

@@ -16,7 +16,7 @@ from slackwater.serialization import Serialized, deserialize
 
 _MAX_PARTS = 1024  # IOV_MAX
 _BOUNCE_BYTES = MIB
-_WINDOW_BYTES = 256 * KIB  # of the bounce buffer, read at once for a small input
+_WINDOW_BYTES = max(256 * KIB, 4 * PAGE)  # of the bounce buffer, read at once for a small input
 
 
 def write_to_arena(arena: int, offset: int, result: Serialized) -> None:

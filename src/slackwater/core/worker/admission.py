@@ -56,21 +56,20 @@ class Admission:
         self._lookahead = max(LEAST_LOOKAHEAD, 4 * len(slots.all))
 
     @property
-    def needed(self) -> int:
-        return self.held + self.foreseen
-
-    @property
     def held(self) -> int:
         """What task processes are known to hold, without what is only lent to them."""
-        return sum(slot.held for slot in self._slots.everyone)
+        return sum([slot.held for slot in self._slots.everyone])
 
     @property
     def foreseen(self) -> int:
         """What running tasks, and those about to start, are expected to take on top of that."""
-        slots = self._slots.all
-        growth = sum(max(slot.expected - slot.held, 0) for slot in slots if slot.job)
-        free = sum(slot.job is None for slot in slots)
-        return growth + sum(job.scratch for job in self.queue[:free])
+        growth = free = 0
+        for slot in self._slots.all:
+            if slot.job is None:
+                free += 1
+            elif slot.expected > slot.held:
+                growth += slot.expected - slot.held
+        return growth + sum([job.scratch for job in self.queue[:free]])
 
     def advance(self, depth: int | None = None) -> None:
         """Answers running tasks, then works on the first `depth` queued ones (default: all)."""

@@ -2,13 +2,9 @@
 
 from __future__ import annotations
 
-from slackwater.config.limits import MIB
-from slackwater.core.worker.effects import Effect, Punch, Warm
+from slackwater.config.limits import ARENA_SPAN
+from slackwater.core.worker.effects import Effect, Punch
 from slackwater.core.worker.extents import Extents, whole_pages
-
-# The arena's address space is sparse, and this much wider than the cap, so it never fragments.
-ARENA_SPAN = 64
-LEAST_WARMED = 256 * MIB  # from this size, making a range's pages on several cores pays
 
 
 class Ledger:
@@ -51,20 +47,37 @@ class Ledger:
 
     def reserve_pages(self, size: int) -> int | None:
         """The offset of a new range of the arena, or None if it does not fit."""
-        return self.allocate(size) if whole_pages(size) <= self.available else None
-
-    def allocate(self, size: int) -> int:
-        offset = self.arena.allocate(size)
-        assert offset is not None, "the arena's address space is used up"
+        offset = self.arena.allocate(size) if whole_pages(size) <= self.available else None
         self.settle()
-        if size >= LEAST_WARMED:
-            self._effects.append(Warm(offset, size))
+        return offset
+
+    def reserve_packed(self, size: int) -> int | None:
+        """The same, but a small range shares its pages, and so may round up by one page."""
+        offset = self.arena.pack(size) if size <= self.available else None
+        self.settle()
         return offset
 
     def settle(self) -> None:
         """Gives back as many warm pages as stand in the way of what has been reserved."""
         if (short := -self.untouched) > 0:
             self._effects.extend(Punch(*extent) for extent in self.arena.cool(short))
+
+
+class NarrowLedger(Ledger):
+    """For an arena whose address space is limited, as by `ulimit -v`, and so can fragment.
+
+    No more is available than fits in its widest gap, and freed pages are given back at once.
+    """
+
+    def __init__(self, cap: int, overhead: int, effects: list[Effect], span: int) -> None:
+        super().__init__(cap, overhead, effects)
+        self.arena = Extents(span)
+
+    @property
+    def available(self) -> int:
+        if self.arena.warm:
+            self._effects.extend(Punch(*extent) for extent in self.arena.cool(self.arena.warm))
+        return min(super().available, self.arena.widest)
 
 
 class Reservation:

@@ -113,6 +113,8 @@ class Tasks:
         job = self.jobs[run.key] = Job(run, stored, stepwise, run.scratch, copies, description)
         if not all([self._store.use(each) for each in stored]):
             self.end(job, None)
+        elif usable < size < self._ledger.cap and not stepwise and self._obstacle():
+            self.end(job, Cause.NO_ROOM)
         elif size > usable and not stepwise:
             self._fail(job, self._too_large(f"has {size / MIB:.0f} MiB of inputs"))
         elif run.bulk > usable * 2 // 3:
@@ -226,7 +228,7 @@ class Tasks:
         job, usable = slot.job, self._ledger.usable
         assert job is not None
         left_behind, pinned = slot.base - slot.fresh_size, sum(each.size for each in slot.pinned)
-        may_fit = not self._lacks_room()
+        may_fit = not self._obstacle()
         if may_fit and left_behind > usable // 8 and size - left_behind + pinned < usable:
             self._start_again(slot, job, "earlier tasks had left too much in its process")
         elif may_fit and pinned > usable // 16 and size < usable and not job.stepwise:
@@ -244,7 +246,7 @@ class Tasks:
         self.end(job, None)
 
     def describe(self, key: int) -> None:
-        self._store.reserve_heap(key, 0)
+        self._outbox.append(link.Describe(key))
 
     def hand_back(self, keep: int = 0) -> None:
         """Set-up stays, as it is for this worker alone."""
@@ -291,11 +293,15 @@ class Tasks:
         else:
             self._slots.vacate(slot)
 
-    def _lacks_room(self) -> bool:
-        """Whether results that can't be spilled, and not a task's own size, are in its way."""
+    def _obstacle(self) -> str:
+        """What is in a task's way that can't be spilled, or "" if only its own size is."""
+        ledger = self._ledger
         descriptions = sum(job.description.size for job in self.jobs.values() if job.description)
-        results = self._ledger.heap - descriptions
-        return bool(self._store.disk_error) or results > self._ledger.usable // 2
+        if ledger.overhead > ledger.cap // 2:
+            return "half of it is no task's or result's, such as files left in /dev/shm"
+        if self._store.disk_error or ledger.heap - descriptions <= ledger.usable // 2:
+            return self._store.disk_error
+        return "holds too many results"
 
     def _too_large(self, what: str) -> Failure:
         cap = self._ledger.cap / MIB
@@ -306,8 +312,8 @@ class Tasks:
             self._forget(job)
             if not job.abandoned:
                 self._outbox.append(link.Returned([job.run.key]))
-        elif self._lacks_room():
-            reason = f"memory is full, and {self._store.disk_error or 'holds too many results'}"
+        elif obstacle := self._obstacle():
+            reason = f"memory is full, and {obstacle}"
             self._out_of_room(reason)
             self._fail(job, Failure(Cause.NO_ROOM, reason))
         else:
