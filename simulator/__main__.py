@@ -5,10 +5,13 @@ from __future__ import annotations
 import argparse
 import sys
 import traceback
+from collections.abc import Callable
+from functools import partial
 from multiprocessing import Pool
 
-from simulator import chaos
+from simulator import chaos, takeovers
 from simulator.clock import Violation
+from simulator.world import World
 
 
 def _seed_range(text: str) -> range:
@@ -20,10 +23,10 @@ def _seed_range(text: str) -> range:
     return seeds
 
 
-def _try_seed(seed: int) -> str:
+def _try_seed(build: Callable[[int], World], seed: int) -> str:
     """One line on what went wrong, or nothing."""
     try:
-        chaos.run(chaos.build(seed))
+        chaos.run(build(seed))
     except Violation as violation:
         return f"seed {seed}: {str(violation).splitlines()[0]}"
     except Exception as error:
@@ -32,8 +35,8 @@ def _try_seed(seed: int) -> str:
     return ""
 
 
-def _replay(seed: int, trace: bool) -> None:
-    world = chaos.build(seed)
+def _replay(build: Callable[[int], World], seed: int, trace: bool) -> None:
+    world = build(seed)
     clock = world.clock
     if trace:
         world.network.trace = lambda line: print(f"{clock.now:10.4f} {line}")
@@ -51,15 +54,17 @@ def main(arguments: list[str] | None = None) -> int:
     which.add_argument("--seeds", type=_seed_range, metavar="A:B", help="try A up to, not with, B")
     parser.add_argument("--jobs", type=int, default=1, help="processes to try seeds in")
     parser.add_argument("--trace", action="store_true", help="print every message and fault")
+    parser.add_argument("--standbys", action="store_true", help="run several schedulers on etcd")
     options = parser.parse_args(arguments)
+    build = takeovers.build if options.standbys else chaos.build
     if options.jobs < 1:
         parser.error("--jobs must be at least 1")
     if options.seeds is None:
-        _replay(options.seed, options.trace)
+        _replay(build, options.seed, options.trace)
         return 0
     failed = 0
     with Pool(options.jobs) as pool:
-        for finding in filter(None, pool.imap_unordered(_try_seed, options.seeds)):
+        for finding in filter(None, pool.imap_unordered(partial(_try_seed, build), options.seeds)):
             failed += 1
             print(finding, flush=True)
     print(f"{len(options.seeds) - failed} of {len(options.seeds)} seeds are clean")

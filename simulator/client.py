@@ -299,9 +299,9 @@ class Client(Peer):
         payload = (tiny_bytes(task, task.expected) if literal else None) or bytes(
             task.habits.payload
         )
-        deps, steps, divided = _keys(task.deps), task.habits.steps, task.habits.divided
+        deps, steps = _keys(task.deps), task.habits.steps
         spec = link.TaskSpec(
-            task.key, name, group, deps, payload, uses, steps, task.options, literal, divided
+            task.key, name, group, deps, payload, uses, steps, task.options, literal
         )
         spec.sections = list(task.sections)
         return spec

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
+from collections.abc import Iterable
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -52,21 +53,24 @@ class Journal:
         return [row[1:] for row in sorted(rows)]
 
 
+def replayed(world: World, rows: Iterable[Row]) -> SchedulerMachine:
+    return SchedulerMachine(world.settings, world.clock.now, rows, world.policies(), standby=True)
+
+
 class Scheduler(Process):
-    def __init__(self, world: World) -> None:
-        super().__init__(world.clock, "scheduler")
+    def __init__(
+        self,
+        world: World,
+        name: str = "scheduler",
+        journal: Journal | None = None,
+        machine: SchedulerMachine | None = None,
+    ) -> None:
+        super().__init__(world.clock, name)
         self.world = world
-        self.host = world.host("scheduler")
-        self.machine = SchedulerMachine(
-            world.settings, world.clock.now, world.journal.load(), world.policies(), standby=True
-        )
+        self.host = world.host(name)
+        self.journal = journal or world.journal
+        self.machine = machine or replayed(world, self.journal.load())
         self.watch = SchedulerWatch(self.machine.cluster)
-        instance = round(world.clock.now * 1e9) + world.random.getrandbits(62) % 1000
-        self._handle(events.Lead(instance, list(world.journal.recent)))
-        while not (ready := self.machine.ready(world.clock.now)).listening:
-            assert ready.write is not None  # starting up takes no time here
-            world.journal.commit(ready.write.rows)
-            self._handle(events.Written(ready.write.number))
         self._peers: dict[Socket, records.Worker | None] = {}  # with the record of a worker
         self._records: dict[Socket, records.Worker] = {}  # until the machine closes the link
         self._writes: list[events.Write] = []  # not yet on disk
@@ -75,11 +79,20 @@ class Scheduler(Process):
         self._busy_turns = 0
         self.after(0.0, self._tick)
         self.after(0.0, self._beat)
+        instance = round(world.clock.now * 1e9) + world.random.getrandbits(62) % 1000
+        self._lead(events.Lead(instance, list(self.journal.recent)))
+
+    def _lead(self, lead: events.Lead) -> None:
+        self._handle(lead)
+        while not (ready := self.machine.ready(self.clock.now)).listening:
+            assert ready.write is not None  # starting up takes no time here
+            self.journal.commit(ready.write.rows)
+            self._handle(events.Written(ready.write.number))
 
     def crash(self, silently: bool = False) -> None:
         self.alive = False
         if silently:
-            self.world.journal.recent.clear()
+            self.journal.recent.clear()
         for socket in self._peers:
             socket.close(flush=False, silently=silently)
 
@@ -118,7 +131,7 @@ class Scheduler(Process):
         world = self.world
         behind = world.behind > 0 and world.random.random() < world.behind
         ready = self.machine.ready(self.clock.now, behind)
-        world.journal.recent.extend(ready.recent)
+        self.journal.recent.extend(ready.recent)
         for socket, mail in ready.mail:
             self._post(socket, mail)
         for socket in ready.close:
@@ -133,12 +146,15 @@ class Scheduler(Process):
         if self._busy_turns > MOST_BUSY_TURNS:
             raise Violation("hang: the scheduler is busy for ever")
         if ready.replaced:
-            self.crash()
+            self._step_down()
         elif self._awake:
             self.after(world.pace.turn, self._step)
         elif ready.again_in is not None and not self._alarm:
             self._alarm = True
             self.after(ready.again_in, setattr, self, "_alarm", False)
+
+    def _step_down(self) -> None:
+        self.crash()
 
     def _send(self, transfer: Transfer, size: int) -> None:
         self.after(transfer.seconds(self.host, size), transfer.sent, self, True)
@@ -202,13 +218,16 @@ class Scheduler(Process):
     def _write(self, write: events.Write) -> None:
         self._writes.append(write)
         if len(self._writes) == 1:
-            self.after(self.world.journal.sync_seconds, self._synced, 1)
+            self.after(self.journal.sync_seconds, self._synced, 1)
+
+    def _stored(self, number: int) -> None:
+        self._handle(events.Written(number))
 
     def _synced(self, count: int) -> None:
         """Writes that queued during one sync share the next."""
         done, self._writes = self._writes[:count], self._writes[count:]
         for write in done:
-            self.world.journal.commit(write.rows)
-        self._handle(events.Written(done[-1].number))
+            self.journal.commit(write.rows)
+        self._stored(done[-1].number)
         if self._writes:
-            self.after(self.world.journal.sync_seconds, self._synced, len(self._writes))
+            self.after(self.journal.sync_seconds, self._synced, len(self._writes))

@@ -27,19 +27,25 @@ from slackwater.client import link
 from slackwater.client import session as sessions
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import (
+    FROM_CLIENT,
     Ack,
     Answer,
     Ask,
     ClientWelcome,
     Collect,
     Collected,
+    Confirmed,
     Delivered,
     Failed,
     Goodbye,
     JobFailed,
+    Refused,
     Release,
+    Stalled,
     Submit,
+    Unpublish,
 )
+from slackwater.protocol.parts import Joiner, Part, in_parts
 
 
 @pytest.fixture
@@ -97,6 +103,44 @@ def test_version_mismatches_are_warned_of(scheduler):
     scheduler.welcome.versions.append({"numpy": "0.9"})
     with pytest.warns(UserWarning, match=r"numpy is .* here and 0\.9 on workers"):
         Client(scheduler.address, token=TOKEN, set_as_default=False).close()
+
+
+def test_another_minor_version_of_python_can_ask_but_not_submit(scheduler, background):
+    scheduler.welcome.versions[0]["python"] = "3.4.0"
+    with pytest.warns(UserWarning), Client(scheduler.address, token=TOKEN) as client:
+        answer = background(client.ask, "status")
+        scheduler.say(Answer(scheduler.expect(Ask).request, "fine"))
+        assert answer.result() == "fine"
+        with pytest.raises(ClusterError, match=r"the scheduler runs 3\.4\.0"):
+            client.submit(neg, 1)
+
+
+def test_a_refused_batch_fails_its_futures_and_is_never_sent_again(scheduler, client):
+    future = client.submit(neg, 1)
+    scheduler.say(Refused(scheduler.expect(Submit).seq, Failure(Cause.NO_ROOM, "no room")))
+    assert isinstance(future.exception(), ClusterFull) and scheduler.expect(Confirmed).seq == 1
+    scheduler.hang_up()
+    assert scheduler.expect(Release) == Release(1, [])
+
+
+def test_no_call_waits_for_ever_on_a_failing_state_folder(scheduler, client, background):
+    calls = [background(client.unpublish_dataset, "x")]
+    scheduler.expect(Unpublish)
+    calls.append(background(client.list_datasets))
+    scheduler.say(Stalled("the disk is full", [scheduler.expect(Ask).request]))
+    for call in calls:
+        with pytest.raises(ClusterError, match="the disk is full"):
+            call.result()
+
+
+def test_a_long_question_and_its_long_answer_go_in_parts(scheduler, client, background):
+    keys, joiner = list(range(1 << 40, (1 << 40) + 200_000)), Joiner()
+    answer = background(client.ask, "who_has", keys=keys)
+    assert joiner.add(scheduler.expect(Part)) is None
+    (ask,) = FROM_CLIENT.decode(joiner.add(scheduler.expect(Part)))
+    for part in in_parts(Answer(ask.request, ask.arguments["keys"])):
+        scheduler.say(part)
+    assert answer.result() == keys
 
 
 def test_a_dropped_input_is_released_after_the_task_that_needs_it(scheduler, client):

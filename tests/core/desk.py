@@ -28,7 +28,7 @@ class Desk:
         settings = SchedulerSettings(**{"recovery_wait": 0.0} | settings)
         self.machine = SchedulerMachine(settings, now, self.journal.load(), [], standby=True)
         self.cluster = self.machine.cluster
-        self.handle(events.Lead(self.instance))
+        self.handle(events.Lead(self.instance, versions={"python": "3.12.1"}))
 
     def restarted(self, journal=None):
         return Desk(journal or self.journal, self.now + 1)

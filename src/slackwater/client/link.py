@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import os
+import platform
 import threading
 from collections.abc import Coroutine
 from concurrent.futures import CancelledError
@@ -30,6 +31,7 @@ from slackwater.net.links import (
 from slackwater.net.tokens import find_token
 from slackwater.protocol.base import Output, Ping, Rejected, superseded
 from slackwater.protocol.clients import ClientHello, ClientWelcome, Goodbye, ToClient
+from slackwater.protocol.compatibility import python_mismatch
 from slackwater.protocol.parts import Joiner, Part
 
 TICK_SECONDS = 1.0
@@ -40,6 +42,7 @@ UPLOAD_SECONDS = 60.0  # of failed tries while the control link works, before a 
 TOKEN_FILE_SECONDS = 2.0  # a scheduler may listen a moment before it writes its token file
 
 T = TypeVar("T")
+_PYTHON = {"python": platform.python_version()}
 _FRAMES = msgspec.msgpack.Decoder(list[ToClient])
 
 
@@ -178,6 +181,9 @@ class Link:
         if welcome.instance not in self._instances:
             self._instances.append(welcome.instance)
         self.welcome = welcome
+        self.session.mismatch = python_mismatch(
+            "this client", _PYTHON, next(iter(welcome.versions), {})
+        )
         if not self.session.resume(welcome.seq):
             self._start_over(channel)
             return

@@ -24,6 +24,7 @@ from slackwater.config.limits import PROTOCOL_VERSION
 from slackwater.net.channel import Channel
 from slackwater.net.tls import Certificate, TlsSession
 from slackwater.net.tokens import ticket_of, user_token
+from slackwater.protocol.compatibility import release_of
 
 MAGIC = b"SLKW"
 NONCE_BYTES = 16
@@ -84,8 +85,8 @@ async def introduce(
         raise ConnectionError(f"what listens at {address} is not Slackwater")
     if version != PROTOCOL_VERSION:
         raise WrongVersion(
-            f"{address} speaks Slackwater protocol {version} and this process speaks "
-            f"{PROTOCOL_VERSION}: install the same version of Slackwater on both"
+            f"{address} runs {release_of(version)} and this process runs "
+            f"{release_of(PROTOCOL_VERSION)}: install the same version on both"
         )
     transcript = preamble + greeting
     if verdict == Verdict.TLS:
@@ -112,7 +113,10 @@ class Applicant:
         self._transcript = preamble
         if magic == MAGIC and version != PROTOCOL_VERSION:
             self._greet(Verdict.OTHER_VERSION)
-            raise WrongVersion(f"{channel.peer_host} speaks protocol {version}")
+            raise WrongVersion(
+                f"{channel.peer_host} runs {release_of(version)} and this process runs "
+                f"{release_of(PROTOCOL_VERSION)}"
+            )
         if magic != MAGIC or purpose not in list(Purpose):
             raise ConnectionError(f"{channel.peer_host} is not Slackwater")
         self.purpose = Purpose(purpose)

@@ -9,7 +9,7 @@ import socket
 from collections.abc import Awaitable, Callable
 
 from slackwater.net.channel import Channel, wrap
-from slackwater.net.handshake import PREAMBLE, Applicant, Purpose
+from slackwater.net.handshake import PREAMBLE, Applicant, Purpose, WrongVersion
 from slackwater.net.seats import Guest, Seats
 from slackwater.net.tls import Certificate
 
@@ -21,6 +21,7 @@ HANDSHAKE_SECONDS = 30.0
 MIN_STRANGERS = 128  # about 9 KiB each
 MIN_TLS_STRANGERS = 12  # OpenSSL can be made to hold 200 KiB for each
 MAX_TLS_STRANGERS = 48  # all their handshakes may be computed in one turn of the loop
+_WARNING_SECONDS = 60.0
 _BACKLOG = 65535  # the kernel lowers this to net.core.somaxconn
 # How long a stranger keeps its seat while others wait for one.
 _SILENT_TICKS = 6
@@ -49,6 +50,7 @@ class Listener:
         self._on_data_links: set[Guest] = set()
         self._tasks: dict[asyncio.Task[None], Guest] = {}
         self._loop = asyncio.get_running_loop()
+        self._quiet_until = 0.0
         self._accepting = self._loop.create_task(self._accept())
 
     def use_certificate(self, pem: bytes) -> None:
@@ -107,6 +109,10 @@ class Listener:
                 async with asyncio.timeout(HANDSHAKE_SECONDS):
                     purpose = await self._admit(guest, channel)
                 await self._handle(channel, purpose)
+        except WrongVersion as error:
+            if self._loop.time() >= self._quiet_until:  # anyone can cause this
+                self._quiet_until = self._loop.time() + _WARNING_SECONDS
+                log.warning("refused a connection: %s", error)
         except OSError as error:
             log.debug("a link to port %d ended: %r", self.port, error)
         except Exception:

@@ -14,6 +14,7 @@ from slackwater.core.scheduler.names import Names
 from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected
+from slackwater.protocol.compatibility import python_mismatch
 
 FREES_AT_ONCE = 20_000  # in one message, which a worker holds outside its ledger
 REVOKED = "its token has been revoked; ask an operator for a new one"
@@ -121,6 +122,8 @@ class Links:
         """A namesake may be this worker's own dead predecessor: its next heartbeat tells."""
         if (hello := newcomer.hello) is None or self._is_fenced(link, hello.superseded):
             return
+        if mismatch := python_mismatch("it", hello.versions, self.identity.versions):
+            return self._reject(link, Rejected(mismatch))
         rival = self._cluster.workers.get(hello.name)
         if rival is not None and rival.process != hello.process and rival.address != hello.address:
             if newcomer.namesake_heard is None:

@@ -1,0 +1,71 @@
+"""Who may lead, and when a leader may acknowledge."""
+
+import pytest
+
+from slackwater.core.scheduler.succession import (
+    LEASE_SECONDS,
+    SILENT_BEATS,
+    Seen,
+    Step,
+    Term,
+    next_step,
+)
+from slackwater.core.state.stored import Head
+
+MARK = Head(epoch=5, position=40, cluster=7)
+
+
+@pytest.mark.parametrize(
+    ("head", "has_data", "seen", "step"),
+    [
+        (MARK, True, Seen("", MARK), Step.CAMPAIGN),
+        (Head(6, 1, 7), True, Seen("", MARK), Step.CAMPAIGN),
+        (Head(5, 39, 7), True, Seen("", MARK), Step.BEHIND),
+        (Head(4, 99, 7), True, Seen("", MARK), Step.BEHIND),
+        (Head(), False, Seen("", MARK), Step.BEHIND),
+        (Head(), False, Seen("a:1", MARK), Step.FOLLOW),
+        (Head(), True, Seen("a:1", MARK), Step.FOREIGN),
+        (Head(9, 9, 8), True, Seen("", MARK), Step.FOREIGN),
+        (Head(), True, Seen("", None), Step.CAMPAIGN),
+        (Head(), False, Seen("", None), Step.WAIT),
+    ],
+)
+def test_only_a_journal_that_has_reached_the_mark_may_lead(head, has_data, seen, step):
+    assert next_step(head, has_data, False, seen, vacant_for=1.0) is step
+
+
+@pytest.fixture
+def term():
+    term = Term(epoch=5, cluster=7, now=0.0)
+    term.joined("link", "b:1")
+    term.stored(1)
+    term.heard("link", 1)
+    assert term.next_mark() == Head(5, 1, 7)
+    term.marked()
+    return term
+
+
+def test_a_write_waits_for_this_disk_the_standby_and_the_mark(term):
+    term.stored(2)
+    assert term.next_mark() is None
+    term.heard("link", 3)
+    assert term.next_mark() == Head(5, 2, 7) and term.confirmed(0.0) == 1
+    term.marked()
+    assert term.confirmed(0.0) == 2 and term.view().in_step == ["b:1"]
+
+
+def test_a_silent_standby_is_left_behind_and_waited_for_again_when_it_is_back(term):
+    term.stored(2)
+    for _ in range(SILENT_BEATS + 1):
+        term.beat()
+    assert term.next_mark() == Head(5, 2, 7) and term.view().behind == ["b:1"]
+    term.marked()
+    term.heard("link", 1)
+    term.stored(3)
+    assert term.next_mark() is None and term.view().behind == ["b:1"]
+
+
+def test_nothing_is_acknowledged_once_the_lease_may_have_run_out(term):
+    assert term.confirmed(LEASE_SECONDS) == 0
+    term.renewed(asked_at=1.0)
+    assert term.confirmed(LEASE_SECONDS) == 1
