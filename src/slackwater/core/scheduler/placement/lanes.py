@@ -7,7 +7,6 @@ from __future__ import annotations
 
 from itertools import islice
 
-from slackwater.core.scheduler.placement import shuffles
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.locality import missing_bytes
 from slackwater.core.scheduler.placement.neighbours import take_neighbours
@@ -166,8 +165,6 @@ class Lanes:
 
     def _run_length(self, lane: Lane, head: Task, worker: Worker) -> int:
         """A worker's part of the lane, but at least enough to be worth a message."""
-        if roots := shuffles.roots_a_partition(head):
-            return roots
         job = head.group.job
         to_come = max(job.declared - job.received, 0) // TASKS_A_ROOT
         part = (lane.added + to_come) * worker.slots // self._cluster.slots

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Iterable
 from itertools import islice
 
-from slackwater.core.scheduler.placement import hot, shuffles
+from slackwater.core.scheduler.placement import hot
 from slackwater.core.scheduler.placement.backlogs import Backlogs, Idle
 from slackwater.core.scheduler.placement.tuning import (
     FILLING,
@@ -56,13 +56,13 @@ class Locality:
         if largest is None or largest.size <= NEGLIGIBLE_INPUT or not largest.holders:
             return None
         if len(largest.holders) == 1 and len(task.deps) == 1:
-            worker: Worker | None = next(iter(largest.holders))
+            worker = next(iter(largest.holders))
         elif len(largest.holders) > HOT_HOLDERS:
             hot.mark(self._cluster, [largest])
             return self.home(task) if largest.hot else None
         else:
-            worker = self._holder_of_most(task, largest)
-        if worker is None or not worker.worth_waiting_for:
+            worker = self._holder_of_most(task)
+        if not worker.worth_waiting_for:
             return None
         if self._idle.workers and self._by_memory and worker.load > FILLING:
             return self._emptier(task, largest, worker) or worker
@@ -93,7 +93,7 @@ class Locality:
 
         return min(sample, key=wait, default=None)
 
-    def _holder_of_most(self, task: Task, largest: Result) -> Worker | None:
+    def _holder_of_most(self, task: Task) -> Worker:
         local: dict[Worker, int] = {}
         for dep in task.deps:
             if dep.holders and not dep.hot:
@@ -106,10 +106,7 @@ class Locality:
             for holder in local:
                 local[holder] -= missing_bytes(hot_inputs, holder)
         backlogs = self._backlogs
-        worker = max(local, key=lambda w: (w.open, local[w], -backlogs[w].tasks / w.slots))
-        if shuffles.is_piece(largest) and 2 * local[worker] < sum(local.values()):
-            return None  # its siblings would all choose this worker too, and wait there
-        return worker
+        return max(local, key=lambda w: (w.open, local[w], -backlogs[w].tasks / w.slots))
 
     def _emptier(self, task: Task, largest: Result, filling: Worker) -> Worker | None:
         """An idle worker with more room, for a task that adds more to memory than it would copy."""

@@ -10,7 +10,6 @@ from collections import defaultdict
 from heapq import heappop, heapreplace
 from itertools import islice
 
-from slackwater.core.scheduler.placement import shuffles
 from slackwater.core.scheduler.placement.backlogs import Backlogs, Idle
 from slackwater.core.scheduler.placement.locality import missing_bytes
 from slackwater.core.scheduler.placement.tuning import (
@@ -111,8 +110,6 @@ class Stealing:
         """Whether the task would start sooner on the thief. If so, its move is booked."""
         cluster = self._cluster
         if not self._may_move(task, victim, thief):
-            return False
-        if shuffles.must_stay(task, self._backlogs[victim].seconds_to_a_free_slot(cluster.now)):
             return False
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
         if task.options is not None and task.options.team and victim.host != thief.host:
