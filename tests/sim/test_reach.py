@@ -11,6 +11,7 @@ from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.spilling import Spilling
 from slackwater.core.worker.store import Store
+from slackwater.core.worker.tasks import Tasks
 
 
 def has_hint_for_a_freed_result(recovery):
@@ -25,7 +26,7 @@ MECHANISMS = {
         "written",
         lambda spilling, copy, _: copy.key in spilling.ahead,
     ),
-    "a Run in outline": (Store, "reserve_heap", lambda *_: True),
+    "a Run in outline": (Tasks, "describe", lambda *_: True),
     "inputs read from disk": (Store, "put_on_disk", lambda *_: True),
     "an answer that is not final": (
         Client,

@@ -12,11 +12,12 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from slackwater.config.limits import MIB, PAGE
 from slackwater.core.worker.extents import whole_pages
-from slackwater.core.worker.ledger import ARENA_SPAN
 from slackwater.runtime.measures import ARENA_NAME
 from slackwater.system import pages
+from slackwater.system.cgroups import usable_cores
 from slackwater.system.linux import memfd_create
 from slackwater.system.pages import HUGE_PAGE, LEAST_HUGE
+from slackwater.system.requirements import arena_span
 
 WARM_BYTES = 16 * MIB
 MOST_WARMERS = 8
@@ -28,12 +29,12 @@ class Arena:
     """One sparse file. Only pages that have been written and not punched take memory."""
 
     def __init__(self, cap: int) -> None:
-        self.span = span = cap * ARENA_SPAN
+        self.span = span = arena_span(cap)
         self.descriptor = memfd_create(ARENA_NAME)
         os.ftruncate(self.descriptor, span)
         self._address = pages.map_file(self.descriptor, 0, span, mmap.MAP_SHARED)
         self._view = pages.view_of(self._address, span)
-        warmers = min(1 + cap // CAP_A_WARMER, len(os.sched_getaffinity(0)), MOST_WARMERS)
+        warmers = min(1 + cap // CAP_A_WARMER, usable_cores(), MOST_WARMERS)
         self._warmers = ThreadPoolExecutor(warmers, "warmer")
         self._warming: list[tuple[int, int, Future[None]]] = []
         # Where a huge page may have been made, what is left of it: that can be in large pieces.

@@ -40,6 +40,7 @@ from slackwater.runtime.sections import Sections
 from slackwater.runtime.serving import listen_or_refuse, stop_on_error
 from slackwater.runtime.slots import SlotDriver
 from slackwater.runtime.spill import SpillFile, batches
+from slackwater.system.requirements import Unsupported, check_machine
 
 log = logging.getLogger(__name__)
 
@@ -65,7 +66,11 @@ def run_worker(address: str, settings: WorkerSettings, token: str) -> None:
     async def main() -> None:
         await Worker(address, settings, token).run()
 
-    uvloop.run(main())
+    try:
+        check_machine()
+        uvloop.run(main())
+    except Unsupported as error:
+        raise StartError(str(error)) from None
 
 
 class Worker:
@@ -79,7 +84,7 @@ class Worker:
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         self._arena = arena = Arena(settings.memory_limit)
         self._spill = spill = SpillFile(settings, arena)
-        self._machine = machine = WorkerMachine(settings, overhead=0)
+        self._machine = machine = WorkerMachine(settings, overhead=0, span=arena.span)
         self._slots = SlotDriver(machine, arena, spill, settings, self._step, self._is_congested)
         self._sections = sections = Sections(
             settings.memory_limit, arena, spill, machine.find, self._report, self._step

@@ -42,6 +42,10 @@ class _Gaps:
         self._size_at: dict[int, int] = {}
         self._start_before: dict[int, int] = {}
 
+    @property
+    def widest(self) -> int:
+        return self._by_size[-1][0] if self._by_size else 0
+
     def add(self, start: int, size: int) -> None:
         if (before := self._start_before.get(start)) is not None:
             size += self._remove(before)
@@ -95,6 +99,11 @@ class Extents:
     @property
     def warm(self) -> int:
         return self._warm.total
+
+    @property
+    def widest(self) -> int:
+        """The most that `allocate` could give at once."""
+        return max(self._warm.widest, self._cold.widest)
 
     def allocate(self, size: int) -> int | None:
         size = whole_pages(size)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from slackwater.config.limits import ARENA_SPAN
 from slackwater.core.worker.effects import Effect, Punch
-from slackwater.core.worker.extents import Extents, whole_pages
+from slackwater.core.worker.extents import MOST_PACKED, Extents, whole_pages
 
 
 class Ledger:
@@ -53,6 +53,8 @@ class Ledger:
 
     def reserve_packed(self, size: int) -> int | None:
         """The same, but a small range shares its pages, and so may round up by one page."""
+        if size > MOST_PACKED:
+            return self.reserve_pages(size)
         offset = self.arena.pack(size) if size <= self.available else None
         self.settle()
         return offset
@@ -71,13 +73,23 @@ class NarrowLedger(Ledger):
 
     def __init__(self, cap: int, overhead: int, effects: list[Effect], span: int) -> None:
         super().__init__(cap, overhead, effects)
-        self.arena = Extents(span)
+        self.arena = _ColdExtents(span, effects)
 
     @property
     def available(self) -> int:
-        if self.arena.warm:
-            self._effects.extend(Punch(*extent) for extent in self.arena.cool(self.arena.warm))
         return min(super().available, self.arena.widest)
+
+
+class _ColdExtents(Extents):
+    """Keeps nothing warm, since a warm gap can't merge with a cold one."""
+
+    def __init__(self, span: int, effects: list[Effect]) -> None:
+        super().__init__(span)
+        self._effects = effects
+
+    def free(self, start: int, size: int) -> None:
+        super().free(start, size)
+        self._effects.extend(Punch(*extent) for extent in self.cool(self.warm))
 
 
 class Reservation:

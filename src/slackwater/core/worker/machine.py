@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from msgspec import Struct
 from msgspec.structs import replace
 
-from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
+from slackwater.config.limits import ARENA_SPAN, HEARTBEAT_SECONDS, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import events
 from slackwater.core.worker.acquiring import Acquiring
@@ -15,7 +15,7 @@ from slackwater.core.worker.assembling import Assembling
 from slackwater.core.worker.departure import Departure
 from slackwater.core.worker.effects import Copy, Effect, Exit, Send
 from slackwater.core.worker.enrolment import Enrolment
-from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.ledger import Ledger, NarrowLedger
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.slot_effects import Ended, Spoilt
 from slackwater.core.worker.slots import Slots
@@ -44,14 +44,23 @@ class WorkerMachine:
     """Decides everything that a worker does, with no I/O and no clock of its own."""
 
     def __init__(
-        self, settings: WorkerSettings, overhead: int, heartbeat: float = HEARTBEAT_SECONDS
+        self,
+        settings: WorkerSettings,
+        overhead: int,
+        heartbeat: float = HEARTBEAT_SECONDS,
+        span: int | None = None,
     ) -> None:
+        """`span` is the arena's address space, if that is limited."""
         self.settings = settings
         self._effects: list[Effect] = []
         self._outbox: list[link.FromWorker] = []
         effects, outbox = self._effects, self._outbox
         self.health = health = link.Health()
-        self.ledger = Ledger(settings.memory_limit, overhead, effects)
+        cap = settings.memory_limit
+        if span is None or span >= cap * ARENA_SPAN:
+            self.ledger = Ledger(cap, overhead, effects)
+        else:
+            self.ledger = NarrowLedger(cap, overhead, effects, span)
         self.store = store = Store(self.ledger, settings.spill_limit, effects, outbox)
         self.slots = Slots(settings.slots, self.ledger, store, effects)
         self._pausing = Pausing(
@@ -249,6 +258,3 @@ class WorkerMachine:
         self._tasks.hand_back(keep)
         self._acquiring.decline_all()
         self.store.refuse_incoming()
-
-    def slot_died(self, index: int, code: int, overran: bool = False) -> None:
-        self.handle(events.SlotDied(index, code, overran), self.store.now)

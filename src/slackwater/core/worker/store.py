@@ -13,7 +13,7 @@ from slackwater.core.worker.holdings import Holdings
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.spilling import Spilling
 from slackwater.protocol import workers as link
-from slackwater.protocol.tasks import Describe, Input
+from slackwater.protocol.tasks import Input
 
 HEAP_SHARE = 16  # the heap can't be spilled, so past this fraction of the cap it takes no results
 LEAST_MOVED = 128  # a smaller result would need more bookkeeping in the arena than it frees
@@ -58,7 +58,7 @@ class Store(Holdings):
         elif not copy.ready:
             self.spilling.is_on_disk(copy)
             self.residence.moved(copy)
-        elif copy.size <= MOST_PACKED and (offset := self._reserve(copy.size)) is not None:
+        elif copy.size <= MOST_PACKED and (offset := ledger.reserve_packed(copy.size)) is not None:
             self._effects.append(Move(copy.offset, offset, copy.size))
             ledger.arena.free(copy.offset, copy.size)
             copy.offset = offset
@@ -68,18 +68,12 @@ class Store(Holdings):
     def move_off_heap(self, copy: Copy) -> bool:
         """Puts a tiny result in the arena, from where it can be spilled. False if that is full."""
         assert copy.data is not None
-        if (offset := self._reserve(copy.size)) is None:
+        if (offset := self.ledger.reserve_packed(copy.size)) is None:
             return False
         copy.offset = offset
         self._effects.append(Fill(offset, copy.data))
         self.drop_data(copy)
         return True
-
-    def reserve_heap(self, key: int, size: int) -> None:
-        """Makes room for a bulky Run, and asks for it."""
-        self.ledger.heap += size
-        self.ledger.settle()
-        self._outbox.append(Describe(key))
 
     def use(self, wanted: Input) -> bool:
         """Notes a task's need of an input. False if another generation of it is on record."""
@@ -115,7 +109,7 @@ class Store(Holdings):
     def bring(self, key: int, size: int, checksum: int, hot: bool) -> Copy:
         """Starts loading or fetching a result. The caller has checked that there is room."""
         copy = self.copies.get(key)
-        offset = self._reserve(size if copy is None else copy.size)
+        offset = self.ledger.reserve_packed(size if copy is None else copy.size)
         assert offset is not None, "the ledger has refused what there was room for"
         if copy is None:
             copy = Copy(key, size, checksum, offset=offset, hot=hot, elsewhere=True)
@@ -287,14 +281,3 @@ class Store(Holdings):
                 yield link.Held(
                     copy.key, copy.number, copy.size, copy.checksum, copy.basis, not copy.ready
                 )
-
-    def _reserve(self, size: int) -> int | None:
-        """Space in the arena, if the ledger has it. A small range may round up to one page more."""
-        ledger = self.ledger
-        if size > MOST_PACKED:
-            return ledger.reserve_pages(size)
-        if size > ledger.available:
-            return None
-        offset = ledger.arena.pack(size)
-        ledger.settle()
-        return offset
