@@ -16,7 +16,7 @@ from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
 from slackwater.protocol.base import session_of
 
-ONCE_ONLY = ("calm", "restart", "drain", "handover")  # profiles in which no result is ever lost
+ONCE_ONLY = ("calm", "restart", "drain", "handover", "takeover")  # profiles that lose no result
 PROBE_HEARTBEATS = 3  # that a paused worker may send before it has refused an offer
 # Jobs that are handed part of an unseeded result, and may rightly learn that it can't be remade.
 MAY_DIVERGE = ("seen_fit", "written", "use_original", "original")
@@ -97,7 +97,7 @@ def _copies_destroyed(plan: Plan, faults: list[Fault]) -> int:
 
 
 def _names(record: Record) -> Iterator[Violation]:
-    calls = [call for outcome in record.outcomes for call in outcome.calls]
+    calls = [call for outcome in record.outcomes for call in outcome.calls] + record.witnessed
     record.exercised["reads of names"] += sum(call.verb == "read" for call in calls)
     return check_names(calls, record.injected)
 

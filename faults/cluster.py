@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from faults.network import Network
-from faults.observer import Observer
+from faults.observer import Observer, Stopwatch
 from faults.plan import SCHEDULER
 from faults.processes import Launcher, Process
 from faults.record import Record, Said
@@ -24,6 +24,7 @@ SHORT_GRACE = "--client-grace=3"
 
 class Cluster:
     observer: Observer
+    _stopwatch: Stopwatch
 
     def __init__(self, record: Record, folder: Path) -> None:
         self.record = record
@@ -47,6 +48,9 @@ class Cluster:
         """The address at which this worker or client reaches the scheduler."""
         return self.router.address(SCHEDULER) if self.router else await self.network.gate(name)
 
+    def uploads(self) -> int:
+        return len(list((self.state / "blobs").iterdir()))
+
     async def start_scheduler(self) -> None:
         if not await self.try_scheduler():
             raise RuntimeError("the scheduler did not start")
@@ -58,8 +62,9 @@ class Cluster:
         if not process.address:
             return False
         self.spawn(self._await_exit(process))
-        self.observer = await Observer.of(self.record, process, self.launcher.token)
-        self.spawn(self.observer.keep_alive())
+        self.observer = await Observer.of(process.address, self.launcher.token)
+        self._stopwatch = Stopwatch(self.record, process, self.observer)
+        self.spawn(self._stopwatch.keep_alive())
         self.network.addresses[SCHEDULER] = process.address
         return True
 
@@ -119,4 +124,4 @@ class Cluster:
         known = hello.process in self._registered
         self._registered.add(hello.process)
         if said.link.scheduler == self.network.addresses.get(SCHEDULER):
-            self.spawn(self.observer.time_view(said, known))
+            self.spawn(self._stopwatch.time_view(said, known))

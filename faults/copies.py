@@ -25,8 +25,13 @@ class Needs:
         released: dict[int, float] = {}
         checksums: defaultdict[int, set[int]] = defaultdict(set)
         sessions: dict[Link, int] = {}
+        schedulers: dict[str, None] = {}  # in the order in which they began
+        strays: set[int] = set()  # made for a superseded one, from inputs its successor never saw
         for said in record.said:
+            schedulers.setdefault(said.link.scheduler)
             match message := said.message:
+                case workers.Run(key) if said.link.scheduler != next(reversed(schedulers)):
+                    strays.add(key)
                 case clients.ClientHello():
                     sessions[said.link] = message.session
                 case clients.ClientWelcome():
@@ -51,7 +56,7 @@ class Needs:
                 wanted = min(made.get(key, math.inf), self._until[key])
                 self._until[dep] = max(self._until[dep], wanted)
         # What comes from a result with two generations is rightly thrown away and redone.
-        self.varying: set[int] = set()
+        self.varying = set(strays)
         for key in sorted(self.tasks):
             if len(checksums[key]) > 1 or self.varying.intersection(self.tasks[key].deps):
                 self.varying.add(key)

@@ -18,8 +18,9 @@ import msgspec
 
 from faults.cluster import Cluster
 from faults.network import Way
-from faults.plan import CLIENTS, RESTARTING, SCHEDULER, Fault
+from faults.plan import CLIENTS, FAULT_SECONDS, RESTARTING, SCHEDULER, TAKEOVERS, Fault
 from faults.record import Injected, Link, Load
+from faults.standbys import StandbyCluster, Takeovers
 from slackwater.config.limits import KIB, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.net.links import parse_address
@@ -30,7 +31,7 @@ EXIT_SECONDS = 30.0
 RETIRE_SECONDS = 120.0  # which outlasts dropped packets
 IDLE_CONNECTIONS = 150
 # These take turns on one victim. All others overlap freely.
-_EXCLUSIVE = ("kill", "freeze", "terminate", "retire", "stall", "twin", *RESTARTING)
+_EXCLUSIVE = ("kill", "freeze", "terminate", "retire", "stall", "twin", *RESTARTING, *TAKEOVERS)
 
 
 class Injector:
@@ -41,12 +42,22 @@ class Injector:
         self._record = cluster.record
         self._random = Random(cluster.record.plan.seed)
         self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._takeovers = Takeovers(cluster) if isinstance(cluster, StandbyCluster) else None
+
+    async def inject_all(self) -> None:
+        plan = self._record.plan
+        await asyncio.gather(
+            asyncio.sleep(FAULT_SECONDS[plan.work]), *map(self.inject, plan.faults)
+        )
+        if self._takeovers:
+            await self._takeovers.settle()
 
     async def inject(self, fault: Fault) -> None:
         await asyncio.sleep(fault.at)
         async with self._turns[fault.victim] if fault.kind in _EXCLUSIVE else asyncio.Lock():
+            doer = self._takeovers if fault.kind in TAKEOVERS else self
             self._record.injected.append(injected := Injected(fault, time.monotonic()))
-            await getattr(self, fault.kind.replace("-", "_"))(fault)
+            await getattr(doer, fault.kind.replace("-", "_"))(fault)
             injected.ended = time.monotonic()
 
     async def kill(self, fault: Fault) -> None:
@@ -141,7 +152,7 @@ class Injector:
 
     async def drop_packets(self, fault: Fault) -> None:
         assert self._cluster.router
-        with self._cluster.router.dropping(fault):
+        with self._cluster.router.dropping(fault.victim, fault.manner, self._cluster.nodes):
             await asyncio.sleep(fault.seconds)
 
     async def corrupt_wire(self, fault: Fault) -> None:

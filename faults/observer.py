@@ -9,7 +9,7 @@ import secrets
 import time
 from itertools import count
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from msgspec.msgpack import Decoder
 
@@ -19,48 +19,67 @@ from slackwater.config.settings import SchedulerSettings
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, connect
 from slackwater.protocol import clients, workers
-from slackwater.protocol.base import SESSION_BITS
+from slackwater.protocol.base import SESSION_BITS, Message
 
 DEFAULTS = SchedulerSettings()
 POLL_SECONDS = 0.01
 MARGIN_SECONDS = 2.0  # on top of a timeout that the scheduler counts in policy cycles
+M = TypeVar("M")
 _FRAMES = Decoder(list[clients.ToClient])
 
 
 class Observer:
-    """Of one scheduler process. Its methods raise OSError once that has gone."""
+    """A session on one connection. Its methods raise OSError once that has ended."""
 
-    def __init__(self, record: Record, scheduler: Process, channel: Channel) -> None:
-        self._record = record
-        self._scheduler = scheduler
+    def __init__(self, channel: Channel) -> None:
+        self.instance = 0  # of the scheduler
         self._channel = channel
         self._turn = asyncio.Lock()
-        self._requests = count(1)
-        self._started = time.monotonic()
+        self._requests, self._changes = count(1), count(1)
 
     @classmethod
-    async def of(cls, record: Record, scheduler: Process, token: str) -> Observer:
-        channel = await connect(scheduler.address, token, Purpose.CONTROL, 30)
-        channel.send([clients.ClientHello(1 + secrets.randbits(SESSION_BITS - 1), "observer")])
-        return cls(record, scheduler, channel)
+    async def of(cls, address: str, token: str) -> Observer:
+        observer = cls(await connect(address, token, Purpose.CONTROL, 30))
+        hello = clients.ClientHello(1 + secrets.randbits(SESSION_BITS - 1), "observer")
+        observer.instance = (await observer._call(hello, clients.ClientWelcome)).instance
+        return observer
 
     async def ask(self, verb: str, **arguments: Any) -> Any:
+        question = clients.Ask(next(self._requests), verb, arguments)
+        return (await self._call(question, clients.Answer)).value
+
+    async def publish(self, name: str, description: bytes) -> None:
+        await self._call(clients.Publish(next(self._changes), name, [], description), clients.Ack)
+
+    async def _call(self, message: Message, kind: type[M]) -> M:
         async with self._turn:
-            self._channel.send([clients.Ask(request := next(self._requests), verb, arguments)])
+            self._channel.send([message])
             while True:
-                for message in await self._channel.receive(_FRAMES):
-                    if isinstance(message, clients.Answer) and message.request == request:
-                        return message.value
+                for reply in await self._channel.receive(_FRAMES):
+                    if isinstance(reply, clients.Refused):
+                        raise RuntimeError(f"{message} was refused: {reply}")
+                    if isinstance(reply, kind):
+                        return reply
+
+
+class Stopwatch:
+    """Times one scheduler process's recovery, and how its view comes right."""
+
+    def __init__(self, record: Record, scheduler: Process, observer: Observer) -> None:
+        self._record = record
+        self._scheduler = scheduler
+        self._ask = observer.ask
+        self._started = time.monotonic()
 
     async def keep_alive(self) -> None:
         with contextlib.suppress(OSError):
-            while (await self.ask("status"))["recovering"]:
+            while (await self._ask("status"))["recovering"]:
                 await asyncio.sleep(0.1)
             if (waited := self._running_since(self._started)) > (
                 DEFAULTS.recovery_wait + MARGIN_SECONDS
             ):
                 self._record.violate("slow-recovery", f"it took {waited:.1f} s")
-            while await self.ask("status"):
+            while await self._ask("status"):
                 await asyncio.sleep(5)
 
     async def time_view(self, hello: Said, known_process: bool) -> None:
@@ -69,13 +88,13 @@ class Observer:
             start, queued, wrong = hello.passed, self._queued(), "it was never welcomed"
             while not link.ended_by:
                 welcomed = any(isinstance(s.message, workers.WorkerWelcome) for s in link.said)
-                waiting = (await self.ask("status"))["recovering"]
+                waiting = (await self._ask("status"))["recovering"]
                 if waiting or not (welcomed or known_process):
                     queued, start = self._queued(), time.monotonic()
                     await asyncio.sleep(POLL_SECONDS)
                     continue  # the clock has not started
                 if welcomed:
-                    wrong = _difference(hello, await self.ask("has_what")) or ""
+                    wrong = _difference(hello, await self._ask("has_what")) or ""
                 seconds = self._running_since(start) - (self._queued() - queued)
                 if seconds > DEFAULTS.policy_interval and not link.ended_by:
                     text = f"{link} at {record.when(start)}, after {seconds:.3f} s"

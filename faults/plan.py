@@ -8,12 +8,15 @@ from random import Random
 from slackwater.config.limits import GIB, MIB
 
 SCHEDULER = "scheduler"
+STANDBYS = ("s0", "s1", "s2")  # the schedulers of a cluster that has several
+ETCD = ("e0", "e1", "e2")
 CLIENTS = ("c0", "c1", "c2")
 # The seconds in which faults begin, for each kind of work: enough for several of its jobs.
 FAULT_SECONDS = {"graphs": 6, "oversized": 6, "large": 6, "tables": 15, "wide": 30}
 MOST_TASK_KILLS = 2  # a third crash of one task may be blamed on it
 FIRST_LARGE_SEED = 1_000_000  # from here on, nodes, results and graphs are large
 FIRST_WIDE_SEED = 2_000_000  # from here on, workers have 8 to 32 slots, and parts are 128 MiB
+FIRST_STANDBY_SEED = 3_000_000  # from here on, nodes are small again, and there are standbys
 LARGE_CAPS = (1024, 1280, 1536)
 
 # Some promises show only when their fault comes alone. Other seeds are "mixed".
@@ -33,7 +36,8 @@ PROFILES = {
     18: "damaged-copy",
     19: "routed",
 }
-ROUTED = ("outage", "routed")  # profiles with a network namespace a machine, and no proxies
+STANDBY_PROFILES = ("takeover", "split", "old-disks", "succession")
+ROUTED = ("outage", "routed", *STANDBY_PROFILES)  # a network namespace a machine, and no proxies
 MIXED = {
     "kill": 6,
     "freeze": 4,
@@ -60,8 +64,18 @@ _HARMLESS = ("freeze", "cut-worker", "isolate", "cut-peers", "cut-client", "rest
 _WITHOUT_PROXIES = ("kill", "kill", "freeze", "retire", "kill-task", "damage-spill", "restart")
 FORGETTING = ("restart-stale", "mistake-state", "supersede")  # may lose acknowledged work
 RESTARTING = ("restart", "damage-state", *FORGETTING)
+TAKEOVERS = {
+    "kill-leader": ("same", "old", "empty"),
+    "stop-leader": ("",),
+    "freeze-leader": ("",),
+    "cut-leader": ("both", "out", "in", "peers", "peers", "to-peers", "from-peers", "port"),
+    "lose-standbys": ("alone", "and-leader"),
+    "lose-all": ("old", "empty"),
+    "freeze-etcd": ("minority", "majority"),
+}
 _CUTS = ("both", "out", "in", "reset")
 _MANNERS = {
+    **TAKEOVERS,
     "kill": ("old", "empty", "damaged"),
     "damage-spill": ("overwrite", "truncate"),
     "damage-state": ("flip", "flip", "overwrite", "truncate", "remove"),
@@ -71,7 +85,7 @@ _MANNERS = {
     **dict.fromkeys(("cut-worker", "isolate", "cut-peers", "cut-client"), _CUTS),
 }
 _SILENCES = ("freeze", "stall", "cut-worker", "isolate", "cut-peers", "cut-client", "fail-disk")
-_OF_SCHEDULER = (*RESTARTING, "stall", "twin")
+_OF_SCHEDULER = (*RESTARTING, *TAKEOVERS, "stall", "twin")
 
 
 @dataclass(frozen=True)
@@ -102,6 +116,11 @@ class Plan:
     nodes: list[NodePlan]
     faults: list[Fault]
     work: str = "graphs"  # a key of `faults.mixes.MIXES`
+    standbys: int = 0
+
+    @property
+    def schedulers(self) -> tuple[str, ...]:
+        return STANDBYS[: 1 + self.standbys] if self.standbys else (SCHEDULER,)
 
     @property
     def routed(self) -> bool:
@@ -111,6 +130,8 @@ class Plan:
 def make_plan(seed: int) -> Plan:
     random = Random(seed)
     profile = PROFILES.get(seed % PROFILE_PERIOD, "mixed")
+    if seed >= FIRST_STANDBY_SEED:
+        profile = STANDBY_PROFILES[seed % len(STANDBY_PROFILES)]
     work = _work(seed, profile)
     nodes = _nodes(random, profile, work)
     faults = [_fault(random, kind, nodes, work) for kind in _kinds(random, profile)]
@@ -120,18 +141,21 @@ def make_plan(seed: int) -> Plan:
         first, second = random.sample(nodes, 2)
         faults[0] = replace(faults[0], victim=first.name)
         faults[1] = replace(faults[1], victim=second.name, at=faults[0].at + 0.5)
-    return Plan(seed, profile, nodes, sorted(faults, key=lambda fault: fault.at), work)
+    standbys = random.randint(1, 2) if profile in STANDBY_PROFILES else 0
+    return Plan(seed, profile, nodes, sorted(faults, key=lambda fault: fault.at), work, standbys)
 
 
 def _work(seed: int, profile: str) -> str:
     if profile == "full":
         return "oversized"
-    if seed >= FIRST_LARGE_SEED:
+    if FIRST_LARGE_SEED <= seed < FIRST_STANDBY_SEED:
         return "wide" if seed >= FIRST_WIDE_SEED else "large"
     return "tables" if seed // PROFILE_PERIOD % 2 else "graphs"
 
 
 def _kinds(random: Random, profile: str) -> list[str]:
+    if profile in STANDBY_PROFILES:
+        return _takeover_kinds(random, profile)
     kinds = {
         "mixed": random.choices(list(MIXED), list(MIXED.values()), k=random.randint(4, 8)),
         "restart": ["restart", "restart", "stall"],
@@ -148,6 +172,16 @@ def _kinds(random: Random, profile: str) -> list[str]:
     while kinds.count("kill-task") > MOST_TASK_KILLS:
         kinds.remove("kill-task")
     return kinds
+
+
+def _takeover_kinds(random: Random, profile: str) -> list[str]:
+    of_workers = [kind for kind in _WITHOUT_PROXIES if kind != "restart"]
+    return {
+        "takeover": ["kill-leader", random.choice(("kill-leader", "stop-leader"))],
+        "split": ["cut-leader", random.choice(("cut-leader", "freeze-leader", "freeze-etcd"))],
+        "old-disks": ["lose-standbys", "lose-all"],
+        "succession": [*random.choices(list(TAKEOVERS), k=3), *random.sample(of_workers, 3)],
+    }[profile]
 
 
 def _nodes(random: Random, profile: str, work: str) -> list[NodePlan]:
@@ -184,6 +218,8 @@ def _fault(random: Random, kind: str, nodes: list[NodePlan], work: str) -> Fault
     # Silences fall on both sides of the 4 s after which a worker or a transfer is given up.
     if kind == "mistake-state" or (kind in _SILENCES and random.random() < 0.5):
         seconds = random.uniform(4, 10)
+    if kind in ("freeze-leader", "freeze-etcd", "cut-leader"):  # on both sides of the 3 s lease
+        seconds = random.uniform(1, 10)
     if kind == "drop-packets":
         seconds = random.uniform(30, 40)
         if manner != "port":

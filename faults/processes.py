@@ -72,12 +72,28 @@ class Launcher:
 
     async def scheduler(self, state: Path, *flags: str) -> Process:
         """Returns once it listens, or has exited."""
-        arguments = ["scheduler", *self._place(SCHEDULER, "127.0.0.1"), f"--state-dir={state}"]
-        process = await self.start(SCHEDULER, "slackwater", *arguments, *flags)
+        process = await self._scheduler(SCHEDULER, state, *flags)
         assert process.child.stdout
         line = await process.child.stdout.readline()
         process.address = line.decode().partition("tcp://")[2].strip()
         return process
+
+    async def standby(self, name: str, state: Path, etcd: str) -> Process:
+        return await self._scheduler(name, state, f"--etcd={etcd}")
+
+    async def _scheduler(self, name: str, state: Path, *flags: str) -> Process:
+        arguments = ["scheduler", *self._place(name, "127.0.0.1"), f"--state-dir={state}"]
+        return await self.start(name, "slackwater", *arguments, *flags)
+
+    async def etcd(self, name: str, state: Path, url: str, peers: dict[str, str]) -> Process:
+        members = ",".join(f"{member}={peer}" for member, peer in peers.items())
+        return await self._execute(
+            name,
+            *("etcd", f"--name={name}", f"--data-dir={state}", f"--initial-cluster={members}"),
+            *(f"--listen-client-urls={url}", f"--advertise-client-urls={url}"),
+            *(f"--listen-peer-urls={peers[name]}", f"--initial-advertise-peer-urls={peers[name]}"),
+            *("--logger=zap", "--log-level=error"),
+        )
 
     async def worker(self, node: NodePlan, scheduler: str) -> Process:
         return await self.start(
@@ -94,18 +110,21 @@ class Launcher:
         return f"--host={self.router.hosts[name]}", f"--port={self.router.ports[name]}"
 
     async def start(self, name: str, module: str, *arguments: str) -> Process:
+        return await self._execute(name, sys.executable, "-m", module, *arguments)
+
+    async def _execute(self, name: str, *command: str) -> Process:
         environment = {k: v for k, v in os.environ.items() if not k.startswith("SLACKWATER_")} | {
             "SLACKWATER_TOKEN": self.token,
             "PYTHONPATH": os.pathsep.join(filter(None, [str(ROOT), os.getenv("PYTHONPATH")])),
             "OPENBLAS_NUM_THREADS": "1",
         }
-        if module == "slackwater":
+        if "worker" in command:
             environment[TRACE_VARIABLE] = str(self.folder / "trace" / name)
         machine = name if self.router and name in self.router.hosts else CLIENTS[0]
         with open(self.folder / "logs" / name, "ab") as log:
             child = await asyncio.create_subprocess_exec(
                 *(self.router.entry(machine) if self.router else ()),
-                *(sys.executable, "-m", module, *arguments),
+                *command,
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE,
                 stderr=log,

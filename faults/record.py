@@ -112,6 +112,9 @@ class Record:
     peaks: list[tuple[str, int, int]] = field(default_factory=list)  # node, peak and cap
     logs: dict[str, str] = field(default_factory=dict)
     view_seconds: list[float] = field(default_factory=list)
+    witnessed: list[Call] = field(default_factory=list)
+    terms: dict[int, float] = field(default_factory=dict)  # when each leader first answered
+    takeover_seconds: list[float] = field(default_factory=list)
     exercised: Counter[str] = field(default_factory=Counter)  # how often each check had a case
     violations: list[Violation] = field(default_factory=list)
 
@@ -130,6 +133,7 @@ class Record:
             *(f"{check}: {text}" for check, text in self.violations),
             *map(str, self.plan.nodes),
             *(f"{when(i.began)} to {when(i.ended)}: {i.fault} {i.detail}" for i in self.injected),
+            *(f"{when(began)}: a leader began" for began in self.terms.values()),
             *(f"{when(o.began)} to {when(o.ended or math.inf)}: {o}" for o in self.outcomes),
             *(f"{link} to {link.scheduler}: {link.ended_by} ended it at {when(link.ended)}"
               for link in self.links),

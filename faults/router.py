@@ -9,30 +9,33 @@ from __future__ import annotations
 import contextlib
 import socket
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import count
 from pathlib import Path
 
-from faults.plan import CLIENTS, SCHEDULER, Fault, Plan
+from faults.plan import CLIENTS, ETCD, STANDBYS, Plan
 
 ISOLATED = ("unshare", "--map-root-user", "--net")
 SCHEDULER_PORT = 8786
+ETCD_PORT, ETCD_PEER_PORT = 2379, 2380
 FIRST_WORKER_PORT = 9000
 
 
 class Router:
-    """The scheduler and the clients each have a machine, and workers share theirs as planned."""
+    """Each scheduler has a machine, as do the clients, and workers share theirs as planned."""
 
     def __init__(self, plan: Plan) -> None:
         if [name for _, name in socket.if_nameindex()] != ["lo"]:
             raise RuntimeError(f"a routed run must be started under `{' '.join(ISOLATED)}`")
-        machines = {SCHEDULER: SCHEDULER, **dict.fromkeys(CLIENTS, "clients")}
+        machines = {name: name for name in plan.schedulers} | dict.fromkeys(CLIENTS, "clients")
+        if plan.standbys:  # each scheduler has a member of etcd beside it
+            machines |= dict(zip(ETCD, STANDBYS, strict=True))
         machines |= {node.name: node.host for node in plan.nodes}
         numbers = {each: n for n, each in enumerate(dict.fromkeys(machines.values()), 1)}
         self.hosts = {name: f"10.0.{numbers[machine]}.2" for name, machine in machines.items()}
         self.ports = {node.name: FIRST_WORKER_PORT + n for n, node in enumerate(plan.nodes)}
-        self.ports[SCHEDULER] = SCHEDULER_PORT
-        self._workers = {self.hosts[node.name] for node in plan.nodes}
+        self.ports |= dict.fromkeys(plan.schedulers, SCHEDULER_PORT)
+        self.ports |= dict.fromkeys(ETCD, ETCD_PORT)
         self._priorities = count(1)
         self._holders: dict[str, subprocess.Popen[bytes]] = {}  # each keeps a namespace alive
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
@@ -48,16 +51,20 @@ class Router:
         return _entry(self._holders[self.hosts[name]].pid)
 
     @contextlib.contextmanager
-    def dropping(self, fault: Fault) -> Iterator[None]:
-        host = self.hosts[fault.victim]
-        peers = sorted(self._workers - {host})
+    def dropping(self, victim: str, manner: str, peers: Iterable[str]) -> Iterator[None]:
+        host = self.hosts[victim]
+        others = sorted({self.hosts[peer] for peer in peers} - {host})
+        sent = [f"from {host} to {other}" for other in others]
+        received = [f"from {other} to {host}" for other in others]
         matches = {
             "both": [f"from {host}", f"to {host}"],
             "out": [f"from {host}"],
             "in": [f"to {host}"],
-            "peers": [f"from {a} to {b}" for p in peers for a, b in ((host, p), (p, host))],
-            "port": [f"to {host} ipproto tcp dport {self.ports.get(fault.victim)}"],
-        }[fault.manner]
+            "peers": sent + received,
+            "to-peers": sent,
+            "from-peers": received,
+            "port": [f"to {host} ipproto tcp dport {self.ports.get(victim)}"],
+        }[manner]
         # Only forwarded packets match, so the harness itself can still reach every machine.
         rules = [
             f"priority {next(self._priorities)} iif machine{number} {match} blackhole"

@@ -24,14 +24,16 @@ from faults.checks import check
 from faults.cluster import Cluster
 from faults.inject import Injector
 from faults.observer import DEFAULTS
-from faults.plan import CLIENTS, FAULT_SECONDS, FORGETTING, RESTARTING, Plan, make_plan
+from faults.plan import CLIENTS, FORGETTING, RESTARTING, TAKEOVERS, Plan, make_plan
 from faults.processes import ROOT, Process
 from faults.record import Load, Outcome, Record, Violation
 from faults.router import ISOLATED
+from faults.standbys import StandbyCluster
 from slackwater.deploy.machine import raise_file_limit
 
 HANG_SECONDS = 60.0
 TIDY_SECONDS = 15.0
+SHUNNED_SECONDS = 30.0  # for which a worker that nobody could read from gets no work
 SWEEP_SECONDS = 60.0  # between the scheduler's searches for uploads that a crash orphaned
 
 
@@ -44,6 +46,7 @@ class Verdict:
     violations: list[Violation]
     exercised: Counter[str]
     view_seconds: list[float]
+    takeover_seconds: list[float]
     fullest: float  # the highest share of its cap that any node held
     folder: Path
 
@@ -56,6 +59,8 @@ class Verdict:
             f"{counts['tasks redone']} of {counts['tasks']} tasks redone, {counts['drops']} drops, "
             f"view {max(self.view_seconds, default=0) * 1000:.0f} ms, memory {self.fullest:.0%}"
         )
+        if self.takeover_seconds:
+            line += f", takeover {max(self.takeover_seconds):.1f} s"
         if not self.violations:
             return line
         tally = dict(Counter(each.check for each in self.violations))
@@ -91,6 +96,7 @@ def _judge_seed(seed: int, parent: Path, skipped: list[str]) -> Verdict:
         record.violations,
         record.exercised,
         record.view_seconds,
+        record.takeover_seconds,
         max((peak / cap for _, peak, cap in record.peaks), default=0),
         folder,
     )
@@ -115,7 +121,7 @@ def record_run(plan: Plan, folder: Path, skipped: list[str]) -> Record:
 async def _run(record: Record, folder: Path, skipped: list[str]) -> None:
     if task := asyncio.current_task():
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-    cluster = Cluster(record, folder)
+    cluster = (StandbyCluster if record.plan.standbys else Cluster)(record, folder)
     try:
         await cluster.start()
         if await _load_and_inject(cluster, skipped):
@@ -151,8 +157,7 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
     await asyncio.wait_for(working.wait(), HANG_SECONDS)
     record.began, injector = time.monotonic(), Injector(cluster)
     with injector.lasting:
-        window = asyncio.sleep(FAULT_SECONDS[plan.work])
-        await asyncio.gather(window, *map(injector.inject, plan.faults))
+        await injector.inject_all()
         assert clients.child.stdin
         clients.child.stdin.close()
         # A run that is merely slow has not hung, and computing the references takes a while too.
@@ -182,17 +187,21 @@ async def _await_tidy(cluster: Cluster) -> None:
     """With the clients gone, nothing of theirs may remain."""
     record, deadline = cluster.record, time.monotonic() + TIDY_SECONDS
     kinds = {injected.fault.kind for injected in record.injected}
-    if kinds.intersection(FORGETTING):  # an old state folder brings back sessions that had ended
+    if forgot := kinds.intersection(FORGETTING):  # an old folder brings back ended sessions
         deadline += DEFAULTS.client_grace
-    if kinds.intersection((*RESTARTING, "kill-client")):
+    if kinds.intersection((*RESTARTING, *TAKEOVERS, "kill-client")):
         deadline += SWEEP_SECONDS
+    if "drop-packets" in kinds:
+        deadline += SHUNNED_SECONDS
     while True:
         status = await cluster.observer.ask("status")
         left = {
             "tasks": status["tasks"],
             "results": sum(w["results"] for w in status["workers"]),
-            "bytes on disk": sum(w["on_disk"] for w in status["workers"]),
-            "uploads": len(list((cluster.state / "blobs").iterdir())),
+            "bytes on disk": sum(w["on_disk"] for w in status["workers"] if not w["unclaimed"]),
+            # Workers keep what a wrong state folder does not know, for an hour.
+            "unclaimed": 0 if forgot else sum(w["unclaimed"] for w in status["workers"]),
+            "uploads": cluster.uploads(),
             "absent workers": len(cluster.nodes) - len(status["workers"]),
             "paused workers": sum(w["state"] != "running" for w in status["workers"]),
         }

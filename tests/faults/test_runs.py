@@ -12,13 +12,11 @@ from faults.processes import ROOT
 from faults.record import Load
 from faults.run import run_seed
 
-NOT_YET_KEPT = ["growing", "cancelled", "abandoned"]
-
 
 @pytest.mark.parametrize("seed", [0, 2, 3, 7])
 def test_a_seeded_run_keeps_every_promise(seed, tmp_path):
-    verdict = run_seed(seed, tmp_path, NOT_YET_KEPT)
-    assert not [each for each in verdict.violations if each.check != "restarted"], verdict
+    verdict = run_seed(seed, tmp_path)
+    assert not verdict.violations, verdict
     assert verdict.exercised["faults"] == len(make_plan(seed).faults)
     assert verdict.exercised["right answers"] >= 4
     assert verdict.view_seconds

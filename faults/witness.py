@@ -1,0 +1,68 @@
+"""Writes and reads names at one scheduler alone, whenever it listens, on links that no fault cuts.
+
+Ordinary clients all move to a new leader together. Witnesses stay, so they meet both would-be
+leaders at once.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+from itertools import count
+
+from faults.observer import Observer
+from faults.record import Call, Record
+
+PACE_SECONDS = 0.1
+
+
+class Witness:
+    observer: Observer  # on the writer's link
+
+    def __init__(self, record: Record, name: str, address: str, token: str) -> None:
+        self.name = name
+        self._record = record
+        self._address = address
+        self._token = token
+
+    async def write(self, acknowledged: Callable[[Witness, float], None]) -> None:
+        record, versions = self._record, count(1)
+        while True:
+            with contextlib.suppress(OSError):
+                observer = self.observer = await self._connect()
+                while True:
+                    call = Call("publish", _name(self.name), next(versions), time.monotonic())
+                    record.witnessed.append(call)
+                    await observer.publish(call.name, b"%d" % call.version)
+                    call.ended = time.monotonic()
+                    began = record.terms[observer.instance]
+                    if any(began < other < call.began for other in record.terms.values()):
+                        text = f"{self.name} acknowledged a write of {record.when(call.began)}"
+                        record.violate("unfenced", f"{text}, after its successor had begun")
+                    acknowledged(self, call.began)
+                    await asyncio.sleep(PACE_SECONDS)
+            await asyncio.sleep(PACE_SECONDS)
+
+    async def read(self) -> None:
+        while True:
+            with contextlib.suppress(OSError):
+                observer = await self._connect()
+                while True:
+                    for name in map(_name, self._record.plan.schedulers):
+                        began, found = time.monotonic(), await observer.ask("dataset", name=name)
+                        version = int(found[1]) if found else 0
+                        call = Call("read", name, version, began, time.monotonic())
+                        self._record.witnessed.append(call)
+                    await asyncio.sleep(2 * PACE_SECONDS)
+            await asyncio.sleep(PACE_SECONDS)
+
+    async def _connect(self) -> Observer:
+        observer = await Observer.of(self._address, self._token)
+        self._record.terms.setdefault(observer.instance, time.monotonic())
+        return observer
+
+
+def _name(scheduler: str) -> str:
+    return f"witness-of-{scheduler}"
