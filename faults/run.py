@@ -24,7 +24,7 @@ from faults.checks import check
 from faults.cluster import Cluster
 from faults.inject import Injector
 from faults.observer import DEFAULTS
-from faults.plan import CLIENTS, FORGETTING, RESTARTING, TAKEOVERS, Plan, make_plan
+from faults.plan import CLIENTS, ETCD, FORGETTING, RESTARTING, TAKEOVERS, Plan, make_plan
 from faults.processes import ROOT, Process
 from faults.record import Load, Outcome, Record, Violation
 from faults.router import ISOLATED
@@ -86,7 +86,8 @@ def _judge_seed(seed: int, parent: Path, skipped: list[str]) -> Verdict:
     began, folder = time.monotonic(), parent / f"seed-{seed}"
     record = record_run(make_plan(seed), folder, skipped)
     check(record)
-    shutil.rmtree(folder / "spill", ignore_errors=True)
+    for bulky in ("spill", *(f"state-{member}" for member in ETCD)):
+        shutil.rmtree(folder / bulky, ignore_errors=True)
     record.write(folder) if record.violations else shutil.rmtree(folder)
     return Verdict(
         seed,
