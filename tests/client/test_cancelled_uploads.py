@@ -19,7 +19,7 @@ def test_an_upload_that_fails_as_it_is_cancelled_is_not_tried_again(monkeypatch)
         owner._uploading.popitem()[1].cancel()
         raise ConnectionError
 
-    owner = SimpleNamespace(transfers=Transfers(""), _uploading={}, _flush=lambda: None)
+    owner = SimpleNamespace(transfers=Transfers(), _uploading={}, _flush=lambda: None)
     owner.transfers._put = put
 
     async def upload():

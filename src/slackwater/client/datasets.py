@@ -13,6 +13,7 @@ from slackwater.client.arguments import refuse
 from slackwater.client.connection import Connection
 from slackwater.client.errors import ClusterError
 from slackwater.client.futures import Future, usable
+from slackwater.client.holds import Lease
 from slackwater.client.session import UNNUMBERED
 from slackwater.dask_compat.private import SingletonExpr
 from slackwater.protocol.clients import Publish, Unpublish, name_taken
@@ -41,9 +42,7 @@ class Sharing(Connection):
             if label in taken:
                 raise KeyError(name_taken(label))
         for label, value in kwargs.items():
-            pickler = _Pickler()
-            description = pickler.describe(value)
-            leases = {future.id: usable(future, session) for future in pickler.futures}
+            description, leases = describe(value, self)
             try:
                 session.commit(Publish(UNNUMBERED, label, list(leases), description, override))
             except ClusterError as error:
@@ -65,16 +64,8 @@ class Sharing(Connection):
             if default is _NO_DEFAULT:
                 raise KeyError(f"there is no dataset called {name!r}")
             return default
-        session = self.session
-        _, description = session.ask("dataset", {"name": name, "allow_older": allow_older})
-        file = io.BytesIO(description)
-        outputs = pickle.load(file)
-        futures: list[Future[Any]] = [
-            Future(key, lease, session, self)
-            for (key, _), lease in zip(outputs, session.want(outputs), strict=True)
-        ]
-
-        return _Unpickler(file, futures).load()
+        _, description = self.session.ask("dataset", {"name": name, "allow_older": allow_older})
+        return revive(description, self)
 
     def list_datasets(self) -> list[str]:
         return list(self.ask("datasets"))
@@ -113,6 +104,23 @@ class Datasets(MutableMapping[str, Any]):
 
     def __len__(self) -> int:
         return len(self._client.list_datasets())
+
+
+def describe(value: Any, client: Connection) -> tuple[bytes, dict[int, Lease]]:
+    """Pickles a value for other clients. The leases, by key, keep the futures in it alive."""
+    pickler, session = _Pickler(), client.session
+    description = pickler.describe(value)
+    return description, {future.id: usable(future, session) for future in pickler.futures}
+
+
+def revive(description: bytes, client: Connection) -> Any:
+    file, session = io.BytesIO(description), client.session
+    outputs = pickle.load(file)
+    futures: list[Future[Any]] = [
+        Future(key, lease, session, client)
+        for (key, _), lease in zip(outputs, session.want(outputs), strict=True)
+    ]
+    return _Unpickler(file, futures).load()
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]

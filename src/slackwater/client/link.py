@@ -44,6 +44,7 @@ TOKEN_FILE_SECONDS = 2.0  # a scheduler may listen a moment before it writes its
 T = TypeVar("T")
 _PYTHON = {"python": platform.python_version()}
 _FRAMES = msgspec.msgpack.Decoder(list[ToClient])
+_BYTES = msgspec.msgpack.Decoder(bytes)
 
 
 class TurnedAway(PermissionError):
@@ -59,6 +60,7 @@ class Link:
         """Returns once connected."""
         self.address = normal_addresses(address)
         self.leader = ""  # the one of those that it last reached
+        self.host = ""  # this end's address
         self.patience = max(timeout, RECONNECT_SECONDS)
         self.printer = Printer()
         self.session = Session(self._wake)
@@ -66,6 +68,8 @@ class Link:
         self._token, self._user, self._timeout = token, user, timeout
         self._instances: list[int] = []  # of the schedulers that it has met
         self._channel: Channel | None = None
+        self._sidecar: Channel | None = None
+        self._sidecar_in_use = asyncio.Lock()
         self._uploading: dict[int, asyncio.Task[None]] = {}  # by the id of their Outgoing
         self._woken = self._spoke = False
         self._connected: Reply[None] = Reply()
@@ -90,6 +94,23 @@ class Link:
             return reply.result(timeout)
         finally:
             reply.cancel()
+
+    async def call_sidecar(self, call: bytes) -> bytes:
+        async with self._sidecar_in_use:
+            try:
+                if self._sidecar is None or self._sidecar.closed:
+                    self._sidecar = await connect(self.leader, self.token, Purpose.SIDECAR)
+                self._sidecar.send(call)
+                return await self._sidecar.receive(_BYTES)
+            except BaseException as error:
+                self._end_sidecar()
+                if isinstance(error, OSError):
+                    raise ClusterError("the process beside the scheduler ended mid-call") from error
+                raise
+
+    def _end_sidecar(self) -> None:
+        if self._sidecar is not None:
+            self._sidecar.abort()
 
     def close(self) -> None:
         with contextlib.suppress(RuntimeError):  # the loop has already closed
@@ -119,6 +140,7 @@ class Link:
         finally:
             self.session.end(error)
             self.transfers.close()
+            self._end_sidecar()
             if not self._connected.done():
                 self._connected.set_exception(error)
 
@@ -156,9 +178,8 @@ class Link:
     async def _greet(self, token: str) -> tuple[Channel, list[ToClient]]:
         channel = await connect(self.address, token, Purpose.CONTROL)
         try:
-            channel.send(
-                [ClientHello(self.session.number, self._user, superseded(self._instances))]
-            )
+            replaced = superseded(self._instances)
+            channel.send([ClientHello(self.session.number, self._user, replaced)])
             async with asyncio.timeout(SILENT_TICKS * TICK_SECONDS):
                 frame: list[ToClient] = []
                 while not frame:
@@ -171,7 +192,9 @@ class Link:
         except BaseException:
             channel.abort()
             raise
-        self.token, self.leader = token, channel.address
+        if frame[0].instance not in self._instances:
+            self._end_sidecar()  # its scheduler may be gone without a word
+        self.token, self.leader, self.host = token, channel.address, channel.local_host
         self.transfers.use(channel.address, token)
         return channel, frame
 

@@ -40,11 +40,13 @@ from slackwater.protocol.clients import (
     JobFailed,
     Refused,
     Release,
+    Settle,
     Stalled,
     Submit,
     Value,
     Want,
 )
+from slackwater.protocol.coordination import Coordinate, Step, receipt_number
 from slackwater.protocol.parts import PART_BYTES, Part, in_parts
 from slackwater.serialization import Serialized
 
@@ -62,7 +64,7 @@ Uploads = Sequence[tuple[int, Serialized]]
 
 @dataclass(slots=True)
 class Outgoing:
-    message: Change | Collect | Delivered | Ask | Confirmed | Part
+    message: Change | Collect | Delivered | Ask | Coordinate | Confirmed | Part
     size: int
     reply: Reply[Any] | None = None
     uploads: Uploads = ()
@@ -198,6 +200,17 @@ class Session:
         except TimeoutError:
             raise TimeoutError(f"the scheduler did not answer {verb!r} in {timeout} s") from None
 
+    def coordinate(self, step: Step, seconds: float | None) -> tuple[int, Reply[Any]]:
+        request = Coordinate(next(self._numbers), step, seconds)
+        reply: Reply[Any] = Reply()
+        self._post(Outgoing(request, _size_of(request), reply))
+        return request.request, reply
+
+    def settle(self, receipt: int, undo: bool) -> None:
+        """Never waits or raises. The step is not sent again after this."""
+        self._posted.append(Outgoing(Settle(UNNUMBERED, receipt, undo), 0))
+        self._wake()
+
     def collect(self, ids: list[int], fetched: int) -> tuple[int, Reply[Collected]]:
         request = Collect(next(self._numbers), ids, fetched)
         reply: Reply[Collected] = Reply()
@@ -322,9 +335,11 @@ class Session:
             case Change() as change:
                 change.seq = self._seq = self._seq + 1
                 self._unacknowledged.append(item)
+                if isinstance(change, Settle):
+                    self._requests.pop(change.receipt - receipt_number(self.number, 0), None)
             case Collect(request, []):
                 self._requests.pop(request, None)
-            case Collect(request) | Ask(request):
+            case Collect(request) | Ask(request) | Coordinate(request):
                 self._requests[request] = item
         self._unsent.append(item)
 

@@ -19,6 +19,8 @@ MAX_FRAME_BYTES = 64 * MIB
 MAX_BATCH_TASKS = 2_000
 MAX_SESSION_TASKS = 20_000_000  # tasks that one client may have at the scheduler at once
 MAX_FILE_BYTES = 4 * MIB  # for `upload_file`
+MAX_ITEM_BYTES = 16 * MIB  # of a value in a Variable or a Queue
+MAX_SIDECAR_BYTES = 32 * MIB  # of a call or a result, for `run_on_scheduler`
 MIN_MEMORY_LIMIT = 96 * MIB
 
 HEARTBEAT_SECONDS = 0.5

@@ -43,6 +43,8 @@ class Purpose(IntEnum):
     CONTROL = 0
     DATA = 1
     STANDBY = 2
+    INQUEST = 3  # asks whether a process on that machine has ended
+    SIDECAR = 4  # carries calls to a process beside the scheduler
 
 
 class Verdict(IntEnum):

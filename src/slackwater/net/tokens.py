@@ -12,6 +12,8 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from slackwater.protocol.base import TASK_TICKET
+
 TOKEN_VARIABLE = "SLACKWATER_TOKEN"
 _USER_TOKEN = re.compile(r"user-([0-9a-f]{16})-[0-9a-f]{64}")
 
@@ -28,6 +30,11 @@ def user_token(cluster_token: str, ticket: int) -> str:
     """Any process with the cluster's token can check it, and it does not reveal that token."""
     key = cluster_token.encode(errors="surrogateescape")
     return f"user-{ticket:016x}-{hmac.new(key, b'user %d' % ticket, 'sha256').hexdigest()}"
+
+
+def task_token(cluster_token: str, session: int) -> str:
+    """For a client inside one of that session's tasks. It acts as that user, never as operator."""
+    return user_token(cluster_token, TASK_TICKET + session)
 
 
 def ticket_of(token: str) -> int:

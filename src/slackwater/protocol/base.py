@@ -15,6 +15,7 @@ import msgspec
 COUNTER_BITS = 32
 SESSION_BITS = 31
 KEY_MASK = (1 << 63) - 1
+TASK_TICKET = 1 << 63  # plus a session's number, is the ticket of the clients in its tasks
 
 
 def session_of(key: int) -> int:

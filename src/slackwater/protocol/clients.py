@@ -16,6 +16,7 @@ from slackwater.protocol.base import (
     Record,
     Rejected,
 )
+from slackwater.protocol.coordination import Coordinate
 from slackwater.protocol.parts import Part
 
 Key = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
@@ -138,6 +139,13 @@ class UploadFile(Change):
     content: bytes
 
 
+class Settle(Change):
+    """Gives up a `Coordinate` step's receipt, and its place in line. `undo` also reverses it."""
+
+    receipt: Key
+    undo: bool
+
+
 class Unreadable(Change):
     """Stands for a change whose fields have the wrong types, so that it is refused in its turn."""
 
@@ -247,7 +255,9 @@ class Answer(Message):
 
 FromClient = (
     ClientHello | Submit | Want | Release | Cancel | Detach | Publish | Unpublish | UploadFile
-) | (Collect | Delivered | Ask | Goodbye | Ping | Confirmed | Unreadable | Part)
+) | (
+    Collect | Delivered | Ask | Goodbye | Ping | Confirmed | Unreadable | Part | Coordinate | Settle
+)
 ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed) | (
     Collected | Answer | Output | Ping | Refused | Stalled | Part
 )
@@ -277,7 +287,7 @@ class _FrameDecoder:
             match msgspec.msgpack.decode(raw):
                 case [str(kind), int(seq), *_] if kind in self._changes:
                     return Unreadable(seq, f"the scheduler can't read this {kind}: {error}")
-                case ["Ask" | "Collect" as kind, int(request), *_]:
+                case ["Ask" | "Collect" | "Coordinate" as kind, int(request), *_]:
                     return Ask(request, f"{kind} with {error}")  # answered as an unknown verb
             raise
 

@@ -35,13 +35,15 @@ from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output, Ping, Rejected
 from slackwater.runtime import StartError
+from slackwater.runtime.inquests import hold_inquests
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.mail import frames_of
 from slackwater.runtime.policies import TimeLimit, load_policies
 from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
-from slackwater.runtime.serving import cannot_listen, listen_or_refuse, stop_on_error
+from slackwater.runtime.serving import Errands, cannot_listen, listen_or_refuse, stop_on_error
+from slackwater.runtime.sidecars import serve_sidecar
 from slackwater.runtime.standby import Standby
 
 log = logging.getLogger(__name__)
@@ -183,6 +185,14 @@ class Scheduler:
             )
             stack.callback(listener.close)
             listener.use_certificate(certificate)
+            errands = Errands()
+            errands.start(
+                hold_inquests(
+                    partial(self._handle, events.FindSuspects()),
+                    lambda process: self._handle(events.ProcessEnded(process)),
+                    self._token,
+                )
+            )
             gc.freeze()
             ready(listener.port, pages.port)
             await self._stopped
@@ -199,6 +209,10 @@ class Scheduler:
         try:
             if purpose is Purpose.DATA:
                 return await self._relay.serve(channel)
+            if purpose is Purpose.SIDECAR:
+                if self._handle(events.CheckTicket(channel.ticket)):
+                    await serve_sidecar(channel)
+                return
             if purpose is Purpose.STANDBY:
                 if self._leading and not channel.ticket:
                     await self._leading.serve(channel)

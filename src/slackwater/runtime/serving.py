@@ -7,8 +7,11 @@ import os
 from collections.abc import Coroutine
 from typing import Any
 
+from slackwater.net.channel import Channel
+from slackwater.net.handshake import Purpose
 from slackwater.net.listener import Handler, Listener, listen
 from slackwater.runtime import StartError
+from slackwater.runtime.inquests import testify
 
 
 def cannot_listen(host: str, port: int, error: OSError) -> StartError:
@@ -19,8 +22,11 @@ def cannot_listen(host: str, port: int, error: OSError) -> StartError:
 async def listen_or_refuse(
     host: str, port: int, token: str, handle: Handler, max_connections: int
 ) -> Listener:
+    async def serve(channel: Channel, purpose: Purpose) -> None:
+        await (testify(channel) if purpose is Purpose.INQUEST else handle(channel, purpose))
+
     try:
-        return await listen(host, port, token, handle, max_connections=max_connections)
+        return await listen(host, port, token, serve, max_connections=max_connections)
     except OSError as error:
         raise cannot_listen(host, port, error) from None
 

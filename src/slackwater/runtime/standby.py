@@ -35,7 +35,7 @@ REPLAYED_ROWS = 20  # of a snapshot, at once
 REPLAY_SECONDS = 0.02  # in one turn of the loop
 SILENT_BEATS = 120  # from a leader that still holds the lease, before its link is given up
 _TO_STANDBY: Decoder[ToStandby] = Decoder(ToStandby)
-_DATA = (Shelf.BATCH, Shelf.DATASET, Shelf.FILE, Shelf.USER)
+_DATA = (Shelf.BATCH, Shelf.DATASET, Shelf.FILE, Shelf.USER, Shelf.ITEM)
 
 
 class Standby:

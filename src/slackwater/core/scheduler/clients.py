@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
+from slackwater.core.scheduler.coordination import Coordination
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.intake import Intake, NoRoom
@@ -14,7 +15,8 @@ from slackwater.core.state.history import History
 from slackwater.core.state.records import Session
 from slackwater.core.state.stored import Shelf, StoredSession
 from slackwater.protocol import clients as link
-from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.base import TASK_TICKET, Cause, Failure
+from slackwater.protocol.coordination import Coordinate
 from slackwater.protocol.parts import Joiner, Part
 
 # For which a client waits for the state folder to have room, or to work again, before it is told.
@@ -25,9 +27,14 @@ PATIENCE_SECONDS = 10.0
 @dataclass(slots=True)
 class _Connection:
     ticket: int  # of the user's token, or 0 for the cluster's own
+    parent: Session | None  # whose task this client is in
     inbox: deque[link.FromClient] = field(default_factory=deque)
     parts: Joiner = field(default_factory=Joiner)
     held_for: float = 0.0  # seconds since one of its changes last found room, if one has not
+
+    @property
+    def operator(self) -> bool:
+        return not self.ticket
 
 
 class Clients:
@@ -40,6 +47,7 @@ class Clients:
         durable: Durable,
         intake: Intake,
         questions: Questions,
+        coordination: Coordination,
         quota: Quota,
     ) -> None:
         self._cluster = engine.cluster
@@ -48,14 +56,21 @@ class Clients:
         self._durable = durable
         self._intake = intake
         self._questions = questions
+        self._coordination = coordination
         self._quota = quota
         self._connections: dict[Session, _Connection] = {}
         self._failing_for = 0.0
 
+    def accepts(self, ticket: int) -> bool:
+        return not ticket or ticket in self._durable.tickets or self._parent(ticket) is not None
+
     def join(self, hello: link.ClientHello, ticket: int = 0) -> Session | None:
         """None if the number can't be used: its session has ended, or is another user's."""
         durable, number = self._durable, hello.session
-        user = durable.tickets[ticket].name if ticket else hello.user
+        if parent := self._parent(ticket):
+            user = parent.user
+        else:
+            user = durable.tickets[ticket].name if ticket else hello.user
         stored = durable.sessions.get(number) or StoredSession(user, 0)
         if number in durable.departed or stored.user != user:
             return None
@@ -65,7 +80,7 @@ class Clients:
             self.leave(session)
         session.connected, session.absent, session.joined = True, 0.0, self._cluster.now
         session.outbox.clear()
-        self._connections[session] = _Connection(ticket)
+        self._connections[session] = _Connection(ticket, parent)
         for refusal in stored.refusals:
             self._cluster.reply(session, refusal)
         self._engine.delivery.connected(session)
@@ -78,17 +93,20 @@ class Clients:
         session.connected = False
         self._engine.delivery.disconnected(session)
         self._questions.abandon(session)
+        self._coordination.disconnected(session)
         if any(isinstance(message, link.Goodbye) for message in connection.inbox):
-            self.end(session)
+            self.end(session, said_goodbye=True)
 
-    def end(self, session: Session) -> None:
+    def end(self, session: Session, said_goodbye: bool = False) -> None:
         self.leave(session)
+        self._coordination.ended(session, said_goodbye)
         if session.number in self._durable.sessions:
             self._durable.commit(Shelf.SESSION, session.number, None)
 
     def said(self, session: Session, messages: list[link.FromClient]) -> None:
         if (connection := self._connections.get(session)) is None:
             return
+        self._coordination.heard(session)
         held_back = bool(connection.inbox)
         for message in messages:
             if not isinstance(message, Part):
@@ -101,9 +119,15 @@ class Clients:
             self._history.urgent = True  # the client now waits, so there is nothing to gather
 
     def revoked(self) -> list[Session]:
-        tickets = self._durable.tickets
+        """A task's client lasts while its parent or its parent's tasks do, or it holds a lock."""
         return [
-            s for s, each in self._connections.items() if each.ticket and each.ticket not in tickets
+            session
+            for session, each in self._connections.items()
+            if not (
+                self._is_in_use(each.parent) or session.number in self._durable.shared.receipts
+                if each.parent
+                else self.accepts(each.ticket)
+            )
         ]
 
     def cycle(self, elapsed: float) -> None:
@@ -120,6 +144,18 @@ class Clients:
                 session.absent += elapsed
                 if session.absent > self._cluster.settings.client_grace:
                     self.end(session)
+
+    def _parent(self, ticket: int) -> Session | None:
+        if ticket < TASK_TICKET:
+            return None
+        number, cluster = ticket - TASK_TICKET, self._cluster
+        departed = (job.session for job in cluster.jobs.values() if job.live)
+        return cluster.sessions.get(number) or next(
+            (each for each in departed if each.number == number), None
+        )
+
+    def _is_in_use(self, session: Session) -> bool:
+        return bool(session.tasks) or session.number in self._cluster.sessions
 
     def _read(self, session: Session, connection: _Connection) -> None:
         inbox = connection.inbox
@@ -140,7 +176,12 @@ class Clients:
     def _take(self, session: Session, connection: _Connection, message: link.FromClient) -> None:
         match message:
             case link.Change():
-                self._intake.take(session, message, operator=not connection.ticket)
+                self._intake.take(session, message, connection.operator)
+                if isinstance(message, link.Settle):  # which does no harm a second time
+                    self._coordination.settle(message.receipt, message.undo)
+                    self._history.urgent |= message.undo
+            case Coordinate():
+                self._coordination.ask(session, connection.operator, message)
             case link.Collect():
                 self._engine.delivery.collect(session, message)
             case link.Delivered():
@@ -148,11 +189,11 @@ class Clients:
                     if result := self._cluster.result(key):
                         self._engine.generations.seen_as(result, checksum)
             case link.Ask():
-                self._questions.ask(Asker(session, operator=not connection.ticket), message)
+                self._questions.ask(Asker(session, connection.operator), message)
             case link.Confirmed():
                 self._intake.confirmed(session, message.seq)
             case link.Goodbye():
-                self.end(session)
+                self.end(session, said_goodbye=True)
 
     def _report_stall(self) -> None:
         requests = defaultdict[Session, set[int]](set)

@@ -9,6 +9,7 @@ from typing import Any, Generic, TypeVar
 from slackwater.core.state.stored import Row
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message
+from slackwater.protocol.coordination import Process
 from slackwater.protocol.views import Standbys
 
 T = TypeVar("T")
@@ -130,6 +131,16 @@ class Inspect(Event[Any]):
 
     verb: str
     arguments: dict[str, Any]
+
+
+@dataclass(slots=True)
+class FindSuspects(Event[dict[Process, list[str]]]):
+    """The holders of locks that may have ended, each with the workers on its host."""
+
+
+@dataclass(slots=True)
+class ProcessEnded(Event[None]):
+    process: Process
 
 
 @dataclass(slots=True)

@@ -148,7 +148,7 @@ class Links:
     def _welcome_client(self, link: Link, hello: clients.ClientHello, ticket: int) -> None:
         if self._is_fenced(link, hello.superseded):
             return
-        if ticket and ticket not in self._durable.tickets:
+        if not self._clients.accepts(ticket):
             return self._reject(link, Rejected(REVOKED))
         session, identity = self._clients.join(hello, ticket), self.identity
         if session is not None:

@@ -12,6 +12,7 @@ from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.manager import Guard
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.clients import Clients
+from slackwater.core.scheduler.coordination import Coordination
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.events import Event, Lead, Ready, Write
@@ -25,6 +26,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import History
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.protocol.base import Cause, Failure, session_of
+from slackwater.protocol.coordination import Process
 
 T = TypeVar("T")
 
@@ -60,7 +62,8 @@ class SchedulerMachine:
         self.reports = reports = Reports(engine, durable, quota)
         self.questions = questions = Questions(engine, history, durable, names, reports)
         intake = Intake(engine, history, durable, names, quota)
-        self.clients = Clients(engine, history, durable, intake, questions, quota)
+        self.coordination = coordination = Coordination(cluster, history, durable, quota)
+        self.clients = Clients(engine, history, durable, intake, questions, coordination, quota)
         self.links = links = Links(engine, durable, names, self.clients)
         self._handlers: dict[type, Callable[[Any], Any]] = {
             events.WorkerSpoke: links.worker_spoke,
@@ -76,8 +79,10 @@ class SchedulerMachine:
             events.FindOrphans: self._find_orphans,
             events.CountTasks: lambda _: len(cluster.tasks),
             events.IsWorker: lambda event: event.address in cluster.addresses,
-            events.CheckTicket: lambda event: not event.ticket or event.ticket in durable.tickets,
+            events.CheckTicket: lambda event: self.clients.accepts(event.ticket),
             events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
+            events.FindSuspects: self._find_suspects,
+            events.ProcessEnded: lambda event: coordination.process_ended(event.process),
             events.HolderUnreadable: self._holder_unreadable,
             events.LiteralDamaged: self._literal_damaged,
         }
@@ -184,6 +189,7 @@ class SchedulerMachine:
         self.links.excuse_silence(event.unread)
         self.engine.tick()
         self.questions.pursue()
+        self.coordination.tick()
         if (elapsed := cluster.now - self._cycled) >= cluster.settings.policy_interval:
             longest = cluster.settings.policy_interval + LONGEST_TICK
             # After a stall, timers fire before sockets are read, so no one is judged just yet.
@@ -195,6 +201,7 @@ class SchedulerMachine:
     def _cycle(self, elapsed: float) -> None:
         self.engine.cycle(elapsed)
         self.clients.cycle(elapsed)
+        self.coordination.cycle(elapsed)
         self.links.cycle(elapsed)
         if self.cluster.now - self._swept > SWEEP_SECONDS and not self.cluster.recovering:
             self._swept = self.cluster.now
@@ -217,6 +224,13 @@ class SchedulerMachine:
         cluster = self.cluster
         unknown = (key for key in event.keys if cluster.result(key) is None)
         return [key for key in unknown if session_of(key) not in cluster.sessions]
+
+    def _find_suspects(self, _: events.FindSuspects) -> dict[Process, list[str]]:
+        workers = self.cluster.workers.values()
+        return {
+            process: [worker.address for worker in workers if worker.host == process.host]
+            for process in self.coordination.suspects()
+        }
 
     def _holder_unreadable(self, event: events.HolderUnreadable) -> None:
         if worker := self.cluster.addresses.get(event.address):

@@ -13,7 +13,7 @@ from slackwater.core.state.records import Batch, Result, Session
 from slackwater.core.state.stored import Row as Row
 from slackwater.core.state.stored import Shelf as Shelf
 from slackwater.protocol.base import Failure
-from slackwater.protocol.clients import Ack, ToClient
+from slackwater.protocol.clients import Ack, Answer, ToClient
 from slackwater.protocol.workers import Made
 
 encode = msgspec.msgpack.Encoder().encode
@@ -83,6 +83,14 @@ class History:
 
     def after_disk(self, callback: Callable[[], object]) -> None:
         self._next.callbacks.append(callback)
+
+    def drop_answers(self, session: Session) -> None:
+        for waiting in (*self._in_flight, self._next):
+            waiting.replies = [
+                (to, message)
+                for to, message in waiting.replies
+                if to is not session or not isinstance(message, Answer)
+            ]
 
     def withheld(self) -> Iterator[tuple[Session, ToClient]]:
         for waiting in (*self._in_flight, self._next):

@@ -15,6 +15,7 @@ from msgspec.msgpack import Decoder
 
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Refused, Submit
+from slackwater.protocol.coordination import Item, Process
 from slackwater.protocol.stamps import Stamps
 
 Row = tuple[int, int, bytes | None]
@@ -32,6 +33,8 @@ class Shelf(IntEnum):
     USER = 7  # name: its number
     FOLDER = 8
     HEAD = 9  # only with standbys
+    ITEM = 10  # name: a number of its own
+    RECEIPT = 11  # name: its session and request
 
 
 class Record(NamedTuple):
@@ -75,6 +78,28 @@ class StoredUser(Struct, array_like=True):
     kept_quota: int = 0
 
 
+class StoredItem(Struct, array_like=True):
+    """A value of a variable, an event or a queue."""
+
+    name: str
+    user: str
+    data: bytes
+    keys: list[int]
+    owned: bool = False
+
+
+class StoredReceipt(Struct, array_like=True):
+    """What one step of `protocol.coordination` did."""
+
+    user: str
+    leased: list[str] = []
+    limit: int = 0  # of leases on each of those names
+    process: Process | None = None  # that holds them
+    taken: list[int] = []  # rows of items
+    added: int = 0
+    read: Item | None = None
+
+
 class StoredFolder(Struct, array_like=True):
     instances: list[int] = field(default_factory=list)  # the latest whose work is all here
     stamps: Stamps = field(default_factory=Stamps)
@@ -98,6 +123,8 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.USER: Decoder(StoredUser),
     Shelf.FOLDER: Decoder(StoredFolder),
     Shelf.HEAD: Decoder(Head),
+    Shelf.ITEM: Decoder(StoredItem),
+    Shelf.RECEIPT: Decoder(StoredReceipt),
 }
 
 

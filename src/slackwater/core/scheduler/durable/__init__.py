@@ -1,4 +1,4 @@
-"""The state that outlives a scheduler: sessions, tasks, holds, datasets, files and users."""
+"""The state that outlives a scheduler: sessions, tasks, holds, and all that goes by name."""
 
 from __future__ import annotations
 
@@ -9,6 +9,7 @@ from itertools import chain, pairwise
 from slackwater.config.limits import EMBEDDED_LITERAL_BYTES
 from slackwater.core.scheduler.durable.files import Files
 from slackwater.core.scheduler.durable.holds import Holds
+from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.quota import Quota
 from slackwater.core.state.history import History
@@ -48,6 +49,7 @@ class Durable:
         self.folder = StoredFolder()
         self.holds = Holds(engine, history)
         self.files = Files(engine.cluster)
+        self.shared = Shared(engine, quota)
         self._engine = engine
         self._cluster = engine.cluster
         self._history = history
@@ -99,6 +101,10 @@ class Durable:
                 self._set_file(name, value)
             case Shelf.USER:
                 self._set_user(value)
+            case Shelf.ITEM:
+                self.shared.apply_item(name, value)
+            case Shelf.RECEIPT:
+                self.shared.apply_receipt(name, value)
             case Shelf.WORKERS:
                 self.roster = value
             case Shelf.FOLDER:

@@ -1,0 +1,328 @@
+"""Locks, semaphores, events, variables and queues, shared by name among clients and tasks.
+
+The scheduler stores them, so they outlive its restart. Each can be pickled and sent to a task.
+"""
+
+from __future__ import annotations
+
+import threading
+import uuid
+from collections import deque
+from collections.abc import Hashable, Iterable
+from typing import Any, ClassVar, Self
+
+import msgspec
+
+from slackwater.client import defaults
+from slackwater.client.arguments import Timeout, seconds
+from slackwater.client.datasets import describe, revive
+from slackwater.client.errors import ClusterError
+from slackwater.client.session import UNNUMBERED
+from slackwater.protocol import coordination as steps
+from slackwater.protocol.clients import Settle
+from slackwater.protocol.coordination import Item, Outcome, receipt_number
+from slackwater.system.liveness import this_process
+
+ANSWER_SECONDS = 10.0  # past a timeout, for which the scheduler's word on it is awaited
+
+
+class HolderSilent(ClusterError):
+    """A lock's holder can't be reached, and is not known to have ended."""
+
+
+class _Shared:
+    _kind: ClassVar[str]
+
+    def __init__(self, name: Hashable, client: Any) -> None:
+        self.name = f"{self._kind}-{uuid.uuid4().hex}" if name is None else name
+        self._client = client
+
+    @property
+    def client(self) -> Any:
+        return self._client or defaults.require()
+
+    @property
+    def _label(self) -> str:
+        return f"{self._kind} {self.name!r}"
+
+    def _arguments(self) -> tuple[Any, ...]:
+        return (self.name,)
+
+    def __reduce__(self) -> Any:
+        return type(self), self._arguments()
+
+    def __dask_tokenize__(self) -> Any:
+        return self._kind, self._arguments()
+
+    def __repr__(self) -> str:
+        return f"<{type(self).__name__}: {self.name!r}>"
+
+    def _do(self, step: steps.Step, timeout: Timeout = None) -> _Result:
+        """If this raises, as at Ctrl-C, whatever the step leased, took or added is put back."""
+        client, limit = self.client, seconds(timeout)
+        session = client.session
+        request, reply = session.coordinate(step, limit)
+        result = _Result(client, receipt_number(session.number, request))
+        try:
+            try:
+                answer = reply.result(None if limit is None else max(limit, 0) + ANSWER_SECONDS)
+            except TimeoutError:
+                raise TimeoutError(f"the scheduler gave no answer on the {self._label}") from None
+            outcome = msgspec.convert(answer, Outcome)
+            result.done, result.count = outcome.done, outcome.count
+            result.values = [revive(item.data, client) for item in outcome.items if item.data]
+        except BaseException:
+            client.link.session.settle(result.receipt, undo=True)
+            raise
+        if outcome.silent_holder:
+            raise HolderSilent(
+                f"{outcome.silent_holder}. It may still be running, so it keeps its lease. "
+                f"If you know that it has ended, call reset() on this {type(self).__name__}"
+            )
+        if outcome.has_receipt and not isinstance(step, steps.Acquire):
+            session.settle(result.receipt, undo=False)
+        return result
+
+    def _count(self) -> int:
+        return self._do(steps.Count(self._label)).count
+
+
+class _Result:
+    def __init__(self, client: Any, receipt: int) -> None:
+        self.client, self.receipt = client, receipt
+        self.done, self.count = False, 0
+        self.values: list[Any] = []
+
+
+_held: dict[_Result, int] = {}  # this process's leases, with the threads that acquired them
+
+
+def release_abandoned() -> None:
+    """Ends the leases that this thread still has. A task process calls it as each task ends."""
+    for lease, thread in list(_held.items()):
+        if thread == threading.get_ident():
+            del _held[lease]
+            lease.client.link.session.settle(lease.receipt, undo=True)
+
+
+class _Leased(_Shared):
+    """Is held until it is released, its client is closed, or its process is seen to have ended."""
+
+    def __init__(self, name: Hashable, client: Any) -> None:
+        super().__init__(name, client)
+        self._leases: deque[_Result] = deque()
+
+    @property
+    def _labels(self) -> list[str]:
+        return [self._label]
+
+    def _acquire(self, needed: int, limit: int, blocking: bool, timeout: Timeout) -> bool:
+        if not blocking and timeout is not None:
+            raise ValueError("can't specify a timeout for a non-blocking call")
+        process = this_process(self.client.link.host)
+        lease = self._do(
+            steps.Acquire(self._labels, needed, limit, process), timeout if blocking else 0
+        )
+        if lease.done:
+            self._leases.append(lease)
+            _held[lease] = threading.get_ident()
+        return lease.done
+
+    def acquire(self) -> bool:
+        raise NotImplementedError
+
+    def release(self) -> bool:
+        try:
+            lease = self._leases.popleft()
+        except IndexError:
+            raise _NotHeld(
+                f"released too often: {self!r} is not held through this object"
+            ) from None
+        if _held.pop(lease, None) and lease.client.status != "closed":
+            lease.client.session.commit(Settle(UNNUMBERED, lease.receipt, undo=True))
+        return True
+
+    def reset(self) -> None:
+        """Ends every lease. Only for holders that are known to be gone, such as a lost machine."""
+        for label in self._labels:
+            self._do(steps.Clear(label))
+        while self._leases:
+            self.release()
+
+    def __enter__(self) -> Self:
+        self.acquire()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
+
+
+class _NotHeld(RuntimeError, ValueError):
+    """Dask's locks raise the one, and its MultiLock the other."""
+
+
+class Semaphore(_Leased):
+    """Lets at most `max_leases` holders in at once, in the order in which they came."""
+
+    _kind = "lock"  # a Lock is a Semaphore of one, as in Dask
+
+    def __init__(self, max_leases: int = 1, name: Hashable = None, client: Any = None) -> None:
+        if int(max_leases) != max_leases or max_leases < 1:
+            raise ValueError(f"max_leases must be a whole number above 0, not {max_leases!r}")
+        super().__init__(name, client)
+        self.max_leases = int(max_leases)
+
+    def _arguments(self) -> tuple[Any, ...]:
+        return self.max_leases, self.name
+
+    def acquire(self, timeout: Timeout = None) -> bool:
+        """False if the time runs out. Raises HolderSilent if no holder has been heard from."""
+        return self._acquire(1, self.max_leases, True, timeout)
+
+    def get_value(self) -> int:
+        """How many leases are held."""
+        return self._count()
+
+    def close(self) -> None:
+        """Releases the leases that were acquired through this object."""
+        while self._leases:
+            self.release()
+
+
+class Lock(_Leased):
+    """Has one holder at a time, in the whole cluster."""
+
+    _kind = "lock"
+
+    def __init__(self, name: Hashable = None, client: Any = None) -> None:
+        super().__init__(name, client)
+
+    def acquire(self, blocking: bool = True, timeout: Timeout = None) -> bool:
+        """False if the time runs out. Raises HolderSilent if the holder is not heard from."""
+        return self._acquire(1, 1, blocking, timeout)
+
+    def locked(self) -> bool:
+        """Whether anyone holds it."""
+        return bool(self._count())
+
+
+class MultiLock(_Leased):
+    """Takes several locks together, or none. They are not the Locks of the same names."""
+
+    _kind = "multi-lock"
+
+    def __init__(self, names: Iterable[Hashable] | None = None, client: Any = None) -> None:
+        self.lock_names = list(dict.fromkeys(names or ()))
+        super().__init__(tuple(self.lock_names), client)
+
+    @property
+    def _labels(self) -> list[str]:
+        return [f"{self._kind} {name!r}" for name in self.lock_names]
+
+    def acquire(
+        self, blocking: bool = True, timeout: Timeout = None, num_locks: int | None = None
+    ) -> bool:
+        """Takes all the locks, or any `num_locks` of them."""
+        needed = len(self.lock_names) if num_locks is None else num_locks
+        if not 0 < needed <= len(self.lock_names):
+            raise ValueError(f"can't take {needed} of the locks {self.lock_names}")
+        return self._acquire(needed, 1, blocking, timeout)
+
+    def locked(self) -> bool:
+        """Whether this object holds them."""
+        return bool(self._leases)
+
+
+class Event(_Shared):
+    """A flag that can be waited for."""
+
+    _kind = "event"
+
+    def __init__(self, name: Hashable = None, client: Any = None) -> None:
+        super().__init__(name, client)
+
+    def set(self) -> None:
+        self._do(steps.Set(self._label, Item(b"")))
+
+    def clear(self) -> None:
+        self._do(steps.Clear(self._label))
+
+    def is_set(self) -> bool:
+        return bool(self._count())
+
+    def wait(self, timeout: Timeout = None) -> bool:
+        """False if the time runs out."""
+        return self._do(steps.Read(self._label), timeout).done
+
+
+class Variable(_Shared):
+    """Keeps a small value, or a future, until it is deleted."""
+
+    _kind = "variable"
+
+    def __init__(self, name: Hashable = None, client: Any = None) -> None:
+        super().__init__(name, client)
+
+    def set(self, value: Any, timeout: Timeout = None) -> None:
+        data, leases = describe(value, self.client)
+        self._do(steps.Set(self._label, Item(data, list(leases)), owned=True), timeout)
+
+    def get(self, timeout: Timeout = None) -> Any:
+        """Waits until it has been set."""
+        result = self._do(steps.Read(self._label), timeout)
+        if not result.done:
+            raise TimeoutError(f"the {self._label} was not set within {timeout}")
+        return result.values[0]
+
+    def delete(self) -> None:
+        self._do(steps.Clear(self._label))
+
+
+class Queue(_Shared):
+    """Hands each small value or future that is put to one getter, in order."""
+
+    _kind = "queue"
+
+    def __init__(self, name: Hashable = None, client: Any = None, maxsize: int = 0) -> None:
+        super().__init__(name, client)
+        self._is_private = name is None
+        self._maxsize = max(int(maxsize), 0) or None  # None until it has been looked up
+        if self._maxsize:
+            self._do(steps.Set(self._size_label, Item(describe(self._maxsize, self.client)[0])))
+
+    @property
+    def _size_label(self) -> str:
+        return f"size of the {self._label}"
+
+    @property
+    def maxsize(self) -> int:
+        """As given when this name was last opened with one, or 0 for no limit."""
+        if self._maxsize is None:
+            self._maxsize = sum(self._do(steps.Read(self._size_label), 0).values)
+        return self._maxsize
+
+    def put(self, value: Any, timeout: Timeout = None) -> None:
+        """Waits while the queue is full."""
+        data, leases = describe(value, self.client)
+        step = steps.Append(self._label, Item(data, list(leases)), self.maxsize)
+        if not self._do(step, timeout).done:
+            raise TimeoutError(f"the {self._label} was still full after {timeout}")
+
+    def get(self, timeout: Timeout = None, batch: bool | int = False) -> Any:
+        """One value. With `batch`, a list: of that many, or if it is True, of all there are."""
+        count = 0 if batch is True else int(batch) or 1
+        if count < 0:
+            raise ValueError(f"can't get {count} values")
+        result = self._do(steps.Take(self._label, count), timeout)
+        if not result.done:
+            raise TimeoutError(f"the {self._label} had too few values after {timeout}")
+        return result.values if batch else result.values[0]
+
+    def qsize(self) -> int:
+        return self._count()
+
+    def close(self) -> None:
+        """Empties a queue that this object made without a name. Others may be using any other."""
+        if self._is_private:
+            for label in (self._label, self._size_label):
+                self._do(steps.Clear(label))

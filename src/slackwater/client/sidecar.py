@@ -1,0 +1,45 @@
+"""Calls functions on the scheduler's machine."""
+
+from __future__ import annotations
+
+import inspect
+import pickle
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import cloudpickle
+
+from slackwater.client.connection import Connection
+from slackwater.client.errors import LimitExceeded
+from slackwater.config.limits import MAX_SIDECAR_BYTES
+from slackwater.serialization import unpack_exception
+
+T = TypeVar("T")
+
+
+class RunningOnScheduler(Connection):
+    def run_on_scheduler(self, function: Callable[..., T], *args: Any, **kwargs: Any) -> T:
+        """Calls a function beside the scheduler, in a process that serves only this client.
+
+        That process, and any thread left in it, lasts until the client or the scheduler stops.
+        """
+        if "dask_scheduler" in _parameters(function):
+            raise TypeError(
+                "Slackwater's run_on_scheduler has no dask_scheduler to pass, since functions run "
+                "in a process of their own; use scheduler_info, who_has or has_what"
+            )
+        call = cloudpickle.dumps((function, args, kwargs))
+        if len(call) > MAX_SIDECAR_BYTES:
+            raise LimitExceeded(f"this call takes {len(call):,} bytes, past {MAX_SIDECAR_BYTES:,}")
+        self.ask("datasets")  # which waits for a scheduler, if there is none just now
+        result, raised = pickle.loads(self.link.run(self.link.call_sidecar(call), None))
+        if raised:
+            raise unpack_exception(*raised)
+        return result  # type: ignore[no-any-return]
+
+
+def _parameters(function: Callable[..., object]) -> list[str]:
+    try:
+        return list(inspect.signature(function).parameters)
+    except ValueError:  # some built-in functions have none to show
+        return []

@@ -1,0 +1,295 @@
+"""Carries out the steps of locks, semaphores, events, variables and queues.
+
+A lease ends only when its holder releases it or says goodbye, when its process is seen to have
+ended, or when a user clears it. Silence proves nothing, so it only fails those who wait.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Hashable, Iterator
+from dataclasses import dataclass
+from math import inf
+
+from slackwater.config.limits import MAX_ITEM_BYTES
+from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.quota import Quota
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.history import History
+from slackwater.core.state.records import Session
+from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
+from slackwater.protocol import coordination as steps
+from slackwater.protocol.base import session_of
+from slackwater.protocol.clients import Answer
+from slackwater.protocol.coordination import Item, Outcome, Process, receipt_number
+
+SUSPECT_SECONDS = 2.5  # of silence from a holder that is connected; a live client pings sooner
+SILENT_SECONDS = 30.0  # of silence from a holder, after which those who wait for it are told
+
+
+class _Refusal(Exception):
+    """Raised before anything of a step is committed."""
+
+
+@dataclass(slots=True, eq=False)
+class _Waiter:
+    session: Session
+    operator: bool
+    request: int
+    step: steps.Step
+    deadline: float
+
+    @property
+    def number(self) -> int:
+        return receipt_number(self.session.number, self.request)
+
+    @property
+    def lines(self) -> list[Hashable]:
+        """Where it waits its turn. Those who add to a list don't wait behind those who take."""
+        step = self.step
+        if isinstance(step, steps.Acquire):
+            return [(name, steps.Acquire) for name in dict.fromkeys(step.names)]
+        match step:
+            case steps.Append() | steps.Read():
+                return [(step.name, type(step))]
+            case steps.Take(name, count) if count:
+                return [(name, steps.Take)]
+        return []
+
+
+class Coordination:
+    """Those who wait for a name are served in the order in which they came."""
+
+    def __init__(self, cluster: Cluster, history: History, durable: Durable, quota: Quota) -> None:
+        self._cluster = cluster
+        self._history = history
+        self._durable = durable
+        self._shared = durable.shared
+        self._quota = quota
+        self._waiters: dict[int, _Waiter] = {}  # by the receipt that each would get
+        self._lines: dict[Hashable, dict[_Waiter, None]] = {}
+        self._changed: dict[str, None] = {}  # names whose waiters may now be served
+        self._silence: dict[int, float] = {}  # in seconds, of sessions that have leases
+
+    def ask(self, session: Session, operator: bool, message: steps.Coordinate) -> None:
+        deadline = inf if message.seconds is None else self._cluster.now + message.seconds
+        waiter = _Waiter(session, operator, message.request, message.step, deadline)
+        self._withdraw(waiter.number)
+        if (receipt := self._shared.receipt(waiter.number)) is not None:
+            return self._answer(waiter, self._outcome_of(receipt))
+        self._waiters[waiter.number] = waiter
+        for line in waiter.lines:
+            self._lines.setdefault(line, {})[waiter] = None
+        self._try(waiter)
+        if deadline <= self._cluster.now and waiter.number in self._waiters:
+            self._answer(waiter, Outcome(done=False))
+        self._serve()
+
+    def settle(self, number: int, undo: bool) -> None:
+        """The client has the outcome or, with `undo`, has no use for it. That ends a lease."""
+        self._withdraw(number)
+        self._settle(number, undo)
+        self._serve()
+
+    def heard(self, session: Session) -> None:
+        self._silence.pop(session.number, None)
+
+    def disconnected(self, session: Session) -> None:
+        """A client asks again when it reconnects, so an earlier answer must not reach it."""
+        self._history.drop_answers(session)
+        for number in [each for each in self._waiters if session_of(each) == session.number]:
+            self._withdraw(number)
+        self._serve()
+
+    def ended(self, session: Session, said_goodbye: bool) -> None:
+        for number, receipt in list(self._shared.receipts.get(session.number, {}).items()):
+            if said_goodbye or not receipt.leased:
+                self._settle(number, undo=False)
+        self._serve()
+
+    def suspects(self) -> list[Process]:
+        """The holders that may have ended."""
+        sessions = self._cluster.sessions
+        found = (
+            lease.process
+            for number, lease in self._leases()
+            if not ((session := sessions.get(session_of(number))) and session.connected)
+            or self._silence.get(session.number, 0) > SUSPECT_SECONDS
+        )
+        return list(dict.fromkeys(filter(None, found)))
+
+    def process_ended(self, process: Process) -> None:
+        for number in [number for number, lease in self._leases() if lease.process == process]:
+            self._settle(number, undo=False)
+        self._serve()
+
+    def tick(self) -> None:
+        for waiter in [w for w in self._waiters.values() if w.deadline <= self._cluster.now]:
+            self._answer(waiter, Outcome(done=False))
+        self._serve()
+
+    def cycle(self, elapsed: float) -> None:
+        holders = {session_of(number) for number, _ in self._leases()}
+        self._silence = {each: self._silence.get(each, 0) + elapsed for each in holders}
+        if max(self._silence.values(), default=0) > SILENT_SECONDS:
+            for waiter in list(self._waiters.values()):
+                if isinstance(waiter.step, steps.Acquire) and (who := self._obstacle(waiter.step)):
+                    self._answer(waiter, Outcome(done=False, silent_holder=who))
+            self._serve()
+
+    def _leases(self) -> Iterator[tuple[int, StoredReceipt]]:
+        for leases in self._shared.leases.values():
+            yield from leases.items()
+
+    def _obstacle(self, step: steps.Acquire) -> str:
+        """Describes a silent holder, if too few leases are left to those who could release one."""
+        names, described = set(step.names), []
+        for name in sorted(names):
+            leases = self._shared.leases.get(name, {})
+            silent = [
+                lease
+                for number, lease in leases.items()
+                if self._silence.get(session_of(number), 0) > SILENT_SECONDS
+            ]
+            if len(silent) >= step.limit and (process := silent[0].process):
+                host = process.place.partition(" ")[0]
+                described.append(
+                    f"the {name} is held by {silent[0].user}'s process {process.pid} on {host}, "
+                    f"which has been silent for over {SILENT_SECONDS:g} s"
+                )
+        return described[0] if len(names) - len(described) < step.needed and described else ""
+
+    def _serve(self) -> None:
+        while self._changed:
+            name, _ = self._changed.popitem()
+            for kind in (steps.Acquire, steps.Read, steps.Take, steps.Append):
+                if line := self._lines.get((name, kind)):
+                    self._try(next(iter(line)))
+
+    def _try(self, waiter: _Waiter) -> None:
+        try:
+            if (outcome := self._attempt(waiter)) is not None:
+                self._answer(waiter, outcome)
+        except _Refusal as refusal:
+            self._withdraw(waiter.number)
+            answer = Answer(waiter.request, error=str(refusal))
+            self._history.reply_when_durable(waiter.session, answer)
+
+    def _answer(self, waiter: _Waiter, outcome: Outcome) -> None:
+        self._withdraw(waiter.number)
+        self._history.reply_when_durable(waiter.session, Answer(waiter.request, outcome))
+
+    def _withdraw(self, number: int) -> None:
+        if (waiter := self._waiters.pop(number, None)) is None:
+            return
+        for line in waiter.lines:
+            del self._lines[line][waiter]
+            if not self._lines[line]:
+                del self._lines[line]
+        step = waiter.step
+        self._changed |= dict.fromkeys(
+            step.names if isinstance(step, steps.Acquire) else [step.name]
+        )
+
+    def _is_first(self, waiter: _Waiter, name: str) -> bool:
+        return next(iter(self._lines.get((name, type(waiter.step)), [waiter]))) is waiter
+
+    def _attempt(self, waiter: _Waiter) -> Outcome | None:
+        """None if it must wait."""
+        step, shared, user = waiter.step, self._shared, waiter.session.user
+        if isinstance(step, steps.Acquire):
+            return self._acquire(waiter, step)
+        rows = shared.lists.get(step.name, ())
+        if waiter.lines and not self._is_first(waiter, step.name):
+            return None
+        match step:
+            case steps.Count():
+                return Outcome(count=len(rows) + len(shared.leases.get(step.name, ())))
+            case steps.Read() if rows:
+                stored = shared.items[rows[0]]
+                if not stored.keys:
+                    return Outcome(items=[Item(stored.data)])
+                return self._record(waiter, StoredReceipt(user, read=_item_of(stored)))
+            case steps.Take(_, count) if len(rows) >= count:
+                taken = [rows[at] for at in range(count)] if count else list(rows)
+                return self._record(waiter, StoredReceipt(user, taken=taken))
+            case steps.Append(name, item, limit) if not limit or len(rows) < limit:
+                self._check_room(waiter, item)
+                return self._record(waiter, StoredReceipt(user, added=self._add(name, user, item)))
+            case steps.Set(name, item, owned):
+                self._check_room(waiter, item)
+                self._clear(waiter, name)
+                self._add(name, user, item, owned)
+                return self._record(waiter, StoredReceipt(user))
+            case steps.Clear(name):
+                self._clear(waiter, name)
+                return self._record(waiter, StoredReceipt(user))
+        return None
+
+    def _acquire(self, waiter: _Waiter, step: steps.Acquire) -> Outcome | None:
+        free = []
+        for name in dict.fromkeys(step.names):
+            leases = self._shared.leases.get(name, {})
+            if leases and (limit := next(iter(leases.values())).limit) != step.limit:
+                raise _Refusal(f"the {name} is in use with max_leases={limit}, not {step.limit}")
+            if len(leases) < step.limit and self._is_first(waiter, name):
+                free.append(name)
+        if len(free) < step.needed:
+            return None
+        lease = StoredReceipt(waiter.session.user, free[: step.needed], step.limit, step.process)
+        return self._record(waiter, lease)
+
+    def _check_room(self, waiter: _Waiter, item: Item) -> None:
+        if (size := len(item.data)) > MAX_ITEM_BYTES:
+            raise _Refusal(
+                f"this value takes {size:,} bytes, and the limit is {MAX_ITEM_BYTES:,}: "
+                "scatter it, and share its future"
+            )
+        if objection := self._quota.objection(waiter.session.principal, size):
+            raise _Refusal(objection)
+        self._history.reserve(size)
+
+    def _add(self, name: str, user: str, item: Item, owned: bool = False) -> int:
+        row = self._shared.last_row + 1
+        self._durable.commit(Shelf.ITEM, row, StoredItem(name, user, item.data, item.keys, owned))
+        self._changed[name] = None
+        return row
+
+    def _clear(self, waiter: _Waiter, name: str) -> None:
+        shared, user = self._shared, waiter.session.user
+        rows, leases = list(shared.lists.get(name, ())), dict(shared.leases.get(name, {}))
+        owners = {shared.items[row].user for row in rows if shared.items[row].owned}
+        others = (owners | {lease.user for lease in leases.values()}) - {user}
+        if others and not waiter.operator:
+            raise _Refusal(f"the {name} is {min(others)}'s, and you are {user}")
+        for row in rows:
+            self._durable.commit(Shelf.ITEM, row, None)
+        for number in leases:
+            self._settle(number, undo=False)
+        self._changed[name] = None
+
+    def _record(self, waiter: _Waiter, receipt: StoredReceipt) -> Outcome:
+        self._durable.commit(Shelf.RECEIPT, waiter.number, receipt)
+        return self._outcome_of(receipt)
+
+    def _outcome_of(self, receipt: StoredReceipt) -> Outcome:
+        taken = [_item_of(self._shared.items[row]) for row in receipt.taken]
+        return Outcome(items=[receipt.read] if receipt.read else taken, has_receipt=True)
+
+    def _settle(self, number: int, undo: bool) -> None:
+        shared = self._shared
+        if (receipt := shared.receipt(number)) is None:
+            return
+        items = [
+            shared.items[row] for row in (*receipt.taken, receipt.added) if row in shared.items
+        ]
+        self._changed |= dict.fromkeys([*receipt.leased, *(item.name for item in items)])
+        if not undo:
+            for row in receipt.taken:
+                self._durable.commit(Shelf.ITEM, row, None)
+        elif receipt.added in shared.listed:
+            self._durable.commit(Shelf.ITEM, receipt.added, None)
+        self._durable.commit(Shelf.RECEIPT, number, None)
+
+
+def _item_of(stored: StoredItem) -> Item:
+    return Item(stored.data, stored.keys)

@@ -1,0 +1,94 @@
+"""The leases and items behind locks, semaphores, events, variables and queues."""
+
+from __future__ import annotations
+
+from bisect import insort
+from collections import deque
+
+from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.quota import Quota
+from slackwater.core.state.records import Result
+from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
+from slackwater.protocol.base import session_of
+
+ROW_BYTES = 64  # that an item costs its user, beside its name and data
+
+
+class Shared:
+    """An item that has been taken keeps its row until the receipt for it is settled."""
+
+    def __init__(self, engine: Engine, quota: Quota) -> None:
+        self.items: dict[int, StoredItem] = {}  # by row; a later one has a higher row
+        self.last_row = 0
+        self.lists: dict[str, deque[int]] = {}  # the rows of each name's items, but for those taken
+        self.receipts: dict[int, dict[int, StoredReceipt]] = {}  # by session, then by number
+        self.leases: dict[str, dict[int, StoredReceipt]] = {}  # by name, then by number
+        self._engine = engine
+        self._quota = quota
+        self.listed: set[int] = set()
+        self._held: dict[tuple[Shelf, int], list[Result]] = {}
+
+    def receipt(self, number: int) -> StoredReceipt | None:
+        return self.receipts.get(session_of(number), {}).get(number)
+
+    def apply_item(self, row: int, item: StoredItem | None) -> None:
+        if item is not None:
+            self.items[row], self.last_row = item, max(self.last_row, row)
+            self._list(row)
+            self._hold(Shelf.ITEM, row, item.keys)
+            size = ROW_BYTES + len(item.name) + len(item.data)
+            self._quota.charge(Shelf.ITEM, row, self._engine.cluster.users.named(item.user), size)
+        elif row in self.items:
+            self._unlist(row)
+            del self.items[row]
+            self._let_go(Shelf.ITEM, row)
+            self._quota.refund(Shelf.ITEM, row)
+
+    def apply_receipt(self, number: int, receipt: StoredReceipt | None) -> None:
+        session = session_of(number)
+        if receipt is not None:
+            self.receipts.setdefault(session, {})[number] = receipt
+            for name in receipt.leased:
+                self.leases.setdefault(name, {})[number] = receipt
+            for row in receipt.taken:
+                self._unlist(row)
+            self._hold(Shelf.RECEIPT, number, receipt.read.keys if receipt.read else [])
+        elif (receipt := self.receipt(number)) is not None:
+            del self.receipts[session][number]
+            if not self.receipts[session]:
+                del self.receipts[session]
+            for name in receipt.leased:
+                del self.leases[name][number]
+                if not self.leases[name]:
+                    del self.leases[name]
+            for row in receipt.taken:
+                self._list(row)
+            self._let_go(Shelf.RECEIPT, number)
+
+    def _list(self, row: int) -> None:
+        if item := self.items.get(row):
+            self.listed.add(row)
+            rows = self.lists.setdefault(item.name, deque())
+            if rows and row < rows[-1]:
+                insort(rows, row)
+            else:
+                rows.append(row)
+
+    def _unlist(self, row: int) -> None:
+        if row in self.listed:
+            self.listed.remove(row)
+            item = self.items[row]
+            self.lists[item.name].remove(row)
+            if not self.lists[item.name]:
+                del self.lists[item.name]
+
+    def _hold(self, shelf: Shelf, name: int, keys: list[int]) -> None:
+        if results := list(filter(None, map(self._engine.cluster.result, keys))):
+            self._held[shelf, name] = results
+            for result in results:
+                self._engine.lifecycle.hold(result)
+                self._engine.lifecycle.activate(result)
+
+    def _let_go(self, shelf: Shelf, name: int) -> None:
+        for result in self._held.pop((shelf, name), ()):
+            self._engine.lifecycle.let_go(result)

@@ -1,0 +1,101 @@
+"""The steps from which clients build locks, semaphores, events, variables and queues.
+
+A name has leases, or else a list of items. A step that changes either leaves a receipt, so that
+it takes effect once however often it is sent, until its client settles it. A lease is a receipt.
+"""
+
+from __future__ import annotations
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from slackwater.protocol.base import COUNTER_BITS, Message, Record
+
+Positive = Annotated[int, Meta(ge=1, le=1 << 62)]
+Natural = Annotated[int, Meta(ge=0, le=1 << 62)]
+
+
+def receipt_number(session: int, request: int) -> int:
+    return session << COUNTER_BITS | request
+
+
+class Process(Struct, array_like=True, frozen=True):
+    """Names a process so that any other in the same `place` can tell whether it has ended."""
+
+    place: str
+    pid: int
+    started: int
+    host: str = ""  # where workers in that place are likely to be
+
+
+class Item(Record):
+    data: bytes  # opened only by clients
+    keys: list[int] = []  # of the futures in it, which it keeps alive
+
+
+class Acquire(Message):
+    """Waits for a lease on `needed` of these names, each of which has at most `limit`."""
+
+    names: Annotated[list[str], Meta(min_length=1)]
+    needed: Positive
+    limit: Positive
+    process: Process
+
+
+class Set(Message):
+    """Makes this the name's only item."""
+
+    name: str
+    item: Item
+    owned: bool = False  # then only this user, or an operator, may replace or clear it
+
+
+class Append(Message):
+    """Waits until the name has fewer than `limit` items, unless that is 0."""
+
+    name: str
+    item: Item
+    limit: Natural
+
+
+class Read(Message):
+    """Waits for the name's first item."""
+
+    name: str
+
+
+class Take(Message):
+    """Waits for this many items and removes them. 0 takes whatever there is."""
+
+    name: str
+    count: Natural
+
+
+class Count(Message):
+    name: str
+
+
+class Clear(Message):
+    """Removes the name's items, or ends its leases."""
+
+    name: str
+
+
+Step = Acquire | Set | Append | Read | Take | Count | Clear
+
+
+class Coordinate(Message):
+    """Is answered with an Outcome, once that is durable."""
+
+    request: Annotated[int, Meta(ge=0, lt=1 << COUNTER_BITS)]
+    step: Step
+    seconds: float | None = None  # to wait at most
+
+
+class Outcome(Record):
+    done: bool = True  # or else the time ran out, or the holder is silent
+    count: int = 0
+    items: list[Item] = []
+    has_receipt: bool = False
+    silent_holder: str = ""  # describes it

@@ -1,0 +1,41 @@
+"""Tells for certain that a process has ended, where that can be seen."""
+
+from __future__ import annotations
+
+import os
+from pathlib import Path
+
+from slackwater.protocol.coordination import Process
+
+_THREADS, _STARTED = 17, 19  # among the fields of /proc/PID/stat that follow the command's name
+
+
+def this_process(host: str) -> Process:
+    return Process(_place(), os.getpid(), int(_stat("self")[_STARTED]), host)
+
+
+def has_ended(process: Process) -> bool:
+    """False if it may be alive, as any process on another machine or in another container may."""
+    if process.place != _place() or not 0 < process.pid < 1 << 31:
+        return False
+    try:
+        os.kill(process.pid, 0)  # /proc may hide another user's process
+    except ProcessLookupError:
+        return True
+    except PermissionError:
+        pass
+    try:
+        fields = _stat(str(process.pid))
+    except OSError:
+        return False
+    return int(fields[_STARTED]) != process.started or (fields[0], fields[_THREADS]) == ("Z", "1")
+
+
+def _place() -> str:
+    """The same for all processes among which a pid means the same."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return f"{os.uname().nodename} {boot} {os.readlink('/proc/self/ns/pid')}"
+
+
+def _stat(pid: str) -> list[str]:
+    return Path("/proc", pid, "stat").read_bytes().rpartition(b")")[2].decode().split()

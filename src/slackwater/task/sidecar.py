@@ -1,0 +1,46 @@
+"""The process in which `run_on_scheduler` calls functions. It ends with its scheduler."""
+
+from __future__ import annotations
+
+import asyncio
+import inspect
+import pickle
+import socket
+import sys
+from typing import Any
+
+import cloudpickle
+from msgspec import msgpack
+
+from slackwater.config.limits import MAX_SIDECAR_BYTES
+from slackwater.serialization import pack_exception
+from slackwater.system.kinship import die_with_parent
+
+
+def _call(pickled: bytes) -> bytes:
+    """Answers with a pickle of (the result, or None; the packed exception, or None)."""
+    try:
+        function, args, kwargs = pickle.loads(pickled)
+        result: Any = function(*args, **kwargs)
+        answer: bytes = cloudpickle.dumps(
+            (asyncio.run(result) if inspect.iscoroutine(result) else result, None)
+        )
+        if len(answer) > MAX_SIDECAR_BYTES:
+            raise ValueError(f"its result takes {len(answer):,} bytes, past {MAX_SIDECAR_BYTES:,}")
+    except Exception as error:
+        return pickle.dumps((None, (pack_exception(error), repr(error))))
+    return answer
+
+
+def main() -> None:
+    die_with_parent()
+    link = socket.socket(fileno=int(sys.argv[1]))
+    with link.makefile("rb") as frames:
+        while header := frames.read(4):
+            call = msgpack.decode(frames.read(int.from_bytes(header, "little")))
+            answer = msgpack.encode(_call(call))
+            link.sendall(len(answer).to_bytes(4, "little") + answer)
+
+
+if __name__ == "__main__":
+    main()

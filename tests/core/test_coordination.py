@@ -1,0 +1,195 @@
+"""Leases and items at the scheduler, through restarts, repeats and silence."""
+
+import random
+from collections import Counter
+
+import msgspec
+import pytest
+
+from slackwater.core.scheduler import events
+from slackwater.core.scheduler.coordination import SILENT_SECONDS
+from slackwater.protocol import coordination as steps
+from slackwater.protocol.base import TASK_TICKET, Ping
+from slackwater.protocol.clients import ClientWelcome, Goodbye, Rejected, Release, Settle
+from slackwater.protocol.coordination import Item, Outcome, Process, receipt_number
+from tests.core.desk import Desk
+
+
+def process(client):
+    return Process("host boot", client.number, 0, "w")
+
+
+def acquire(client, request, names=("lock",), needed=1, limit=1, seconds=None):
+    step = steps.Acquire(list(names), needed, limit, process(client))
+    return do(client, request, step, seconds)
+
+
+def do(client, request, step, seconds=None):
+    client.say(steps.Coordinate(request, step, seconds))
+    return outcome(client, request)
+
+
+def outcome(client, request):
+    answer = client.answer(request)
+    return answer and (answer.error or msgspec.convert(answer.value, Outcome))
+
+
+def settle(client, request, undo):
+    client.change(Settle, receipt_number(client.number, request), undo)
+
+
+def test_a_lock_passes_on_in_order_and_outlives_a_restart():
+    desk = Desk()
+    ann, bob, eve = (desk.client(n) for n in (1, 2, 3))
+    assert acquire(ann, 1).done and not acquire(bob, 1, seconds=0).done
+    desk = desk.restarted()
+    ann, bob, eve = (desk.client(n) for n in (1, 2, 3))
+    assert acquire(eve, 1) is acquire(bob, 2) is None
+    assert acquire(ann, 1).done  # as if its answer had been lost
+    settle(ann, 1, undo=True)
+    assert outcome(eve, 1).done and outcome(bob, 2) is None
+    eve.say(Goodbye())
+    assert outcome(bob, 2).done
+
+
+def test_nobody_hears_of_a_lease_that_is_not_on_disk():
+    desk = Desk()
+    ann = desk.client(1)
+    desk.syncing = False
+    assert acquire(ann, 1) is None
+
+
+def test_a_silent_holder_keeps_its_lock_until_it_is_seen_to_have_ended():
+    desk = Desk(client_grace=1.0)
+    desk.worker("w")
+    ann, bob = desk.client(1), desk.client(2, "bob")
+    acquire(ann, 1), acquire(bob, 1)
+    assert not desk.handle(events.FindSuspects())
+    desk.handle(events.Closed(ann.link))
+    desk.wait(SILENT_SECONDS + 1)
+    assert "ann's process 1 on host" in outcome(bob, 1).silent_holder
+    assert desk.handle(events.FindSuspects()) == {process(ann): ["w:1"]}
+    desk = desk.restarted()
+    bob = desk.client(2, "bob")
+    assert acquire(bob, 2) is None
+    desk.handle(events.ProcessEnded(process(ann)))
+    assert outcome(bob, 2).done
+
+
+def test_a_semaphores_waiters_wait_on_while_one_holder_speaks():
+    desk = Desk()
+    ann, bob, eve = (desk.client(n) for n in (1, 2, 3))
+    assert [bool(acquire(each, 1, limit=2)) for each in (ann, bob, eve)] == [True, True, False]
+    for _ in range(4):
+        bob.say(Ping())
+        desk.wait(SILENT_SECONDS / 3)
+    assert outcome(eve, 1) is None
+
+
+def test_several_locks_are_taken_together_and_not_starved():
+    desk = Desk()
+    ann, bob, eve = (desk.client(n) for n in (1, 2, 3))
+    assert acquire(ann, 1, "a") and acquire(bob, 1, "ab", needed=2) is acquire(eve, 1, "b") is None
+    assert acquire(eve, 2, "abc").done
+    settle(ann, 1, undo=True)
+    assert outcome(bob, 1).done and outcome(eve, 1) is None
+
+
+def test_an_answer_for_a_broken_link_does_not_reach_the_next():
+    desk = Desk()
+    ann = desk.client(1)
+    desk.syncing = False
+    do(ann, 1, steps.Take("queue", 1), seconds=0)
+    desk.now += 1
+    ann = desk.client(1)
+    desk.syncing = True
+    assert do(ann, 1, steps.Take("queue", 1)) is None
+
+
+def test_an_item_keeps_its_futures_until_the_taker_has_them():
+    desk = Desk()
+    ann = desk.client(1)
+    key = ann.literal()
+    do(ann, 1, steps.Append("queue", Item(b"", [key]), 0))
+    ann.change(Release, [key])
+    ann.say(Goodbye())
+    desk = desk.restarted()
+    bob = desk.client(2)
+    assert do(bob, 1, steps.Take("queue", 1)).items == [Item(b"", [key])]
+    desk.wait(2)
+    assert desk.cluster.result(key)
+    settle(bob, 1, undo=False)
+    desk.wait(1)
+    assert not desk.cluster.result(key) and not desk.cluster.users["ann"].stored
+
+
+def test_only_its_user_or_an_operator_replaces_a_variable_or_breaks_a_lock():
+    desk = Desk()
+    operator = desk.client(9, "root")
+    operator.ask("set_user", name="bob", ticket=5)
+    ann, bob = desk.client(1), desk.client(2, ticket=5)
+    do(ann, 1, steps.Set("variable", Item(b"1"), owned=True)), acquire(ann, 2)
+    assert "is ann's, and you are bob" in do(bob, 1, steps.Set("variable", Item(b"2")))
+    assert "is ann's, and you are bob" in do(bob, 2, steps.Clear("lock"))
+    assert do(operator, 50, steps.Clear("lock")).done and acquire(bob, 3).done
+
+
+def test_a_tasks_client_acts_as_its_user_for_as_long_as_its_parent_lasts():
+    desk = Desk()
+    ann = desk.client(1)
+    child = desk.client(2, "root", ticket=TASK_TICKET + 1)
+    assert child.heard(ClientWelcome)[0].user == "ann"
+    assert "only an operator" in child.ask("retire", workers=[]).error
+    ann.say(Goodbye())
+    desk.wait(1)
+    assert child.heard(Rejected) and desk.client(3, ticket=TASK_TICKET + 1).heard(Rejected)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_item_is_got_once_and_a_lock_is_held_once_whenever_the_scheduler_dies(seed):
+    chance, desk = random.Random(seed), Desk()
+    clients = {number: desk.client(number) for number in (1, 2, 3)}
+    asking, settling, holders, put, got = {}, {}, set(), [], []
+    for request in range(1, 300):
+        number = chance.choice(list(clients))
+        client = clients[number]
+        desk.syncing = chance.random() < 0.6
+        if held := next((each for each in holders if each[0] == number), None):
+            holders.remove(held)
+            settling[held] = True
+            settle(client, held[1], undo=True)
+        elif number not in asking:
+            append = steps.Append("queue", Item(b"%d" % request), 3)
+            lock = steps.Acquire(["lock"], 1, 1, process(client))
+            step = chance.choice([append, steps.Take("queue", 1), lock])
+            asking[number] = steps.Coordinate(request, step, 0.2)
+            client.say(asking[number])
+        desk.wait(0.025)
+        for number, message in list(asking.items()):
+            if (heard := outcome(clients[number], message.request)) is None:
+                continue
+            del asking[number]
+            if heard.done and isinstance(message.step, steps.Acquire):
+                holders.add((number, message.request))
+            elif heard.done:
+                put += [message.step.item.data] if isinstance(message.step, steps.Append) else []
+                got += [item.data for item in heard.items]
+                settling[number, message.request] = False
+                settle(clients[number], message.request, undo=False)
+        assert len(holders) <= 1
+        if chance.random() < 0.1:
+            desk = desk.restarted()
+            clients = {number: desk.client(number) for number in clients}
+            for (number, settled), undo in settling.items():
+                settle(clients[number], settled, undo)
+            settling.clear()
+            for number, message in asking.items():
+                clients[number].say(message)
+    desk.syncing = True
+    desk.wait(1)
+    for number, message in asking.items():
+        heard = outcome(clients[number], message.request)
+        put += [message.step.item.data] * heard.done if hasattr(message.step, "item") else []
+        got += [item.data for item in heard.items]
+    got += [item.data for item in do(clients[1], 1000, steps.Take("queue", 0)).items]
+    assert put and Counter(got) == Counter(put)
