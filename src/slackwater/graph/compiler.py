@@ -26,6 +26,7 @@ from slackwater.graph.expressions import Annotations, first_output, materialise
 from slackwater.graph.fusion import fuse
 from slackwater.graph.gathering import Gathering
 from slackwater.graph.groups import group_of
+from slackwater.graph.layers import Layers
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, order
 from slackwater.graph.topology import Topology
@@ -109,7 +110,7 @@ class Compiled:
             raise GraphError(
                 f"the graph has {self.steps:,} tasks; the limit is {MAX_SESSION_TASKS:,}"
             )
-        self._topology, self._reserve = topology, reserve
+        self._topology, self._reserve, self._layers = topology, reserve, Layers()
         self._choices, self._kinds = choices, None if kinds is None else compact(kinds)
         claims = hazards.inspect(topology)
 
@@ -194,7 +195,7 @@ class Compiled:
     def _encode(self, place: int, encoder: Encoder, resolve: Resolve) -> None:
         first, nodes, keys = self._first_key, self._topology.nodes, self._topology.keys
         members = self._members(self._last_nodes[place], self._previous)
-        group = group_of(*[keys[number] for number in members])
+        group = self._layers.group_of([keys[number] for number in members])
         if place in self._outputs:
             encoder.batch.outputs.update(dict.fromkeys(self._outputs[place], first + place))
         scope = Scope(resolve)

@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 
 from slackwater.deploy import machine
 
-GENERATOR = Path(sysconfig.get_path("scripts"), "tpchgen-cli")
+GENERATOR = "tpchgen-cli"
 # For each unit of scale. A file of lineitem or orders has 1.5 million rows.
 FILES = {"lineitem": 4, "orders": 1, "partsupp": 1, "part": 0.25, "customer": 0.25}
 TABLES = [*FILES, "supplier", "nation", "region"]
@@ -35,7 +35,8 @@ def make(folder: Path, scale: float) -> None:
 
 
 def _write(folder: Path, table: str, scale: float, parts: int, part: int) -> None:
-    command = [str(GENERATOR), "parquet", "--stdout", "--quiet", "--num-threads=1"]
+    program = shutil.which(GENERATOR, path=sysconfig.get_path("scripts")) or GENERATOR
+    command = [program, "parquet", "--stdout", "--quiet", "--num-threads=1"]
     command += [f"--scale-factor={scale}", f"--tables={table}", "--compression=UNCOMPRESSED"]
     command += [f"--parts={parts}", f"--part={part + 1}"]
     rows = pq.read_table(pa.BufferReader(subprocess.check_output(command)), use_threads=False)

@@ -60,6 +60,11 @@ class Placement:
         """Whether any client still has tasks out at workers, or in lanes."""
         return bool(self._shares.active or self._lanes)
 
+    def count_ready(self) -> int:
+        """About how many tasks are queued or running. Cancelled ones may still be counted."""
+        backlogs = sum(each.tasks for worker, each in self._backlogs.items() if worker.alive)
+        return len(self._new) + len(self._parked) + self._lanes.count_tasks() + backlogs
+
     def longest_wait(self, now: float) -> float:
         """For how long some worker has waited for the scheduler to get round to filling it."""
         return self._turns.longest_wait(now)

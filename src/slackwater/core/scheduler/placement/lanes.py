@@ -59,6 +59,10 @@ class Lanes:
     def any_grown(self) -> bool:
         return bool(self._grown)
 
+    def count_tasks(self) -> int:
+        lanes = (lane for lanes in self._lanes.values() for lane in lanes.values())
+        return sum(len(lane) for lane in lanes if lane.first())
+
     def add(self, task: Task, share: Share) -> None:
         hot = tuple([dep for dep in task.deps if dep.hot and dep.size >= LANE_INPUT])
         if (lanes := self._lanes.get(share)) is None:
