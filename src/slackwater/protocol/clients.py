@@ -49,6 +49,9 @@ class Options(Record):
     urgent: bool = False  # goes ahead of a worker's queue
     team: tuple[int, int] | None = None  # (r, K): prefers the r-th of K equal parts of the cluster
     sets_up: bool = False  # runs in the parent of a worker's task processes
+    gang: tuple[int, int] | None = None  # (id, size): ranks that start together, and only once
+    depth: Annotated[int, Meta(ge=0, le=1 << 20)] = 0  # of tasks that submitted it, one in another
+    resources: dict[str, Annotated[float, Meta(ge=0, le=1e30)]] = {}  # taken while it runs
 
 
 class Literal(Record):
@@ -119,6 +122,16 @@ class Detach(Change):
     """Runs these keys to their end even if they are released or the client leaves."""
 
     keys: list[int]
+
+
+class Retry(Change):
+    """Takes back the failures of these keys, and of all that failed for the same cause."""
+
+    keys: list[int]
+
+
+class Reset(Change):
+    """Cancels this session's unfinished tasks, detached ones too, and ends all its holds."""
 
 
 class Publish(Change):
@@ -222,6 +235,12 @@ class Failed(Message):
     failure: Failure
 
 
+class Retried(Message):
+    """These wanted keys had failed, and no longer have. Their end is reported again."""
+
+    keys: list[int]
+
+
 class JobFailed(Message):
     """The first failure in a job other than job 0, whether or not that task is held."""
 
@@ -253,13 +272,11 @@ class Answer(Message):
     error: str = ""
 
 
-FromClient = (
-    ClientHello | Submit | Want | Release | Cancel | Detach | Publish | Unpublish | UploadFile
-) | (
-    Collect | Delivered | Ask | Goodbye | Ping | Confirmed | Unreadable | Part | Coordinate | Settle
-)
+_Tasks = Submit | Want | Release | Cancel | Detach | Retry | Reset | Collect | Delivered
+_Names = Publish | Unpublish | UploadFile | Coordinate | Settle
+FromClient = ClientHello | _Tasks | _Names | Ask | Goodbye | Ping | Confirmed | Unreadable | Part
 ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed) | (
-    Collected | Answer | Output | Ping | Refused | Stalled | Part
+    Collected | Answer | Output | Ping | Refused | Stalled | Part | Retried
 )
 
 

@@ -14,6 +14,7 @@ class Input(Record):
     hot: bool = False
     data: bytes | None = None
     single: bool = False  # one of a kind, and held by a client: likely to be used again
+    stays: bool = False  # see Done.stays
 
 
 class Run(Message):
@@ -34,6 +35,8 @@ class Run(Message):
     sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
     user: int = 0  # whose task it is, for sharing memory
     weight: float = 1.0
+    once: bool = False  # a rank of a gang: once started, it ends in Done or Erred
+    depth: int = 0  # deeper ones start first, since their parents wait for them
 
 
 class Recall(Message):
@@ -71,6 +74,7 @@ class Done(Message):
     writes_inputs: bool = False
     restarts: int = 0  # times that it was started again for want of memory
     meaning: int = 0  # see Serialized.meaning
+    stays: bool = False  # the value is kept in the process that made it, and the bytes are a stub
 
 
 class Erred(Message):
@@ -84,6 +88,12 @@ class Returned(Message):
     keys: list[int]
 
 
+class Seceded(Message):
+    """A running task waits for others, and takes no slot from now on."""
+
+    key: int
+
+
 class Describe(Message):
     """Asks for the whole of a Run that came in outline, now that there is room for it."""
 
@@ -91,4 +101,4 @@ class Describe(Message):
 
 
 ToTasks = Run | Recall | File | ForgetFile
-FromTasks = Done | Erred | Returned | Describe | Output
+FromTasks = Done | Erred | Returned | Seceded | Describe | Output

@@ -21,6 +21,7 @@ from slackwater.protocol.tasks import Made as Made
 from slackwater.protocol.tasks import Recall as Recall
 from slackwater.protocol.tasks import Returned as Returned
 from slackwater.protocol.tasks import Run as Run
+from slackwater.protocol.tasks import Seceded as Seceded
 
 
 class Held(Record):
@@ -30,6 +31,7 @@ class Held(Record):
     checksum: int
     basis: int
     on_disk: bool
+    stays: bool = False  # see Done.stays
 
 
 class Inventory(Message):
@@ -52,6 +54,8 @@ class Register(Message):
     recent: list[Made] = []  # its latest results, held or not, which a restart may have missed
     stamps: Stamps | None = None
     met: list[int] = []  # the scheduler instances that recorded its copies, oldest first
+    resources: dict[str, float] = {}
+    seceded: list[int] = []  # those of `running` that have
 
 
 class SlotTime(Record):

@@ -80,6 +80,7 @@ class Membership:
             hello.versions,
             hello.health,
             self.listening,
+            hello.resources,
             open=False,
         )
         cluster.workers[worker.name] = cluster.addresses[worker.address] = worker

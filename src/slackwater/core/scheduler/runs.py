@@ -60,7 +60,7 @@ def _inputs(task: Task) -> tuple[list[Input] | None, int]:
             bookkeeping += INLINE_BOOKKEEPING
         else:
             single = dep.holds > 0 and dep.group.live <= FEW_SIBLINGS
-            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, None, single))
+            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, None, single, dep.stays))
             bookkeeping += STORED_BOOKKEEPING
     return inputs, bookkeeping + COPIES * (inline + len(task.payload))
 
@@ -68,9 +68,9 @@ def _inputs(task: Task) -> tuple[list[Input] | None, int]:
 def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
     group = task.group
     user = group.session.principal
-    return Run(
+    run = Run(
         task.key,
-        task.options.priority if task.options else 0,
+        0,
         task.payload,
         inputs,
         task.steps,
@@ -80,7 +80,10 @@ def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
         last_use(task.result),
         urgent,
         files=task.batch.files,
-        sets_up=task.options is not None and task.options.sets_up,
         user=user.number,
         weight=user.weight,
     )
+    if (options := task.options) is not None:
+        run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth
+        run.once = options.gang is not None
+    return run

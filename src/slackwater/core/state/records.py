@@ -64,6 +64,7 @@ class Result(Struct, gc=False, eq=False):
     waiters: list[Task] | None = None  # waiting tasks that are checked once it is ready
     watchers: list[Watcher] | None = None
     watched: bool = False  # a client has asked to hear of its end
+    stays: bool = False  # in the process that made it; the copy on record is only a stub
     delivered: bool = False  # a user has it, or something made from it
     cancelled: Failure | None = None
 
@@ -271,6 +272,7 @@ class Worker:
     versions: dict[str, str]
     health: Health
     heard: float = 0.0  # on the clock of time spent listening
+    resources: dict[str, float] = field(default_factory=dict)
     alive: bool = True
     open: bool = True  # alive, and not paused, retiring or shunned
     retiring: bool = False
