@@ -13,8 +13,8 @@ from msgspec.msgpack import Decoder, encode
 from slackwater.client.session import pieces
 from slackwater.config.limits import GIB, MAX_BATCH_TASKS, MIB
 from slackwater.config.settings import SchedulerSettings
+from slackwater.core.scheduler.events import ClientSpoke, Closed, Tick, WorkerSpoke
 from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.core.state.records import Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
 
@@ -30,36 +30,38 @@ class Run:
         self.machine = machine = SchedulerMachine(SchedulerSettings(), 0.0, [], [])
         for number in range(WORKERS):
             name, health = f"m{number // 20}:{number}", workers.Health()
-            machine.worker_joined(
-                workers.Register(name, name, number, 1, GIB, {}, [], [], [], health)
-            )
-        self.session = machine.client_joined(clients.ClientHello(1, "user"))
+            hello = workers.Register(name, name, number, 1, GIB, {}, [], [], [], health)
+            machine.handle(WorkerSpoke(name, [hello]), 0.0)
+        machine.handle(ClientSpoke("client", [clients.ClientHello(1, "user")]), 0.0)
+        self.session = machine.cluster.sessions[1]
         self.next_key, self.longest, self.runs = FIRST_KEY, (0.0, ""), deque()
 
     def time(self, what, event):
         began = time.thread_time()
-        event()
+        outcome = event()
         self.longest = max(self.longest, (time.thread_time() - began, what))
+        return outcome
 
     def say(self, message):
         frame, machine = encode([message]), self.machine
         what = type(message).__name__
-        self.time(what, lambda: machine.client_said(self.session, FROM_CLIENT.decode(frame)))
+        self.time(
+            what, lambda: machine.handle(ClientSpoke("client", FROM_CLIENT.decode(frame)), 0.0)
+        )
         self.settle()
 
     def settle(self):
-        self.time("a step", self._step)
-        while self.machine.busy:
-            self.time("a step", self._step)
+        while self.time("a step", self._step):
+            pass
 
     def _step(self):
-        self.machine.advance()
-        self.machine.tick()
-        self.machine.history.take()
-        for peer, mail in self.machine.take_mail():
+        self.machine.handle(Tick(), 0.0)
+        self.machine.history.urgent = True
+        ready = self.machine.ready(0.0)
+        for name, mail in ready.mail:
             encode(mail)
-            if isinstance(peer, Worker):
-                self.runs.extend((peer, run.key) for run in mail if type(run) is workers.Run)
+            self.runs.extend((name, run.key) for run in mail if type(run) is workers.Run)
+        return ready.again_in == 0
 
     def submit(self, inputs):
         """Holds a task for each list of inputs, and returns their keys."""
@@ -84,11 +86,11 @@ class Run:
                 self._report(*self.runs.popleft())
             self.settle()
 
-    def _report(self, worker, key):
-        if task := worker.assigned.get(key):
+    def _report(self, name, key):
+        if task := self.machine.cluster.workers[name].assigned.get(key):
             basis = basis_of(dep.checksum for dep in task.deps)
             done = workers.Done(key, 1, MIB, key, basis, 1e-4)
-            self.time("a report", lambda: self.machine.worker_said(worker, [done]))
+            self.time("a report", lambda: self.machine.handle(WorkerSpoke(name, [done]), 0.0))
 
     def star(self, size):
         centre = self.submit([[]])
@@ -119,7 +121,7 @@ def chain_lost(run, size):
     run.release(keys[:-1])
     run.finish()
     (holder,) = run.machine.cluster.tasks[keys[-1]].result.holders
-    run.time("a lost worker", lambda: run.machine.worker_left(holder))
+    run.time("a lost worker", lambda: run.machine.handle(Closed(holder.name), 0.0))
     run.settle()
 
 

@@ -180,7 +180,6 @@ class RandomUser:
             writes_inputs=odd(),
             taints=odd(),
             forks=odd(),
-            divided=odd(),
             native=odd(),
             unstable=random.random() < self._unstable,
             raises=random.choice([1, 1, 99]) if odd() and odd() else 0,

@@ -25,7 +25,6 @@ class Habits(Struct, frozen=True, gc=False):
     writes_inputs: bool = False
     taints: bool = False  # it keeps a reference to a shared input
     forks: bool = False
-    divided: bool = False  # its dependents only cut pieces out of its result
     native: bool = False  # it ends its process when an allocation fails
     unstable: bool = False  # every run gives a different result
     raises: int = 0  # in this many of its first runs

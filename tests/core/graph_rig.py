@@ -32,10 +32,10 @@ class Rig:
         self.engine.delivery.connected(session)
         return session
 
-    def submit(self, *inputs, on=None, sections=(), group="f", session=None):
+    def submit(self, *inputs, on=None, sections=(), group="f", session=None, **options):
         """Returns the new task's first result. The client holds all of them."""
         session, key = session or self.session, 100 * next(self.numbers)
-        options = clients.Options(workers=[on]) if on else None
+        options = clients.Options(workers=[on] if on else [], **options) if on or options else None
         deps = [each.key for each in inputs]
         spec = clients.TaskSpec(key, f"f-{key}", 0, deps, b"", options=options)
         spec.sections = list(sections)
@@ -79,13 +79,14 @@ class Rig:
 
     # Workers
 
-    def join(self, name, holding=(), running=()):
+    def join(self, name, holding=(), running=(), **resources):
         """`holding` is what `copy_of` returned earlier."""
         self.silent.discard(name)
         hello = workers.Register(
             name, f"{name}:1", hash(name), 1, 2 * GIB, {}, [], list(holding), [], self.health
         )
         hello.running = [each.key for each in running]
+        hello.resources = resources
         worker = self.engine.worker_joined(hello)
         self.settle()
         return worker
@@ -94,11 +95,11 @@ class Rig:
         self.engine.worker_said(worker, list(messages))
         self.settle()
 
-    def finish(self, result, checksum=None, size=MIB, basis=None, meaning=0):
+    def finish(self, result, checksum=None, size=MIB, basis=None, meaning=0, stays=False):
         task = result.task
         basis = basis_of(each.checksum for each in task.deps) if basis is None else basis
         done = workers.Done(task.key, next(self.numbers), size, checksum or task.key, basis, 0.1)
-        done.meaning = meaning
+        done.meaning, done.stays = meaning, stays
         self.say(task.worker, done)
 
     def raise_in(self, result):

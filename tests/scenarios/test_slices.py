@@ -9,6 +9,7 @@ from simulator import chaos
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.events import ClientSpoke, Closed, WorkerSpoke
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state import keymap
@@ -31,8 +32,7 @@ class Driver:
     """Plays one client and one worker, and counts the lines that each event runs."""
 
     def __init__(self, graph, held):
-        self.machine = machine = SchedulerMachine(SchedulerSettings(), 0.0, [], [])
-        self.session = machine.client_joined(clients.ClientHello(1, "user"))
+        self.machine = SchedulerMachine(SchedulerSettings(), 0.0, [], [])
         self.longest, self.runs, self.joined = 0, [], 0
         self.join()
         specs = [
@@ -40,15 +40,15 @@ class Driver:
             for key, deps in enumerate(graph)
         ]
         want = [FIRST + key for key in held]
-        machine.client_said(self.session, [clients.Submit(1, 1, "job", 0, ["all"], specs, want)])
+        submit = clients.Submit(1, 1, "job", 0, ["all"], specs, want)
+        self.machine.handle(ClientSpoke("client", [clients.ClientHello(1, "user"), submit]), 0.0)
         self.settle()
 
     def join(self):
         self.joined += 1
-        name = f"host:{self.joined}"
-        self.worker = self.machine.worker_joined(
-            workers.Register(name, name, self.joined, 1, GIB, {}, [], [], [], workers.Health())
-        )
+        self.worker = name = f"host:{self.joined}"
+        hello = workers.Register(name, name, self.joined, 1, GIB, {}, [], [], [], workers.Health())
+        self.machine.handle(WorkerSpoke(name, [hello]), 0.0)
 
     def do(self, event, *arguments):
         lines = 0
@@ -61,28 +61,29 @@ class Driver:
         former = sys.gettrace()
         sys.settrace(count)
         try:
-            event(*arguments)
+            return event(*arguments, 0.0)
         finally:
             sys.settrace(former)
-        self.longest = max(self.longest, lines)
+            self.longest = max(self.longest, lines)
 
     def say(self, message):
-        self.do(self.machine.client_said, self.session, [message])
+        self.do(self.machine.handle, ClientSpoke("client", [message]))
         self.settle()
 
     def settle(self):
-        self.do(self.machine.advance)
-        while self.machine.busy:
-            self.do(self.machine.advance)
-        for _, mail in self.machine.take_mail():
-            self.runs += [message for message in mail if isinstance(message, workers.Run)]
+        while True:
+            ready = self.do(self.machine.ready)
+            for _, mail in ready.mail:
+                self.runs += [message for message in mail if isinstance(message, workers.Run)]
+            if ready.again_in != 0:
+                return
 
     def finish_all(self):
         while self.runs:
             run = self.runs.pop()
             basis = basis_of(each.checksum for each in run.inputs)
             done = workers.Done(run.key, 1, MIB, run.key, basis, 1.0)
-            self.do(self.machine.worker_said, self.worker, [done])
+            self.do(self.machine.handle, WorkerSpoke(self.worker, [done]))
             self.settle()
 
     def check_tidy(self):
@@ -120,7 +121,7 @@ def test_a_client_leaves_its_unfinished_job_in_slices(small_slices, shape):
 def test_a_long_lineage_is_revived_in_slices(small_slices):
     driver = Driver(*CHAIN)
     driver.finish_all()
-    driver.do(driver.machine.worker_left, driver.worker)
+    driver.do(driver.machine.handle, Closed(driver.worker))
     driver.join()
     driver.settle()
     driver.finish_all()

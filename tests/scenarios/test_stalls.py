@@ -2,6 +2,7 @@
 
 from slackwater.config.limits import GIB
 from slackwater.config.settings import SchedulerSettings
+from slackwater.core.scheduler.events import Tick
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.protocol import workers
 
@@ -9,19 +10,18 @@ from slackwater.protocol import workers
 def test_a_worker_that_came_back_during_a_stall_is_heard_before_it_is_judged():
     machine = SchedulerMachine(settings := SchedulerSettings(), 0.0, [], [])
     steady, cut_off = (
-        machine.worker_joined(
+        machine.engine.worker_joined(
             workers.Register(f"w{n}", f"host:{n}", n, 1, GIB, {}, [], [], [], workers.Health())
         )
         for n in (1, 2)
     )
 
     def tick(seconds, *speakers):
-        machine.cluster.now += seconds
-        machine.tick()
+        machine.handle(Tick(), machine.cluster.now + seconds)
         for worker in speakers:
-            machine.worker_said(worker, [workers.Health()])
+            machine.engine.worker_said(worker, [workers.Health()])
 
-    while machine.membership.listening < settings.worker_timeout - 0.45:
+    while machine.engine.membership.listening < settings.worker_timeout - 0.45:
         tick(TICK_SECONDS, steady)
     tick(10.0, steady, cut_off)
     for _ in range(round(1 / TICK_SECONDS)):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import re
 from dataclasses import dataclass, field, fields
 from typing import Any
 
@@ -74,6 +75,7 @@ class WorkerSettings:
     pause_at: float = _setting(0.95, "share of usable memory past which a stuck worker pauses")
     drain_timeout: float = _setting(60.0, "most seconds to spend draining after SIGTERM")
     preload: str = _setting("", "comma-separated modules or scripts that set a worker up")
+    resources: str = _setting("", "what tasks may ask for by name, as in 'GPU=2 MEM=1e9'")
 
     def __post_init__(self) -> None:
         _check_numbers(self)
@@ -85,3 +87,19 @@ class WorkerSettings:
             _require(self, name, 0 < getattr(self, name) <= 1, "a share above 0 and at most 1")
         ordered = self.spill_at < self.pause_at
         _require(self, "spill_at", ordered, f"below pause_at ({self.pause_at:g})")
+        valid = all(0 <= amount < math.inf for amount in self.resource_amounts.values())
+        _require(self, "resources", valid, "names with amounts, as in 'GPU=2 MEM=1e9'")
+
+    @property
+    def resource_amounts(self) -> dict[str, float]:
+        """An amount that can't be read is NaN."""
+        pairs = re.sub(r"\s*=\s*", "=", self.resources).replace(",", " ").split()
+        amounts = (pair.rpartition("=") for pair in pairs)
+        return {name: _number(amount) if name else math.nan for name, _, amount in amounts}
+
+
+def _number(text: str) -> float:
+    try:
+        return float(text)
+    except ValueError:
+        return math.nan

@@ -75,6 +75,7 @@ class Arbiter:
         coming = self.coming.get(key, {})
         if (
             not result.ready
+            or result.stays
             or not target.open
             or key in target.held
             or key in target.asked

@@ -234,7 +234,7 @@ class Orders:
                 self._arbiter.drop(result, worker, reason)
         all_back = cluster.now - cluster.started > cluster.settings.worker_timeout
         hopeless = worker.health.draining and not cluster.staying and all_back
-        drained = not (worker.held or worker.assigned or worker.sending)
+        drained = not (worker.held or worker.has_tasks or worker.sending)
         if (drained or hopeless) and worker not in self._stopped:
             self._stopped.add(worker)
             cluster.tell(worker, Stop())
@@ -245,7 +245,7 @@ class Orders:
     def _is_stuck(self, worker: Worker) -> bool:
         now = self._cluster.now
         left, since = self._progress.get(worker, (-1, now))
-        if left != len(worker.held) or worker.assigned or worker.sending:
+        if left != len(worker.held) or worker.has_tasks or worker.sending:
             self._progress[worker] = len(worker.held), now
             return False
         return now - since > PATIENCE_SECONDS or not self._cluster.staying

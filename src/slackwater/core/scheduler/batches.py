@@ -8,6 +8,7 @@ from operator import attrgetter
 
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.scheduler.forgetting import Forgetting
+from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import HOT_USES, Placement
 from slackwater.core.state.cluster import Cluster
@@ -52,6 +53,7 @@ class Batches:
         lifecycle: Lifecycle,
         forgetting: Forgetting,
         placement: Placement,
+        gangs: Gangs,
     ) -> None:
         self._cluster = cluster
         self._history = history
@@ -59,6 +61,7 @@ class Batches:
         self._lifecycle = lifecycle
         self._forgetting = forgetting
         self._placement = placement
+        self._gangs = gangs
 
     def add(
         self, session: Session, submit: Submit, batch: Batch, hold: Callable[[Result, bool], None]
@@ -89,7 +92,7 @@ class Batches:
                 NO_RESULT,
             )
             task.result = results[key] = Result(
-                key, task, group, spec.uses, spec.literal is not None, spec.divided
+                key, task, group, spec.uses, spec.literal is not None
             )
             if spec.sections:
                 further = {
@@ -102,6 +105,8 @@ class Batches:
                 self._facts.assume(task.result, Fact.CHECKSUM, literal.checksum)
                 data = spec.payload if literal.size <= INLINE_BYTES else None
                 self._lifecycle.supply(task, literal.size, data)
+            elif spec.options is not None and spec.options.gang:
+                self._gangs.add(task)
             for dep in deps:
                 dep.children += 1
                 if dep.dependents is None:

@@ -6,10 +6,18 @@ from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import FAILED, IDLE, MISSING, QUEUED, WAITING, Task, Worker
+from slackwater.core.state.records import (
+    FAILED,
+    IDLE,
+    MISSING,
+    QUEUED,
+    RESERVING,
+    WAITING,
+    Task,
+    Worker,
+)
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause
 
@@ -27,7 +35,6 @@ class Claims:
         lifecycle: Lifecycle,
         failures: Failures,
         generations: Generations,
-        placement: Placement,
         transfers: Transfers,
     ) -> None:
         self._cluster = cluster
@@ -35,10 +42,10 @@ class Claims:
         self._lifecycle = lifecycle
         self._failures = failures
         self._generations = generations
-        self._placement = placement
         self._transfers = transfers
         self._postponed: list[tuple[Worker, link.Held]] = []
         self._running: dict[Worker, list[int]] = {}
+        self._seceded: set[int] = set()  # of those
 
     def holds(self, worker: Worker, held: link.Held) -> None:
         if self._cluster.recovering:
@@ -46,9 +53,10 @@ class Claims:
         else:
             self._judge(worker, held, needs_known=True)
 
-    def runs(self, worker: Worker, keys: list[int]) -> None:
+    def runs(self, worker: Worker, keys: list[int], seceded: list[int]) -> None:
         """These tasks outlived a broken link. Those that are still to do may finish there."""
         self._running[worker] = keys
+        self._seceded.update(seceded)
         if not self._cluster.recovering:
             self.settle_tasks()
 
@@ -57,6 +65,7 @@ class Claims:
         ended = {each.key for each in messages if isinstance(each, link.Done | link.Erred)}
         ended.update(*(each.keys for each in messages if isinstance(each, link.Returned)))
         self._running[worker] = [key for key in self._running[worker] if key not in ended]
+        self._seceded.update(each.key for each in messages if isinstance(each, link.Seceded))
 
     def damaged(self, worker: Worker, key: int) -> None:
         self._postponed = [(w, h) for w, h in self._postponed if w is not worker or h.key != key]
@@ -76,11 +85,13 @@ class Claims:
         for worker, keys in running.items():
             for key in keys if worker.alive else ():
                 task = self._cluster.tasks.get(key)
-                if task is not None and task.state in (WAITING, QUEUED):
-                    self._placement.adopt(task, worker)
-                    self._states.run(task)
+                if task is not None and task.state in (WAITING, RESERVING, QUEUED):
+                    self._states.adopt(task, worker)
+                    if key in self._seceded:
+                        self._states.secede(task, worker)
                 else:
                     self._cluster.tell(worker, link.Recall([key], stop=_is_abandoned(task)))
+        self._seceded.clear()
 
     def _judge(self, worker: Worker, held: link.Held, needs_known: bool) -> None:
         cluster = self._cluster
@@ -89,6 +100,9 @@ class Claims:
             cluster.discard(worker, held.key, held.copy)
             return
         result = task.result
+        if result.ready and result.stays and worker not in (result.holders or ()):
+            cluster.discard(worker, held.key, held.copy)  # the same stub, for another value
+            return
         if result.ready:
             cluster.record(result, worker, held.copy)
             self._transfers.gained(result, worker)
@@ -100,6 +114,7 @@ class Claims:
                 self._failures.clear(task)
             self._generations.accept(task, held.checksum)
             self._states.recall(task, stop=False)
+            result.stays = held.stays
             self._lifecycle.finish(task, worker, held.copy, held.size)
         if held.on_disk:
             cluster.spilled(result, worker, True)
@@ -116,4 +131,4 @@ def _is_current(task: Task, held: link.Held) -> bool:
 def _is_abandoned(task: Task | None) -> bool:
     """Whether it may have been cancelled, or have lost its client, while its link was down."""
     error = task.result.error if task else None
-    return task is None or (error is not None and error.cause is Cause.CANCELLED)
+    return task is None or (error is not None and (task.is_rank or error.cause is Cause.CANCELLED))

@@ -5,6 +5,7 @@ from __future__ import annotations
 from dataclasses import dataclass
 
 from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
@@ -70,12 +71,14 @@ class Delivery:
         history: History,
         facts: Facts,
         lifecycle: Lifecycle,
+        failures: Failures,
         generations: Generations,
     ) -> None:
         self._cluster = cluster
         self._history = history
         self._facts = facts
         self._lifecycle = lifecycle
+        self._revived = failures.revived
         self._unsettled = generations.unsettled
         self._reporters: dict[Session, _Reporter] = {}
         self._open: dict[Session, dict[int, _Collection]] = {}
@@ -112,6 +115,8 @@ class Delivery:
             self._due.append(collection)
 
     def advance(self) -> None:
+        if self._revived:
+            self._report_revived()
         if not self._unsettled:
             while self._postponed_ends:
                 session, result = self._postponed_ends.pop()
@@ -123,6 +128,15 @@ class Delivery:
             collection = self._due.pop()
             if self._open.get(collection.session, {}).get(collection.request) is collection:
                 self._examine(collection)
+
+    def _report_revived(self) -> None:
+        watched = [result for result in self._revived if result.watched]
+        self._revived.clear()
+        for session in self._reporters:
+            if wanted := [result for result in watched if result.key in session.wanted]:
+                self._cluster.reply(session, link.Retried([result.key for result in wanted]))
+                for result in wanted:
+                    self.report_end(session, result)
 
     def _report_wanted(self, session: Session) -> Chore:
         for results in session.wanted.pages():

@@ -18,6 +18,7 @@ from slackwater.core.scheduler.delivery import Delivery
 from slackwater.core.scheduler.exchanges import Exchanges
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
+from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
@@ -25,6 +26,7 @@ from slackwater.core.scheduler.outcomes import Outcomes
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.reachability import Reachability
 from slackwater.core.scheduler.recovery import Recovery
+from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.room import Room
 from slackwater.core.scheduler.runs import describe
 from slackwater.core.scheduler.transitions import Transitions
@@ -61,18 +63,18 @@ class Engine:
         self.manager = manager = Manager(cluster, arbiter, policies, guard)
         self.placement = placement = Placement(cluster, by_memory=bool(policies))
         self.facts = facts = Facts(cluster, history.fact)
-        self.states = states = Transitions(cluster, placement, transfers.gone)
+        self.reservations = reservations = Reservations(cluster, placement)
+        self.states = states = Transitions(cluster, placement, reservations, transfers.gone)
         self.failures = failures = Failures(cluster, facts, states)
+        self.gangs = gangs = Gangs(cluster, states, failures, reservations)
         forgetting = Forgetting(cluster, history, facts, states)
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)
         self.exchanges = states.exchanges = Exchanges(cluster, self)
-        self.delivery = Delivery(cluster, history, facts, lifecycle, generations)
-        self.batches = Batches(cluster, history, facts, lifecycle, forgetting, placement)
+        self.delivery = Delivery(cluster, history, facts, lifecycle, failures, generations)
+        self.batches = Batches(cluster, history, facts, lifecycle, forgetting, placement, gangs)
         self.room = room = Room(cluster, states, lifecycle, placement)
-        self.claims = claims = Claims(
-            cluster, states, lifecycle, failures, generations, placement, transfers
-        )
+        self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
         self.recovery = Recovery(cluster, lifecycle, generations, forgetting, claims)
         self.membership = members = Membership(
             cluster,
@@ -97,11 +99,13 @@ class Engine:
             transfers,
             arbiter,
             manager,
+            gangs,
         )
 
     @property
     def busy(self) -> bool:
-        return not self.cluster.recovering and (self.lifecycle.busy or self.placement.busy)
+        parts_busy = self.lifecycle.busy or self.placement.busy or self.reservations.busy
+        return parts_busy and not self.cluster.recovering
 
     def worker_joined(self, hello: workers.Register) -> Worker:
         self.recovery.joined(hello)
@@ -134,6 +138,8 @@ class Engine:
                     outcomes.spilled(worker, message)
                 case workers.Returned():
                     outcomes.returned(worker, message)
+                case workers.Seceded():
+                    outcomes.seceded(worker, message)
                 case workers.Describe():
                     # Always answered, as the worker's whole queue waits behind it.
                     described = worker.assigned.get(message.key)
@@ -152,7 +158,7 @@ class Engine:
                 case SectionSizes():
                     self.exchanges.measured(worker, message)
                 case Output():
-                    if printing := worker.assigned.get(message.key):
+                    if printing := worker.task(message.key):
                         self.cluster.reply(printing.group.session, message)
 
     def finish_exchange(self, task: Task, sizes: list[int]) -> None:
@@ -167,6 +173,8 @@ class Engine:
             return
         self.lifecycle.advance()
         self.outcomes.start(self.placement.assignments(behind))
+        if self.reservations.busy:
+            self.outcomes.start_reserved(self.reservations.assignments())
         self.placement.steal()
         self.delivery.advance()
         self.arbiter.advance()
@@ -181,6 +189,7 @@ class Engine:
         if cluster.recovering:
             self.recovery.end_if_ready()
         else:
+            self.outcomes.start_reserved(self.gangs.tick())
             self.orders.tick(cluster.weakened.values())
             self.manager.changed.extend(cluster.weakened.values())
             cluster.weakened.clear()
@@ -197,6 +206,8 @@ class Engine:
         self.arbiter.tick()
         self.lifecycle.tick()
         self.failures.tick()
+        for task in self.reservations.tick():
+            self.states.wait_again(task)
         self.reachability.tick()
         self.exchanges.tick()
         self.room.tick(elapsed)

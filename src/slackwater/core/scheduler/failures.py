@@ -10,7 +10,7 @@ from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.records import FAILED, MISSING, RUNNING, Result, Task
+from slackwater.core.state.records import FAILED, IDLE, MISSING, RUNNING, Result, Task
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import JobFailed
 
@@ -21,6 +21,11 @@ class _Absence:
 
     until: float
     keys: list[int] = field(default_factory=list)
+
+
+def _may_run_again(task: Task, failure: Failure) -> bool:
+    disputed = failure.cause is Cause.DIVERGED and task.result.checksum < 0
+    return not (failure.cause is Cause.CANCELLED or disputed or task.result.literal or task.is_rank)
 
 
 class Failures:
@@ -40,6 +45,7 @@ class Failures:
         self._absent: dict[int, _Absence] = {}  # by key
         self._missing: dict[Task, tuple[Failure, bool]] = {}  # with whether it is the task's own
         self._cleared: list[Task] = []
+        self.revived: list[Result] = []  # no longer failed; `Delivery` tells their clients
 
     @property
     def busy(self) -> bool:
@@ -101,13 +107,42 @@ class Failures:
         failure = task.failure or self._missing.pop(task)[0]
         if task.failure is not None:
             self._facts.record(task.result, Fact.CLEARED, 1)
+            self.revived += task.results
+        self._clear_dependents(task, failure)
+
+    def retry(self, results: list[Result]) -> None:
+        """Takes back the failures that these come from, wherever running again could help."""
+        stack = [result.task for result in results]
+        seen = set(stack)
+        while stack:
+            task = stack.pop()
+            for dep in task.deps:
+                in_play = dep.task.state != IDLE or self._cluster.recovering
+                if in_play and not dep.ready and dep.task not in seen:
+                    seen.add(dep.task)
+                    stack.append(dep.task)
+        # Inputs first, so that what inherited a failure is cleared with its cause.
+        for task in sorted(seen, key=lambda each: each.key):
+            if (failure := task.failure) is not None and _may_run_again(task, failure):
+                self._facts.record(task.result, Fact.CLEARED, 1)
+                self._revive(task)
+                self._clear_dependents(task, failure)
+
+    def _revive(self, task: Task) -> None:
+        if task.state == FAILED:
+            self._states.idle(task)
+        if task.group.job.outcome == "failed":
+            task.group.job.outcome = ""
+        self._cleared.append(task)
+        self.revived += task.results
+
+    def _clear_dependents(self, task: Task, failure: Failure) -> None:
         stack = [task]
         while stack:
             for each in [t for result in stack.pop().results for t in result.dependents or ()]:
-                if each.state == FAILED and each.failure is failure:
+                if each.state == FAILED and each.failure is failure and not each.is_rank:
                     self._facts.assume(each.result, Fact.CLEARED, 1)
-                    self._states.idle(each)
-                    self._cleared.append(each)
+                    self._revive(each)
                     stack.append(each)
                 elif each.state == MISSING and self._missing[each][0] is failure:
                     self._states.wait_again(each)

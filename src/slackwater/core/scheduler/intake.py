@@ -29,6 +29,7 @@ class Intake:
     ) -> None:
         self._cluster = engine.cluster
         self._lifecycle = engine.lifecycle
+        self._failures = engine.failures
         self._history = history
         self._durable = durable
         self._holds = durable.holds
@@ -89,6 +90,10 @@ class Intake:
                     if result.group.session is session:
                         failure = Failure(Cause.CANCELLED, "was cancelled")
                         self._lifecycle.cancel(result, failure)
+            case link.Retry():
+                self._retry(session, [r for r in self._known(change.keys) if r.key in session.held])
+            case link.Reset():
+                self._reset(session)
             case link.Detach():
                 for result in self._known(change.keys):
                     if (
@@ -114,6 +119,23 @@ class Intake:
 
     def _known(self, keys: list[int]) -> list[Result]:
         return list(filter(None, map(self._cluster.result, keys)))
+
+    def _retry(self, session: Session, results: list[Result]) -> None:
+        self._failures.retry(results)
+        # The client has forgotten how these ended, so it is told again even if that stands.
+        self._failures.revived += [r for r in results if r.error or r.ready]
+
+    def _reset(self, session: Session) -> None:
+        """What others hold, by a name or otherwise, is left to finish."""
+        groups = [group for job in session.jobs.values() for group in job.groups.values()]
+        session.reset_at = max((group.last_key for group in groups), default=0)
+        detached = self._holds.detached
+        own = [each for each in detached.values() if each.group.session is session]
+        for result in dict.fromkeys([*own, *session.held.values()]):
+            holds = (result.key in detached) + (result.key in session.held)
+            if result.group.session is session and result.holds == holds and not result.task.made:
+                self._lifecycle.cancel(result, Failure(Cause.CANCELLED, "was cancelled by restart"))
+        self._release(session, list(session.held))
 
     def _submit(self, session: Session, submit: link.Submit) -> None:
         if max(submit.job_steps, session.tasks + len(submit.tasks)) > MAX_SESSION_TASKS:
@@ -147,6 +169,8 @@ class Intake:
                 raise _Refusal(f"the task {spec.name} lists an input twice")
             if deps and spec.literal is not None:
                 raise _Refusal(f"the literal {spec.name} has inputs")
+            if spec.options and (gang := spec.options.gang) and (gang[1] < 1 or spec.sections):
+                raise _Refusal(f"the task {spec.name} can't be in a gang of {gang[1]}")
             if spec.options and (team := spec.options.team) and not 0 <= team[0] < team[1]:
                 raise _Refusal(f"the task {spec.name} is in team {team[0]} of {team[1]}")
 

@@ -57,7 +57,7 @@ def _check_task(task: Task) -> None:
         assert state in (IDLE, RUNNING, FAILED) or task.result.literal, f"{task} is not needed"
     if state == RUNNING and task.exchange is None:
         worker = task.worker
-        assert worker and worker.alive and task.key in worker.assigned, f"{task} runs nowhere"
+        assert worker and worker.alive and worker.task(task.key) is task, f"{task} runs nowhere"
     elif state != QUEUED:
         assert task.worker is None, f"{task} has a worker"
     if task.exchange is not None and state in (RUNNING, DONE):
@@ -84,6 +84,6 @@ def _check_workers(cluster: Cluster) -> None:
         assert worker.stored == sum(result.size for result in held), worker.name
         in_memory = sum(result.size for result in held if result.key not in worker.on_disk)
         assert worker.in_memory == in_memory, worker.name
-        for task in worker.assigned.values():
+        for task in (*worker.assigned.values(), *worker.seceded.values()):
             assert task.state == RUNNING and task.worker is worker, f"{worker.name} has {task}"
     assert cluster.stored == sum(worker.stored for worker in cluster.workers.values())

@@ -14,6 +14,7 @@ from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import some_of
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
+from slackwater.core.scheduler.reservations import keepers, tied_to
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
@@ -27,7 +28,7 @@ from slackwater.core.state.records import (
     Watcher,
     Worker,
 )
-from slackwater.protocol.base import Failure
+from slackwater.protocol.base import Cause, Failure
 
 
 class Lifecycle:
@@ -233,6 +234,8 @@ class Lifecycle:
                 self._failures.inherit(task, failure)
             elif left:
                 states.wait_for(task, deps[left - 1])
+            elif task.exchange is None and task.reserves:
+                self._reserve(task)
             elif task.exchange is None:
                 states.queue(task)
             elif all(dep.ready for dep in deps):
@@ -240,6 +243,18 @@ class Lifecycle:
             else:  # one was lost after it had been checked
                 task.unchecked = len(deps)
                 unchecked.append(task)
+
+    def _reserve(self, task: Task) -> None:
+        homes, allowed = keepers(task), self._cluster.find_workers(tied_to(task))
+        if task.is_rank and task.made:
+            text = "was lost, and is a rank that can't be run again without the others"
+            self._failures.fail(task, Failure(Cause.LOST, text))
+        elif len(homes) > 1 or (homes and tied_to(task) and homes.isdisjoint(allowed)):
+            names = " and ".join(sorted(worker.name for worker in homes))
+            text = f"can't run where its inputs are: they can't be pickled, so they stay on {names}"
+            self._failures.fail(task, Failure(Cause.REFUSED, text))
+        else:
+            self._states.reserve(task)
 
     def _release_some(self) -> None:
         unneeded, inputs = self._states.unneeded, 0
@@ -273,7 +288,12 @@ class Lifecycle:
         """It may be writing a file, so only a cancellation or its client's end stops it."""
         group = task.group
         cancelled = task.result.cancelled is not None or group.job.outcome == "cancelled"
-        if cancelled or group.session.number not in self._cluster.sessions:
+        session = group.session
+        if (
+            cancelled
+            or task.key <= session.reset_at
+            or session.number not in self._cluster.sessions
+        ):
             self._states.recall(task, stop=True)
             self.requeue(task)
         else:

@@ -95,7 +95,7 @@ class Membership:
         for rival in former:
             self._write_off(rival, "it reconnected without it")
         self._failures.returned(worker.name)
-        self._claims.runs(worker, hello.running)
+        self._claims.runs(worker, hello.running, hello.seceded)
         if worker.process in self._told_to_retire:
             self.retire(worker, "it was retiring when its link broke")
         self.health(worker, hello.health)
@@ -196,7 +196,7 @@ class Membership:
         """One whose link closed is dead or calls again at once. A silent one may take longer."""
         if worker.alive:
             self._end_incarnation(worker)
-            if worker.held or worker.assigned or not worker.retiring:
+            if worker.held or worker.has_tasks or not worker.retiring:
                 self._cluster.totals.workers_lost += 1
                 self._cluster.note("lost", None, worker, reason)
             last_copies = self._write_off(worker, f"its last holder is gone: {reason}")
@@ -244,7 +244,7 @@ class Membership:
 
     def _write_off(self, worker: Worker, reason: str) -> list[int]:
         """Moves its tasks elsewhere and strikes its copies. Returns the keys of the last ones."""
-        for task in list(worker.assigned.values()):
+        for task in [*worker.assigned.values(), *worker.seceded.values()]:
             self._lifecycle.requeue(task)
         last_copies = []
         for result in list(worker.held.values()):

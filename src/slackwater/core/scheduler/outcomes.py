@@ -9,9 +9,11 @@ from slackwater.core.replicas.manager import Manager
 from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.exchanges import with_skew_named
+from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment
+from slackwater.core.scheduler.reservations import keepers
 from slackwater.core.scheduler.room import Room
 from slackwater.core.scheduler.runs import first_run
 from slackwater.core.scheduler.transitions import Transitions
@@ -38,6 +40,7 @@ class Outcomes:
         transfers: Transfers,
         arbiter: Arbiter,
         manager: Manager,
+        gangs: Gangs,
     ) -> None:
         self._cluster = cluster
         self._history = history
@@ -49,6 +52,7 @@ class Outcomes:
         self._transfers = transfers
         self._arbiter = arbiter
         self._manager = manager
+        self._gangs = gangs
 
     def start(self, assignments: list[Assignment]) -> None:
         cluster, states = self._cluster, self._states
@@ -66,24 +70,38 @@ class Outcomes:
                 states.run(task)
                 cluster.tell(worker, run)
 
+    def start_reserved(self, tasks: list[Task]) -> None:
+        assignments = []
+        for task in tasks:
+            assert task.worker is not None
+            self._states.grant(task)
+            if keepers(task) <= {task.worker}:
+                assignments.append((task, task.worker, task.is_rank))
+            else:  # an input was made again elsewhere while it waited
+                self._states.wait_again(task)
+        self.start(assignments)
+
     def done(self, worker: Worker, done: link.Done) -> None:
-        cluster, task = self._cluster, worker.assigned.get(done.key)
+        cluster, task = self._cluster, worker.task(done.key)
         if task is None:
             self._done_unasked(worker, done)
         elif not made_from_current_inputs(task, done.basis):
             cluster.discard(worker, done.key, done.copy)
             self._lifecycle.requeue(task)
         else:
+            if done.key in worker.seceded:  # most of its time was spent without a slot
+                done.seconds = min(done.seconds, task.group.seconds)
             self._count(task, done)
             if self._generations.accept(task, done.checksum, done.meaning):
-                self._lifecycle.finish(task, worker, done.copy, done.size, done.data)
+                task.result.stays, data = done.stays, None if done.stays else done.data
+                self._lifecycle.finish(task, worker, done.copy, done.size, data)
                 self._history.recent.append((done.key, done.checksum, done.basis))
                 self._manager.changed.append(task.result)
             else:
                 cluster.discard(worker, done.key, done.copy)
 
     def erred(self, worker: Worker, erred: link.Erred) -> None:
-        if (task := worker.assigned.get(erred.key)) is None:
+        if (task := worker.task(erred.key)) is None:
             return
         if self._may_retry(task, worker, erred.failure):
             self._lifecycle.requeue(task)
@@ -91,8 +109,13 @@ class Outcomes:
             self._lifecycle.fail(task, with_skew_named(task, erred.failure))
 
     def returned(self, worker: Worker, returned: link.Returned) -> None:
-        for task in filter(None, map(worker.assigned.get, returned.keys)):
+        for task in filter(None, map(worker.task, returned.keys)):
+            self._gangs.returned(task, worker)
             self._lifecycle.requeue(task)
+
+    def seceded(self, worker: Worker, seceded: link.Seceded) -> None:
+        if (task := worker.assigned.get(seceded.key)) is not None:
+            self._states.secede(task, worker)
 
     def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
         cluster, key = self._cluster, fetched.key
@@ -131,7 +154,9 @@ class Outcomes:
         """Its worker was thought lost, or the task was recalled. The result may still be of use."""
         if (earlier := worker.held.get(done.key)) and earlier.checksum != done.checksum:
             self._lose(earlier, worker, "its copy was replaced by a later run")
-        held = link.Held(done.key, done.copy, done.size, done.checksum, done.basis, False)
+        held = link.Held(
+            done.key, done.copy, done.size, done.checksum, done.basis, False, done.stays
+        )
         self._claims.holds(worker, held)
 
     def _count(self, task: Task, done: link.Done) -> None:
@@ -150,6 +175,8 @@ class Outcomes:
 
     def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
         cluster, options = self._cluster, task.options or Options()
+        if task.is_rank:
+            return False
         if failure.cause is Cause.NO_ROOM:
             return self._room.may_retry(task, worker)
         if failure.cause is Cause.MEMORY:
@@ -158,7 +185,7 @@ class Outcomes:
             usable = (each for each in pool if not (each.retiring or each.health.out_of_room))
             larger = [each.name for each in usable if each.memory_limit > worker.memory_limit]
             task.options = replace(options, workers=larger, allow_other_workers=not tied)
-            return bool(larger)
+            return bool(larger) and not keepers(task)
         task.options = replace(options, retries=options.retries - 1)
         return options.retries > 0
 

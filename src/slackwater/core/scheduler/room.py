@@ -70,7 +70,7 @@ class Room:
         self._survey()
         for task, worker in assigned:
             coming = sum(map(_growth, worker.assigned.values()))
-            if not (self._is_limited(task) and coming > self._free(worker)):
+            if task.is_rank or not (self._is_limited(task) and coming > self._free(worker)):
                 continue
             if _is_tied(task) and self._roomiest(task, self._free_by_worker()):
                 continue  # it can't be steered there, so this worker will pause instead

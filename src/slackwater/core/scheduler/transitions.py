@@ -4,6 +4,7 @@
     WAITING    needed, and its inputs are not all known to be ready
     MISSING    could not be made again, but a worker that had its result may be about to return
     HELD_BACK  could run, but the cluster has no room for its result
+    RESERVING  could run, but waits for a resource, or for the other ranks of its gang
     QUEUED     with placement
     RUNNING    sent to a worker or, for an exchange, being measured
     DONE       its results are ready
@@ -23,6 +24,7 @@ from typing import Protocol
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore, Chores, consume
 from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     DONE,
@@ -32,18 +34,21 @@ from slackwater.core.state.records import (
     IDLE,
     MISSING,
     QUEUED,
+    RESERVING,
     RUNNING,
     WAITING,
     Result,
     Task,
+    Worker,
 )
 from slackwater.protocol.workers import Recall
 
 ALLOWED: dict[int, set[int]] = {
     IDLE: {WAITING, DONE, FAILED, FORGOTTEN},
-    WAITING: {IDLE, MISSING, QUEUED, RUNNING, DONE, FAILED},
+    WAITING: {IDLE, MISSING, RESERVING, QUEUED, RUNNING, DONE, FAILED},
     MISSING: {IDLE, WAITING, DONE, FAILED},
     HELD_BACK: {IDLE, WAITING, MISSING, DONE, FAILED},
+    RESERVING: {IDLE, WAITING, MISSING, QUEUED, RUNNING, DONE, FAILED},
     QUEUED: {IDLE, WAITING, MISSING, HELD_BACK, RUNNING, DONE, FAILED},
     RUNNING: {IDLE, WAITING, MISSING, DONE, FAILED},
     DONE: {IDLE, WAITING, FAILED, FORGOTTEN},
@@ -78,11 +83,16 @@ class Transitions:
     exchanges: Exchanges
 
     def __init__(
-        self, cluster: Cluster, placement: Placement, gone: Callable[[Result], None]
+        self,
+        cluster: Cluster,
+        placement: Placement,
+        reservations: Reservations,
+        gone: Callable[[Result], None],
     ) -> None:
         """`gone` is told when a result stops being ready."""
         self._cluster = cluster
         self._placement = placement
+        self._reservations = reservations
         self._gone = gone
         self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
         self.chores = Chores()
@@ -134,6 +144,15 @@ class Transitions:
         _move(task, QUEUED)
         self._placement.add([task])
 
+    def reserve(self, task: Task) -> None:
+        _move(task, RESERVING)
+        if not task.is_rank:
+            self._reservations.add(task)
+
+    def grant(self, task: Task) -> None:
+        """It has what it reserved, and a place in its worker's window."""
+        _move(task, QUEUED)
+
     def set_aside(self, task: Task, state: int) -> None:
         """An active task becomes MISSING or HELD_BACK."""
         self._leave(task)
@@ -146,6 +165,16 @@ class Transitions:
                 self._exchanges_of.setdefault(dep, {})[task] = None
             self.exchanges.start(task)
 
+    def adopt(self, task: Task, worker: Worker) -> None:
+        """A task turns out to be running on this worker already."""
+        (self._reservations.grant if task.reserves else self._placement.adopt)(task, worker)
+        _move(task, RUNNING)
+
+    def secede(self, task: Task, worker: Worker) -> None:
+        """A running task gives up its slot, and keeps its resources."""
+        self._placement.remove(task)
+        task.worker, worker.seceded[task.key] = worker, task
+
     def recall(self, task: Task, stop: bool) -> None:
         """Asks for a task back if a worker has it. Only with `stop` is it ended in mid-run."""
         if task.state == RUNNING and task.worker is not None:
@@ -156,7 +185,7 @@ class Transitions:
         if task.exchange is not None:
             self._count_active(task, -1)
         elif IDLE < task.state < DONE:
-            self._placement.remove(task)
+            self._leave_worker(task)
             self._let_inputs_go(task)
             self._count_active(task, -1)
         _move(task, DONE)
@@ -217,13 +246,21 @@ class Transitions:
                 self._withdraw(result)
         if task.exchange is None:
             if state in (QUEUED, RUNNING):
-                self._placement.remove(task)
+                self._leave_worker(task)
         elif state in (RUNNING, DONE):
             for dep in task.deps:
                 del self._exchanges_of[dep][task]
                 if not self._exchanges_of[dep]:
                     del self._exchanges_of[dep]
             self.exchanges.end(task)
+
+    def _leave_worker(self, task: Task) -> None:
+        if (worker := task.worker) is not None:
+            if worker.seceded:
+                worker.seceded.pop(task.key, None)
+            if self._reservations.granted:
+                self._reservations.release(task)
+            self._placement.remove(task)
 
     def _withdraw(self, result: Result) -> None:
         result.ready, result.data = False, None

@@ -181,7 +181,7 @@ class Cluster:
             self.weakened[result.key] = result
 
     def mark_hot(self, result: Result) -> None:
-        if not result.divided:
+        if not result.stays:
             result.hot = True
             self.hot[result.key] = result
 

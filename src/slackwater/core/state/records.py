@@ -25,13 +25,14 @@ IDLE: Final = 0
 WAITING: Final = 1
 MISSING: Final = 2
 HELD_BACK: Final = 3
-QUEUED: Final = 4
-RUNNING: Final = 5
-DONE: Final = 6
-FAILED: Final = 7
-FORGOTTEN: Final = 8
+RESERVING: Final = 4
+QUEUED: Final = 5
+RUNNING: Final = 6
+DONE: Final = 7
+FAILED: Final = 8
+FORGOTTEN: Final = 9
 STATE_NAMES = (
-    *("released", "waiting", "missing", "held back", "queued", "running"),
+    *("released", "waiting", "missing", "held back", "reserving", "queued", "running"),
     *("finished", "failed", "forgotten"),
 )
 
@@ -50,7 +51,6 @@ class Result(Struct, gc=False, eq=False):
     group: Group
     uses: int = 0  # tasks of the whole graph that take it, where the client knows
     literal: bool = False  # supplied by a client, and kept in the state folder
-    divided: bool = False  # its dependents only cut pieces out of it, so it is not worth copying
     ready: bool = False  # it can be read: from its holders, from the scheduler, or by assembly
     size: int = 0
     checksum: int = 0  # outlives the bytes, so that a different recomputation is noticed
@@ -125,6 +125,20 @@ class Task(Struct, gc=False, eq=False):
     @property
     def active(self) -> bool:
         return IDLE < self.state < DONE
+
+    @property
+    def is_rank(self) -> bool:
+        return self.options is not None and self.options.gang is not None
+
+    @property
+    def reserves(self) -> bool:
+        """Whether it needs more of a worker than a slot, so that it can't be queued or stolen."""
+        if (options := self.options) is not None and (options.gang or options.resources):
+            return True
+        for dep in self.deps:  # noqa: SIM110  (a generator would cost more than the search)
+            if dep.stays:
+                return True
+        return False
 
     @property
     def needed(self) -> bool:
@@ -256,6 +270,7 @@ class Session:
     jobs: dict[int, Job] = field(default_factory=dict)
     latest_groups: dict[str, Group] = field(default_factory=dict)
     tasks: int = 0
+    reset_at: int = 0  # its last key before its latest Reset
     principal: User = field(default_factory=lambda: User(""))
 
 
@@ -286,13 +301,21 @@ class Worker:
     in_memory: int = 0
     stored: int = 0  # bytes of results, in memory or on disk
     capacity: int = 0  # for those, short of pausing
-    assigned: dict[int, Task] = field(default_factory=dict)
+    assigned: dict[int, Task] = field(default_factory=dict)  # sent to it, and taking a slot
+    seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered
     asked_bytes: int = 0
     declined_at: float = float("-inf")
     sending: int = 0
     dropped: dict[int, None] = field(default_factory=dict)  # its latest drops
+
+    def task(self, key: int) -> Task | None:
+        return self.assigned.get(key) or self.seceded.get(key)
+
+    @property
+    def has_tasks(self) -> bool:
+        return bool(self.assigned or self.seceded)
 
     @property
     def load(self) -> float:
