@@ -31,7 +31,7 @@ class Bench:
         self.table = Table(
             key=KEY, name="table", size=8 * MIB, checksum=7, group=group, holders=None
         )
-        self.table.ready, self.table.hot = True, False
+        self.table.ready, self.table.hot, self.table.stays = True, False, False
         for name in holders + others:
             worker = Worker(name, f"{name}:1", name, 1, 1, GIB, {}, Health(room=GIB))
             cluster.workers[name] = worker

@@ -109,7 +109,7 @@ def test_a_job_is_run_and_forgotten_in_slices(small_slices, shape):
 def test_a_cancellation_spreads_in_slices(small_slices, shape):
     driver = Driver(*shape)
     driver.say(clients.Cancel(2, [FIRST]))
-    assert all(result.error for result in driver.session.held.values())
+    assert all(result.error for result in driver.machine.cluster.sessions[1].held.values())
     driver.check_tidy()
 
 
