@@ -251,6 +251,21 @@ def test_a_full_worker_waits_for_earlier_tasks_to_use_its_results_but_not_for_ev
     assert sent(worker) == [later]
 
 
+def test_tasks_that_others_wait_for_pass_a_window_that_is_full_of_shallower_ones():
+    scene = Scene(workers=1)
+    (worker,) = scene.workers
+    parents = scene.ready(*(scene.task() for _ in range(100)))
+    inner = scene.client("ann")
+    children = scene.ready(*(scene.task(client=inner, depth=1) for _ in range(100)))
+    (grandchild,) = scene.ready(scene.task(client=inner, depth=2))
+    assert grandchild in sent(worker)
+    scene.finish(grandchild)
+    for child in children:
+        assert child in sent(worker)
+        scene.finish(child)
+    assert sent(worker) == parents[:2]
+
+
 def run_oldest(scene, rounds):
     """Finishes the oldest task of each worker, again and again. Returns whose they were."""
     finished = []

@@ -11,8 +11,9 @@ costs no memory and can be changed. A ready task waits in the first of these pla
 4. Otherwise: a *lane*, from which any worker may take a *run* of neighbouring tasks (`lanes`).
 
 A worker with room in its window takes from the client that has least of its *share* (`shares`),
-from its backlog before the lanes, and in order of *rank* (`queues`). Four things bend that:
+from its backlog before the lanes, and in order of *rank* (`queues`). Five things bend that:
 
+- Tasks that other tasks wait for go first, and past a window that is full of shallower ones.
 - A small job's tasks are *urgent*: they skip these queues, and the worker's own (`shares`).
 - A nearly full worker waits for its results to be used before it makes more (`pacing`).
 - An idle worker takes tasks that would wait longer than their inputs take to move (`stealing`).

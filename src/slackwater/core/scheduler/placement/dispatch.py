@@ -84,13 +84,13 @@ class Placement:
 
     def adopt(self, task: Task, worker: Worker) -> None:
         """A task turns out to be running on this worker already."""
-        self._enter_window(task, self._shares.of(task.group.session), self._backlogs[worker], False)
+        self._enter_window(task, self._shares.of(task), self._backlogs[worker], False)
 
     def remove(self, task: Task) -> None:
         worker, task.worker = task.worker, None
         if worker is None or worker.assigned.pop(task.key, None) is None:
             return
-        self._shares.returned(task.group.session, task.key)
+        self._shares.returned(task)
         self._pacing.ended(task)
         self._backlogs.touch(worker)
         for following in worker.assigned.values():
@@ -138,6 +138,8 @@ class Placement:
         for worker in workers:
             if worker.open:
                 self._fill(worker, ahead=True)
+                if self._shares.any_nested:
+                    self._fill_nested(worker)
         assignments, self._assignments = self._assignments, []
         return assignments
 
@@ -153,10 +155,12 @@ class Placement:
         self._teams.reset()
         self._backlogs.tick()
         self._shares.tick()
+        for worker in self._backlogs if self._shares.any_nested else ():
+            self._backlogs.touch(worker)
 
     def _route(self, task: Task) -> None:
         """Puts a ready task where it is to wait, or sends it at once if it is urgent."""
-        options, share = task.options, self._shares.of(task.group.session)
+        options, share = task.options, self._shares.of(task)
         if worker := self._stealing.thief_of(task):
             self._backlogs.add(task, share, worker)
             return
@@ -179,6 +183,8 @@ class Placement:
             worker = self._locality.soonest_free(task)
         if worker is None:
             self._lanes.add(task, share)
+            if share.depth and (busy := self._locality.next_in_rotation()):
+                self._backlogs.touch(busy)
         elif urgent and worker.open:
             backlog = self._backlogs[worker]
             backlog.due += task.group.seconds / worker.slots
@@ -230,6 +236,25 @@ class Placement:
             if not queue:
                 del queues[share]
             self._assign(task, share, backlog, urgent=False)
+
+    def _fill_nested(self, worker: Worker) -> None:
+        """Sends tasks that other tasks wait for past a window that is full of shallower ones.
+
+        Those may be unable to start until a waiting task ends, which would be a deadlock.
+        """
+        backlog, lanes = self._backlogs[worker], self._lanes
+        while candidates := [*backlog.queues, *lanes.deepest()]:
+            share = max(candidates, key=lambda each: each.depth)
+            as_deep = sum(self._shares.of(t).depth >= share.depth for t in worker.assigned.values())
+            if as_deep >= worker.slots or as_deep == len(worker.assigned):
+                return
+            if (queue := backlog.queues.get(share)) is None:
+                lanes.take_any_run(share, worker)
+            elif (task := queue.first()) is None:
+                del backlog.queues[share]
+            else:
+                queue.drop_first()
+                self._assign(task, share, backlog, urgent=False)
 
     def _next_share(self, backlog: Backlog, from_lanes: bool) -> Share | None:
         """The client to serve next. If its best task was in a lane, that is now in the backlog."""

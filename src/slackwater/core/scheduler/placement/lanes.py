@@ -6,6 +6,7 @@ Workers keep to the lanes whose inputs they hold, and take runs of neighbouring 
 from __future__ import annotations
 
 from itertools import islice
+from typing import TypeVar
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.locality import missing_bytes
@@ -24,6 +25,8 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task, Worker
+
+_Key = TypeVar("_Key")
 
 
 class Lane(Queue):
@@ -48,6 +51,7 @@ class Lanes:
         self._lanes: dict[Share, dict[tuple[Result, ...], Lane]] = {}
         self._turns: dict[UserShare, dict[Share, None]] = {}  # the longest unserved first
         self._grown: dict[Lane, None] = {}
+        self._nested: dict[int, dict[Share, None]] = {}  # those with a depth, by depth
 
     def __bool__(self) -> bool:
         return bool(self._lanes)
@@ -68,6 +72,8 @@ class Lanes:
         if (lanes := self._lanes.get(share)) is None:
             lanes = self._lanes[share] = {}
             self._turns.setdefault(share.user, {})[share] = None
+            if share.depth:
+                self._nested.setdefault(share.depth, {})[share] = None
         if (lane := lanes.get(hot)) is None:
             lane = lanes[hot] = Lane(self._cluster, share, hot)
         lane.push(task)
@@ -86,6 +92,10 @@ class Lanes:
 
     def has_others_than(self, share: Share) -> bool:
         return len(self._lanes) > (share in self._lanes)
+
+    def deepest(self) -> list[Share]:
+        """One of the clients that are nested deepest in other tasks, if any is."""
+        return list(islice(self._nested[max(self._nested)], 1)) if self._nested else []
 
     def next_in_turn(self) -> list[Share]:
         """A sample of the clients that have lanes, in which no user can crowd out another."""
@@ -120,6 +130,10 @@ class Lanes:
             lane = max(lanes, key=lambda lane: len(lane) / (1 + len(lane.hot[0].holders or ())))
             return lane, heads[lane]
         return None
+
+    def take_any_run(self, share: Share, worker: Worker) -> None:
+        """Whatever its inputs cost to copy."""
+        self.take_run(next(iter(self._lanes[share].values())), worker)
 
     def is_worth_joining(self, lane: Lane, worker: Worker) -> bool:
         """Whether a lane's tasks would wait longer for its holders than its inputs take to copy."""
@@ -163,9 +177,10 @@ class Lanes:
         if lanes.get(lane.hot) is lane:
             del lanes[lane.hot]
             if not lanes:
-                del self._lanes[share], self._turns[share.user][share]
-                if not self._turns[share.user]:
-                    del self._turns[share.user]
+                del self._lanes[share]
+                _take_out(self._turns, share.user, share)
+                if share.depth:
+                    _take_out(self._nested, share.depth, share)
 
     def _run_length(self, lane: Lane, head: Task, worker: Worker) -> int:
         """A worker's part of the lane, but at least enough to be worth a message."""
@@ -173,6 +188,12 @@ class Lanes:
         to_come = max(job.declared - job.received, 0) // TASKS_A_ROOT
         part = (lane.added + to_come) * worker.slots // self._cluster.slots
         return max(part, int(SHORTEST_RUN_SECONDS / (head.group.seconds + 5e-5)), 1)
+
+
+def _take_out(index: dict[_Key, dict[Share, None]], key: _Key, share: Share) -> None:
+    del index[key][share]
+    if not index[key]:
+        del index[key]
 
 
 def _is_expecting(worker: Worker, lane: Lane) -> bool:

@@ -77,14 +77,18 @@ class Locality:
 
         return min(workers, key=wait)
 
-    def soonest_free(self, task: Task) -> Worker | None:
-        """Of a sample of workers, the one where the task would start first if it went ahead."""
-        rotation, sample = self._rotation, []
-        for _ in range(min(len(rotation), 2 * SAMPLE)):
+    def next_in_rotation(self) -> Worker | None:
+        rotation = self._rotation
+        while rotation:
             if (worker := rotation.popleft()).alive:
                 rotation.append(worker)
-                if worker.open:
-                    sample.append(worker)
+                return worker
+        return None
+
+    def soonest_free(self, task: Task) -> Worker | None:
+        """Of a sample of workers, the one where the task would start first if it went ahead."""
+        turns = range(min(len(self._rotation), 2 * SAMPLE))
+        sample = [worker for _ in turns if (worker := self.next_in_rotation()) and worker.open]
         now, rate = self._cluster.now, self._cluster.network_rate
 
         def wait(worker: Worker) -> float:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from slackwater.core.scheduler.placement.tuning import LEAST_BURST, MOST_BURST
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Session
+from slackwater.core.state.records import Session, Task
 from slackwater.core.state.users import User
 
 
@@ -22,15 +22,16 @@ class UserShare:
 
 @dataclass(slots=True, eq=False)
 class Share:
-    """One client's use of the slots."""
+    """One client's use of the slots, at one depth of tasks that submit tasks."""
 
     user: UserShare
+    depth: int = 0
     sent: int = 0
     has_priorities: bool = False  # so its keys alone don't give the order of its tasks
 
-    def usage(self) -> tuple[float, int]:
+    def usage(self) -> tuple[float, int, int]:
         """The lowest is served next."""
-        return self.user.sent / self.user.weight, self.sent
+        return self.user.sent / self.user.weight, -self.depth, self.sent
 
 
 class Shares:
@@ -38,15 +39,18 @@ class Shares:
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._shares: dict[Session, Share] = {}
+        self._shares: dict[tuple[Session, int], Share] = {}
         self._users: dict[User, UserShare] = {}
         self._weight = 0.0  # of the users that have tasks out
         self.active = 0  # clients that have
+        self.any_nested = False  # some client has tasks that other tasks submitted
 
-    def of(self, session: Session) -> Share:
-        if (share := self._shares.get(session)) is None:
+    def of(self, task: Task) -> Share:
+        session, depth = task.group.session, task.options.depth if task.options else 0
+        if (share := self._shares.get((session, depth))) is None:
             user = self._users.setdefault(session.principal, UserShare(session.principal.weight))
-            share = self._shares[session] = Share(user)
+            share = self._shares[session, depth] = Share(user, depth)
+            self.any_nested |= depth > 0
         return share
 
     def sent(self, share: Share, key: int, urgent: bool) -> None:
@@ -60,13 +64,13 @@ class Shares:
         if urgent:
             user.urgent.add(key)
 
-    def returned(self, session: Session, key: int) -> None:
-        share = self._shares[session]
+    def returned(self, task: Task) -> None:
+        share = self.of(task)
         user = share.user
         share.sent -= 1
         user.sent -= 1
         if user.urgent:
-            user.urgent.discard(key)
+            user.urgent.discard(task.key)
         if not share.sent:
             self.active -= 1
             user.clients -= 1
@@ -92,7 +96,8 @@ class Shares:
 
     def tick(self) -> None:
         """Forgets the clients that have no tasks left, and takes up changes of weight."""
-        self._shares = {each: share for each, share in self._shares.items() if each.tasks}
+        self._shares = {key: share for key, share in self._shares.items() if key[0].tasks}
+        self.any_nested = any(depth for _, depth in self._shares)
         present = {share.user for share in self._shares.values()}
         self._users = {each: user for each, user in self._users.items() if user in present}
         for each, user in self._users.items():

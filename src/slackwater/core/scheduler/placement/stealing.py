@@ -101,6 +101,8 @@ class Stealing:
 
     def _may_move(self, task: Task, victim: Worker, thief: Worker) -> bool:
         options = task.options
+        if task.reserves:
+            return False
         if options is None or not options.workers:
             return True
         named = self._cluster.find_workers(options.workers)
