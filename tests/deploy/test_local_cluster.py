@@ -100,7 +100,6 @@ def test_a_worker_that_cannot_start_is_reported(tmp_path, monkeypatch):
     "arguments",
     [
         {"processes": False},
-        {"asynchronous": True},
         {"security": True},
         {"n_wokers": 2},
         {"memory_limit": "a lot"},

@@ -11,12 +11,13 @@ import time
 from dataclasses import asdict, replace
 
 from slackwater.cli import CommandError, standbys
-from slackwater.cli.locate import scheduler_address, wait_for_token
+from slackwater.cli.locate import find_scheduler
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine
 from slackwater.deploy import nodes as node_group
 from slackwater.deploy.sources import load
 from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
+from slackwater.net.addresses import contact_of
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.text import size_text
 
@@ -25,7 +26,9 @@ def up(options: argparse.Namespace) -> None:
     from slackwater.client import LocalCluster  # it imports Dask, which `nodes` does not need
 
     scheduler = load(SchedulerSettings, vars(options), options.config, {"state_dir": os.devnull})
-    worker = load(WorkerSettings, vars(options) | {"port": 0}, options.config)
+    worker = load(
+        WorkerSettings, vars(options) | {"port": 0, "contact_address": ""}, options.config
+    )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if options.standbys:
         with contextlib.suppress(KeyboardInterrupt):
@@ -62,10 +65,12 @@ def nodes(options: argparse.Namespace) -> None:
     node_group.check_count(count)
     prefix = settings.name or f"{os.uname().nodename.partition('.')[0]}-{os.getpid()}"
     settings = replace(node_group.with_memory_share(settings, count), name=prefix)
-    address = scheduler_address(options.address, options.config)
+    if count > 1 and len({contact_of(settings.contact_address, "", n) for n in (1, 2)}) == 1:
+        raise SettingError("several workers can't share a port: give contact_address a host alone")
+    address, token = find_scheduler(options, settings)
     machine.raise_file_limit()
     environment = node_group.child_environment(
-        {TOKEN_VARIABLE: wait_for_token(address), "SLACKWATER_LOG_LEVEL": str(logging.root.level)}
+        {TOKEN_VARIABLE: token, "SLACKWATER_LOG_LEVEL": str(logging.root.level)}
     )
     terminated: list[int] = []
     signal.signal(signal.SIGTERM, lambda number, _: terminated.append(number))

@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
+import argparse
 import asyncio
 import logging
 import os
 import time
 from pathlib import Path
 
-from slackwater.config.settings import SchedulerSettings, SettingError
+from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine
 from slackwater.deploy.sources import load
+from slackwater.net import scheduler_file
 from slackwater.net.addresses import first_port, normal_addresses
 from slackwater.net.links import (
     Purpose,
@@ -63,8 +65,17 @@ def kept_token(state_dir: str) -> str:
     return token
 
 
-def wait_for_token(address: str) -> str:
-    return given_token() or asyncio.run(_published_token(address))
+def find_scheduler(options: argparse.Namespace, settings: WorkerSettings) -> tuple[str, str]:
+    """The address and the token, for workers. It waits for whichever a scheduler must write."""
+    if settings.scheduler_file and not options.address:
+        try:
+            address, token = scheduler_file.read(settings.scheduler_file, QUIET_SECONDS)
+        except TimeoutError:
+            log.warning("waiting for a scheduler to write %s", settings.scheduler_file)
+            address, token = scheduler_file.read(settings.scheduler_file)
+        return scheduler_address(address), token
+    address = scheduler_address(options.address, options.config)
+    return address, given_token() or asyncio.run(_published_token(address))
 
 
 async def _published_token(address: str) -> str:

@@ -23,6 +23,7 @@ DASK_FLAGS = {
     "--local-directory": "--spill-dir",
     "--dashboard-address": "--dashboard-port",
 }
+SHARED_SETTINGS = ("host", "port", "contact_address", "scheduler_file")
 UP_HELP = {"state_dir": "folder where accepted jobs are kept (default: a temporary one)"}
 MANY_HELP = {
     "name": "start of the workers' names",
@@ -87,7 +88,7 @@ def build_parser() -> Parser:
 
     up = server("up", "groups", "run a whole cluster on this machine")
     _add_settings(up, SchedulerSettings, UP_HELP)
-    _add_settings(up, WorkerSettings, MANY_HELP, without=("host", "port", "name"))
+    _add_settings(up, WorkerSettings, MANY_HELP, without=("name", *SHARED_SETTINGS))
 
     meaning = "how many standby schedulers to run, with an etcd of their own"
     up.add_argument("--standbys", type=int, default=0, metavar="N", help=meaning)

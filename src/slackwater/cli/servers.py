@@ -9,12 +9,14 @@ import os
 import sys
 from dataclasses import replace
 
-from slackwater.cli.locate import given_token, kept_token, scheduler_address, wait_for_token
+from slackwater.cli.locate import find_scheduler, given_token, kept_token
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine
 from slackwater.deploy.outcome import Outcome
 from slackwater.deploy.sources import load
-from slackwater.net.links import format_address
+from slackwater.net import scheduler_file
+from slackwater.net.addresses import contact_of
+from slackwater.net.interfaces import listening_host
 from slackwater.net.tokens import TOKEN_VARIABLE, published_token
 
 
@@ -22,24 +24,31 @@ def scheduler(options: argparse.Namespace) -> None:
     settings = load(SchedulerSettings, vars(options), options.config)
     if settings.etcd and not given_token():
         raise SettingError(f"with etcd, give every scheduler the same {TOKEN_VARIABLE}")
+    if settings.etcd and settings.scheduler_file:
+        raise SettingError("a scheduler_file names one scheduler; with etcd, give every address")
     from slackwater.runtime.leading import Deposed
     from slackwater.runtime.scheduler import run_scheduler
 
     machine.raise_file_limit()
     token = given_token() or kept_token(settings.state_dir)
+    name = machine.reachable_name(settings.host)
+    settings = replace(settings, host=listening_host(settings.host))
     with contextlib.ExitStack() as stack:
 
         def ready(port: int, dashboard_port: int) -> None:
             if not given_token():
                 stack.enter_context(published_token(port, token))
+            address = f"tcp://{contact_of(settings.contact_address, name, port)}"
+            if settings.scheduler_file:
+                stack.enter_context(scheduler_file.written(settings.scheduler_file, address, token))
             if options.outcome_file:
                 Outcome(port, dashboard_port).write(options.outcome_file)
             else:
-                address = format_address(machine.reachable_name(settings.host), port)
-                print(f"Scheduler at tcp://{address}", flush=True)
+                print(f"Scheduler at {address}", flush=True)
 
         try:
-            run_scheduler(settings, token, ready, machine.reachable_name(settings.host))
+            contact = contact_of(settings.contact_address, name, settings.port or 1)
+            run_scheduler(settings, token, ready, contact)
         except Deposed as reason:
             # A new program in the same process, since the collector never frees task records.
             logging.getLogger(__name__).warning("starting again as a standby: %s", reason)
@@ -48,13 +57,13 @@ def scheduler(options: argparse.Namespace) -> None:
 
 def worker(options: argparse.Namespace) -> None:
     settings = load(WorkerSettings, vars(options), options.config)
-    address = scheduler_address(options.address, options.config)
+    settings = replace(settings, host=listening_host(settings.host))
     from slackwater.runtime.worker import run_worker
 
     machine.raise_file_limit()
     if not settings.memory_limit:
         settings = replace(settings, memory_limit=machine.memory_limit())
-    token = wait_for_token(address)
+    address, token = find_scheduler(options, settings)
     with contextlib.ExitStack() as stack:
         if not settings.spill_dir:
             from slackwater.deploy.scratch import scratch_folder

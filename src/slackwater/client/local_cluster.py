@@ -2,20 +2,23 @@
 
 from __future__ import annotations
 
+import asyncio
 import atexit
 import itertools
 import os
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Generator, Mapping
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Self
 
+from slackwater.client.arguments import Timeout, seconds
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
+from slackwater.deploy.adaptive import Adaptive
 from slackwater.deploy.outcome import Outcome
 from slackwater.deploy.sources import as_flags, load, names_of
 from slackwater.deploy.supervisor import Process, Supervisor
-from slackwater.net.addresses import format_address, parse_address
+from slackwater.net.addresses import contact_of, parse_address
 from slackwater.net.tokens import TOKEN_VARIABLE, find_token, token_path
 from slackwater.observe.access import dashboard_link
 from slackwater.runtime import StartError
@@ -29,7 +32,7 @@ START_SECONDS = 120.0
 # Arguments of dask.distributed's LocalCluster, with the values that describe what we do anyway.
 _ONLY = {
     "processes": (True, None),
-    "asynchronous": (False, None),
+    "asynchronous": (False, True, None),
     "protocol": ("tcp", "tcp://", None),
     "worker_dashboard_address": (None,),
 }
@@ -74,12 +77,14 @@ class LocalCluster:
             config,
             defaults={"port": 0},
         )
-        worker = load(WorkerSettings, given, config)
+        worker = load(WorkerSettings, given | {"contact_address": ""}, config)
         count = nodes.default_count(worker) if n_workers is None else n_workers
         nodes.check_count(count)
         self.worker_settings = nodes.with_memory_share(worker, count or machine.cores())
         self.name = name or "LocalCluster"
         self._restart = restart
+        self._adaptive: Adaptive | None = None
+        self._adapting_client: Client | None = None
         self._indexes = itertools.count()
         self._environment = nodes.child_environment(
             {key: str(value) for key, value in (env or {}).items()} | _log_level(silence_logs)
@@ -116,10 +121,53 @@ class LocalCluster:
 
         return Client(self)
 
+    def adapt(
+        self,
+        *,
+        minimum: int = 0,
+        maximum: float | None = None,
+        interval: Timeout = 1.0,
+        wait_count: int = 3,
+    ) -> Adaptive:
+        """Keeps as many workers as the backlog and the kept results call for, until `scale`.
+
+        By default there are at most as many as this machine's cores and memory allow.
+        """
+        from slackwater.client.client import Client
+
+        self._stop_adapting()
+        if maximum is None:
+            maximum = max(nodes.default_count(self.worker_settings), len(self._names()), minimum)
+        client = self._adapting_client = Client(self, set_as_default=False)
+        self._adaptive = Adaptive(
+            client,
+            self._names,
+            self._grow,
+            minimum,
+            min(maximum, nodes.MOST_NODES),
+            seconds(interval) or 0,
+            wait_count,
+        )
+        return self._adaptive
+
+    def _stop_adapting(self) -> None:
+        if self._adaptive is not None:
+            self._adaptive.stop()
+        if self._adapting_client is not None:
+            self._adapting_client.close()
+
+    def _names(self) -> list[str]:
+        return [name for name in self._supervisor.names() if name != SCHEDULER]
+
+    def _grow(self, count: int) -> None:
+        for _ in range(count):
+            self._start_worker()
+
     def scale(self, n: int) -> None:
-        """Starts or drains workers, and returns when there are `n`."""
+        """Starts or drains workers, and returns when there are `n`. It ends any `adapt`."""
         nodes.check_count(n)
-        present = [name for name in self._supervisor.names() if name != SCHEDULER]
+        self._stop_adapting()
+        present = self._names()
         surplus = present[n:]
         self._supervisor.drain(surplus)
         self._wait_until(
@@ -143,6 +191,7 @@ class LocalCluster:
 
     def close(self, timeout: float | None = None) -> None:
         """Stops everything at once, which takes a few seconds at most whatever `timeout` is."""
+        self._stop_adapting()
         self._supervisor.close()
         self.status = "closed"
         atexit.unregister(self.close)
@@ -152,6 +201,15 @@ class LocalCluster:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def __await__(self) -> Generator[Any, None, Self]:
+        return self.__aenter__().__await__()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await asyncio.to_thread(self.close)
 
     def __repr__(self) -> str:
         return f"LocalCluster({self.scheduler_address!r}, workers={len(self.workers)})"
@@ -169,7 +227,7 @@ class LocalCluster:
         self.token = token
         self._supervisor.remove_afterwards(token_path(outcome.port), if_holds=token)
         host = machine.reachable_name(settings.host)
-        self.scheduler_address = f"tcp://{format_address(host, outcome.port)}"
+        self.scheduler_address = f"tcp://{contact_of(settings.contact_address, host, outcome.port)}"
         self.dashboard_link = dashboard_link(host, outcome.dashboard_port, token)
 
     def _start_worker(self) -> str:

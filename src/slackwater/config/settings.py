@@ -36,6 +36,8 @@ def _check_numbers(settings: SchedulerSettings | WorkerSettings) -> None:
 class SchedulerSettings:
     host: str = _setting("127.0.0.1", "address to listen on")
     port: int = _setting(8786, "port to listen on; 0 picks a free one")
+    contact_address: str = _setting("", "HOST or HOST:PORT by which others reach it, if not that")
+    scheduler_file: str = _setting("", "file to write the address and token to, for others")
     state_dir: str = _setting("slackwater-state", "folder where accepted jobs are kept")
     dashboard_port: int = _setting(0, "port of the dashboard and metrics; 0 picks a free one")
     policies: str = _setting(
@@ -66,6 +68,8 @@ class SchedulerSettings:
 class WorkerSettings:
     host: str = _setting("127.0.0.1", "address to listen on; also names this worker's machine")
     port: int = _setting(0, "port that peers fetch from; 0 picks a free one")
+    contact_address: str = _setting("", "HOST or HOST:PORT by which peers reach it, if not that")
+    scheduler_file: str = _setting("", "file to read the scheduler's address and token from")
     name: str = _setting("", "this worker's name; its address by default")
     slots: int = _setting(1, "tasks that run at once")
     memory_limit: int = _setting(0, "the memory cap; by default the cgroup's limit", size=True)

@@ -65,6 +65,8 @@ def _lines_until_death(supervisor: int) -> Iterator[bytes]:
 
 
 def main(supervisor: int) -> None:
+    for number in (signal.SIGINT, signal.SIGTERM):  # Slurm and systemd signal every process
+        signal.signal(number, signal.SIG_IGN)
     groups: set[int] = set()
     paths: list[tuple[str, str | None]] = []
     for line in _lines_until_death(supervisor):

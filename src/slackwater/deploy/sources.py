@@ -9,6 +9,7 @@ from dataclasses import Field, fields
 from typing import Any, TypeVar
 
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
+from slackwater.net.addresses import contact_of
 
 Settings = TypeVar("Settings", SchedulerSettings, WorkerSettings)
 
@@ -49,13 +50,22 @@ def _parse_host(text: str, label: str) -> str:
     return text.removeprefix("[").removesuffix("]")
 
 
+def _check_contact(text: str, label: str) -> str:
+    try:
+        contact_of(text, "", 1)
+    except ValueError as error:
+        raise SettingError(f"{label} must be HOST or HOST:PORT: {error}") from None
+    return text
+
+
 def flag_of(name: str) -> str:
     return "--" + name.replace("_", "-")
 
 
 def variable_of(kind: type[Settings], name: str) -> str:
     # One environment often serves both roles, which can share a host but never a port.
-    return PREFIX + (f"{ROLES[kind]}_port" if name == "port" else name).upper()
+    own = name in ("port", "contact_address")
+    return PREFIX + (f"{ROLES[kind]}_{name}" if own else name).upper()
 
 
 def names_of(kind: type[Settings]) -> list[str]:
@@ -102,11 +112,15 @@ def _convert(setting: Field[Any], value: Any, label: str) -> Any:
     if kind is str:
         if isinstance(value, list | tuple) and setting.name == "policies":
             return ",".join(map(str, value))
+        if isinstance(value, Mapping) and setting.name == "resources":
+            return " ".join(f"{name}={amount}" for name, amount in value.items())
         if isinstance(value, bool) or not isinstance(value, str | int | os.PathLike):
             raise SettingError(f"{label} must be text, not {value!r}")
         if setting.name == "host":
             return _parse_host(text, label)
-        return os.path.expanduser(text) if setting.name.endswith("_dir") else text
+        if setting.name == "contact_address":
+            return _check_contact(text, label)
+        return os.path.expanduser(text) if setting.name.endswith(("_dir", "_file")) else text
     try:
         if setting.metadata["size"]:
             expected = "a size such as 256MiB, 4GB or 1048576"

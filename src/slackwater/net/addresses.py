@@ -42,6 +42,19 @@ def normal_addresses(text: str) -> str:
     return ",".join(dict.fromkeys(format_address(*parse_address(each)) for each in found))
 
 
+def contact_of(contact: str, host: str, port: int) -> str:
+    """Where others reach a server. `contact` may give another host, another port or both."""
+    text = contact.strip().rstrip("/")
+    if not text:
+        return format_address(host, port)
+    bare = text.rpartition("://")[2]
+    if bare.count(":") > 1 and not bare.startswith("["):
+        text = f"[{bare}]"
+    if text.endswith("]") or ":" not in bare:
+        text = f"{text}:{port}"
+    return format_address(*parse_address(text))
+
+
 def first_port(addresses: str) -> int:
     return parse_address(addresses.partition(",")[0])[1]
 

@@ -25,7 +25,6 @@ from slackwater.core.scheduler import events
 from slackwater.core.scheduler.events import Event, Ready
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.core.state.stored import Row
-from slackwater.net.addresses import format_address
 from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose
@@ -71,9 +70,9 @@ def now() -> float:
 
 
 def run_scheduler(
-    settings: SchedulerSettings, token: str, ready: Callable[[int, int], None], host: str
+    settings: SchedulerSettings, token: str, ready: Callable[[int, int], None], address: str
 ) -> None:
-    """`ready` gets the two ports once it serves. `host` is its name to other schedulers."""
+    """`ready` gets the two ports once it serves. `address` is for other schedulers."""
     # Tasks are untracked, but their lists are not, so only the young are collected routinely.
     gc.set_threshold(2_000, 1 << 30, 1 << 30)
     policies = load_policies(settings.policies)
@@ -91,7 +90,7 @@ def run_scheduler(
             machine = build(journal.load())
             return await Scheduler(settings, token, journal, machine, stopped).run(ready)
         _check_ports(settings)
-        standby = Standby(settings, format_address(host, settings.port), token, journal, build, now)
+        standby = Standby(settings, address, token, journal, build, now)
         winning: asyncio.Future[Any] = asyncio.create_task(standby.win(partial(_end, stopped)))
         await asyncio.wait([winning, stopped], return_when=asyncio.FIRST_COMPLETED)
         if not winning.done():

@@ -27,7 +27,9 @@ from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.slots import FRESH_PROCESS
 from slackwater.net import links
+from slackwater.net.addresses import contact_of
 from slackwater.net.channel import Channel
+from slackwater.net.interfaces import outward_host
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Rejected
 from slackwater.protocol.exchanges import MeasureSections
@@ -154,14 +156,14 @@ class Worker:
     def _address(self, channel: Channel) -> str:
         host = self._settings.host
         bound = ipaddress.ip_address(socket.getaddrinfo(host, None)[0][4][0])
-        if bound.is_loopback and channel.encrypted:
+        contact = self._settings.contact_address
+        if bound.is_loopback and channel.encrypted and not contact:
             raise StartError(
                 f"the scheduler is on another machine, so peers there can't reach {host}: "
                 f"start this worker with --host {channel.local_host}"
             )
-        return links.format_address(
-            channel.local_host if bound.is_unspecified else host, self._listener.port
-        )
+        host = outward_host(channel.local_host) if bound.is_unspecified else host
+        return contact_of(contact, host, self._listener.port)
 
     def _hear(self, messages: list[link.ToWorker]) -> None:
         now, self._silent_ticks = time.monotonic(), 0

@@ -123,25 +123,6 @@ class SchedulerMachine:
             ready.again_in = self._write_at - now
         return ready
 
-    # Until the tests that drive the parts directly have moved to `handle` and `ready`.
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self.engine, name)
-
-    def client_joined(self, hello: Any) -> Any:
-        return self.clients.join(hello)
-
-    def client_said(self, session: Any, messages: Any) -> None:
-        self.clients.said(session, messages)
-
-    def tick(self) -> None:
-        self._tick(events.Tick())
-
-    def take_mail(self) -> Any:
-        for peer in [*self.cluster.worker_mail, *self.cluster.client_mail]:
-            mail, peer.outbox = peer.outbox, []  # type: ignore[attr-defined]
-            yield peer, mail
-
     def _next_write(self, now: float) -> Write | None:
         history = self.history
         if history.awaited and self._write_at == inf:

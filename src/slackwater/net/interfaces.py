@@ -1,0 +1,40 @@
+"""Which of this machine's addresses to listen on, and which to tell other machines."""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import ipaddress
+import socket
+from pathlib import Path
+
+_SIOCGIFADDR = 0x8915
+_ADDRESS_IN_IFREQ = slice(20, 24)
+
+
+def listening_host(host: str) -> str:
+    """Whoever gives a machine's name wants it reached by that name, from other machines too.
+
+    Debian resolves a machine's own name to 127.0.1.1, where nobody else could reach it.
+    """
+    own = socket.gethostname().lower().partition(".")[0]
+    if host.lower().partition(".")[0] != own or own == "localhost":
+        return host
+    with contextlib.suppress(OSError):
+        if ipaddress.ip_address(socket.gethostbyname(host)).is_loopback:
+            return "0.0.0.0"
+    return host
+
+
+def outward_host(local_host: str) -> str:
+    """For a server on every address, whose link to the scheduler comes from `local_host`."""
+    if not ipaddress.ip_address(local_host).is_loopback:
+        return local_host
+    routes = [line.split() for line in Path("/proc/net/route").read_text().splitlines()[1:]]
+    routes.sort(key=lambda route: (route[1] != "00000000", int(route[6])))  # the default first
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
+        for interface, *_ in routes:
+            with contextlib.suppress(OSError):  # it has no IPv4 address
+                answer = fcntl.ioctl(sock, _SIOCGIFADDR, interface.encode().ljust(40, b"\0"))
+                return socket.inet_ntoa(answer[_ADDRESS_IN_IFREQ])
+    return local_host
