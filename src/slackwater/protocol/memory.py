@@ -9,7 +9,10 @@ from __future__ import annotations
 
 from enum import IntEnum
 
+from slackwater.config.limits import MIB
 from slackwater.protocol.base import Message
+
+LEAST_LOOSE = 4 * MIB  # less freed heap is not worth giving back
 
 
 class Stage(IntEnum):
@@ -25,7 +28,8 @@ class Holding(Message):
     """
 
     size: int
-    peak: int  # the most that it has held since its latest task began
+    peak: int  # the most that it has held since its latest task began, without loose heap
+    loose: int = 0  # the part of `size` that is freed heap, kept warm for its next allocations
 
 
 class NeedMemory(Message):
@@ -34,6 +38,7 @@ class NeedMemory(Message):
     wanted: int  # in all, with blocks that are allocated but untouched
     least: int  # in all, if such blocks are only watched
     stage: Stage = Stage.RUNNING
+    loose: int = 0
 
 
 class Allow(Message):
@@ -43,6 +48,8 @@ class Allow(Message):
 
 class Recount(Message):
     """Takes back what the process does not use."""
+
+    keep: int | None = None  # if it holds more than this, its loose heap goes too
 
 
 FromGate = Holding | NeedMemory

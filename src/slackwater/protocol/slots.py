@@ -8,6 +8,7 @@ from __future__ import annotations
 import signal
 
 from slackwater.protocol.base import Failure, Message, Output, Record
+from slackwater.protocol.libraries import Import, Importing
 
 
 class Placed(Record):
@@ -113,8 +114,9 @@ class Raised(Message):
     tainted: bool = False
 
 
-ToSlot = Execute | Granted | Shrink | Prepare | Fork
-FromSlot = Idle | InputsCopied | NeedInputs | NeedOutput | Result | Raised | Output | Unforkable
+ToSlot = Execute | Granted | Shrink | Prepare | Fork | Import
+_Needs = InputsCopied | NeedInputs | NeedOutput
+FromSlot = Idle | _Needs | Result | Raised | Output | Unforkable | Importing
 
 PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
 INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED

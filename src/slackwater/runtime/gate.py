@@ -2,19 +2,21 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import ctypes
 import mmap
 import os
+from collections.abc import Callable
 
 from slackwater.config.limits import MIB
-from slackwater.protocol.memory import Holding, NeedMemory, Stage
+from slackwater.protocol.memory import LEAST_LOOSE, Holding, NeedMemory, Stage
 from slackwater.runtime.measures import anonymous_memory, process_tree, shared_memory
 from slackwater.system.gate_page import Member, Page
 from slackwater.system.linux import memfd_create, wake_sleepers
 
 SPARE = MIB  # left to a process whose limit is lowered, so that reading an order needs no grant
-MOST_UNSEEN = 32 * MIB  # that a process may gain between two ticks of its own
+TRIM_LOOKS = 100  # a millisecond apart; a thread that waits for memory may hold malloc's lock
 _UNLIMITED = 1 << 62
 
 
@@ -79,7 +81,7 @@ class Gate:
         with contextlib.suppress(BlockingIOError):
             os.read(self.bell, 4096)
         self._correct(pid, thoroughly=False)
-        need = NeedMemory(self._total(page.tight), self._total(True), Stage(page.stage))
+        need = NeedMemory(self._total(page.tight), self._total(True), Stage(page.stage), page.loose)
         if need.wanted <= page.limit:
             self.allow(page.limit, page.tight)
         return need
@@ -93,7 +95,24 @@ class Gate:
         # A process writes its figure and then reads the limit, so one of us sees the other's.
         if (taken := min(self._total(page.tight), old)) > page.limit:
             self.allow(taken, page.tight)
-        return Holding(page.limit, page.peak)
+        return Holding(page.limit, page.peak, min(page.loose, page.limit))
+
+    def trim(self, keep: int | None, then: Callable[[], None]) -> None:
+        """Has the root give back its loose heap, if the tree holds more than `keep`."""
+        page, loop = self._page, asyncio.get_running_loop()
+
+        def look(looks_left: int) -> None:
+            if page.untidy and looks_left:
+                wake_sleepers(ctypes.addressof(page) + Page.spawns.offset)
+                loop.call_later(0.001, look, looks_left - 1)
+                return
+            if page.untidy:
+                page.loose = 0  # or it would be asked for again and again
+            loop.call_soon(then)
+
+        if keep is not None and min(page.loose, self.touched - keep) >= LEAST_LOOSE:
+            page.untidy = 1
+        look(TRIM_LOOKS)
 
     def _members(self) -> list[Member]:
         page = self._page
@@ -114,8 +133,10 @@ class Gate:
                 freed = member.resident - (resident := anonymous_memory(member.pid))
                 if resident == 0:
                     member.wanted = member.least = member.touched = member.freed = member.pid = 0
+                elif freed < 0:  # growth that it has not announced, as by the kernel's doing
+                    member.freed = min(freed + member.least - member.touched, 0)
                 else:
-                    member.freed = 0 if -MOST_UNSEEN < freed < 0 else min(freed, member.touched)
+                    member.freed = min(freed, member.touched)
         made = page.shared
         if thoroughly or made != self._surveyed or made + page.correction > MIB:
             in_maps = made != self._surveyed or made + page.correction > 0

@@ -87,13 +87,15 @@ class SlotDriver:
             reap_orphans([process.pid for process in self._lives])
         machine = self._machine
         overhead = self._measure()
-        held = overhead - self._watchdog.slack + machine.ledger.heap
+        held = self._arena.resident
         for slot in machine.slots.everyone:
             if (process := self._processes.get(slot.index)) and process.is_up:
                 held += process.gate.touched
                 if slot.hunger or process.gate.is_over:  # whoever waited may have ended
                     self._report(events.SlotSaid(slot.index, process.gate.need(process.pid)))
-        machine.health.peak = max(machine.health.peak, held + self._arena.resident)
+        self._watchdog.compare_with_cgroup(held)
+        held += overhead - self._watchdog.slack + machine.ledger.heap
+        machine.health.peak = max(machine.health.peak, held)
 
     def before_step(self) -> None:
         if self._machine.ledger.heap < self._measured_heap - MIB:
@@ -126,7 +128,7 @@ class SlotDriver:
     def _tell(self, index: int, message: ToSlot | ToGate) -> None:
         process, slot = self._processes[index], self._machine.slots.at(index)
         if isinstance(message, Recount):
-            self._loop.call_soon(self._recount, index, process)
+            process.gate.trim(message.keep, partial(self._recount, index, process))
         elif isinstance(message, Allow):
             process.gate.allow(message.allowance, message.tight)
         else:
@@ -195,7 +197,7 @@ class SlotDriver:
         return Command(
             [str(arena.descriptor), str(arena.span), spill_path, str(self._files), str(pid)],
             arena.descriptor,
-            task_environment(os.environ, self._settings.memory_limit),
+            task_environment(os.environ, self._settings.memory_limit // self._settings.slots),
         )
 
     def _end(self, index: int) -> None:

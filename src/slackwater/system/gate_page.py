@@ -18,8 +18,8 @@ class Member(ctypes.Structure):
 
 class Page(ctypes.Structure):
     _fields_ = (
-        *_cells("limit tight largest refused peak waited stage shared correction foreign"),
-        *_cells("shm_device memfd_device arena_inode count"),
+        *_cells("limit tight largest refused loose untidy peak waited stage shared"),
+        *_cells("correction foreign shm_device memfd_device arena_inode count"),
         ("answers", ctypes.c_int32),
         ("spawns", ctypes.c_int32),
         ("bell", ctypes.c_char * 64),

@@ -10,7 +10,8 @@ _SYS_PIDFD_OPEN = 434  # since Linux 5.3; glibc has wrapped it only since 2.36
 
 _SYS_FUTEX = 202 if os.uname().machine == "x86_64" else 98
 _FUTEX_WAKE = 1
-_M_ARENA_MAX = -8
+_M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -2, -3, -8
+_LARGEST_OPTION = (1 << 31) - 1
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -40,6 +41,21 @@ def checked(outcome: int) -> int:
 def use_one_heap() -> None:
     """Or malloc reserves 64 MiB of address space for each thread, and can't trim all of it."""
     libc.mallopt(_M_ARENA_MAX, 1)
+
+
+def keep_heap(largest_block: int, most_free: int, step: int) -> None:
+    """Has malloc take blocks from a heap that grows by `step`, and keep what is freed at its end.
+
+    Before glibc 2.35, a `largest_block` above 32 MiB is ignored.
+    """
+    libc.mallopt(_M_MMAP_THRESHOLD, min(largest_block, _LARGEST_OPTION))
+    libc.mallopt(_M_TRIM_THRESHOLD, min(most_free, _LARGEST_OPTION))
+    libc.mallopt(_M_TOP_PAD, step)
+
+
+def is_in_heap(address: int) -> bool:
+    libc.sbrk.restype = ctypes.c_size_t
+    return bool(address < libc.sbrk(ctypes.c_ssize_t(0)))
 
 
 def trim_heap() -> None:

@@ -5,8 +5,11 @@ from __future__ import annotations
 import ctypes
 import os
 
+from slackwater.config.limits import MIB
 from slackwater.protocol.memory import Stage
 from slackwater.system.gate_page import GATE_VARIABLE, Page
+from slackwater.system.linux import keep_heap
+from slackwater.task.environment import MODEST_HEAP, drop_huge_pages
 
 _gate = ctypes.PyDLL(None)
 
@@ -17,6 +20,9 @@ class Allowance:
     def __init__(self, path: str) -> None:
         _gate.slackwater_attach.restype = ctypes.c_void_p
         _gate.slackwater_pending.restype = ctypes.c_int64
+        # The worker can have only this process's heap trimmed, so children keep little of theirs.
+        os.register_at_fork(after_in_child=lambda: keep_heap(*MODEST_HEAP))
+        drop_huge_pages(os.environ)
         self.move_to(path)
 
     def move_to(self, path: str) -> None:
@@ -26,6 +32,9 @@ class Allowance:
             raise OSError(f"can't share {path} with the worker")
         os.environ[GATE_VARIABLE] = path
         self._page = Page.from_address(address)
+        # A block in the heap is copied when it grows, so there must be room for it twice.
+        cap = self._page.largest
+        keep_heap(largest_block=cap // 12, most_free=cap // 3, step=min(cap // 256, 8 * MIB))
 
     @property
     def limit(self) -> int:

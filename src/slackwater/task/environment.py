@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, MutableMapping
 from functools import cache
 
 from slackwater.config.limits import MIB
@@ -17,23 +17,33 @@ _THREADS = {
     "NUMEXPR_NUM_THREADS": "1",
     "ARROW_IO_THREADS": "2",
 }
+MODEST_HEAP = 8 * MIB, 32 * MIB, MIB // 8  # for a task's children; see `keep_heap`
+LEAST_FOR_HUGE_PAGES = 384 * MIB  # for each slot; they add a few MiB to a process
+_HUGE_PAGES = ":glibc.malloc.hugetlb=1"  # since glibc 2.35
 
 
-def task_environment(base: Mapping[str, str], memory_limit: int) -> dict[str, str]:
-    # Blocks below the threshold come from heap that stays warm; glibc allows at most 32 MiB.
-    mmap_threshold = min(max(memory_limit // 28, 4 * MIB), 32 * MIB)
+def task_environment(base: Mapping[str, str], share: int) -> dict[str, str]:
+    """`share` is the worker's cap, divided by its slots."""
     required = {
         "LD_PRELOAD": f"{_preloaded('gate')} {base.get('LD_PRELOAD', '')}".strip(),
         "PYTHONHASHSEED": "0",
         "ARROW_DEFAULT_MEMORY_POOL": "system",  # one heap for all, which can be trimmed
         "MALLOC_ARENA_MAX": "1",
-        "MALLOC_MMAP_THRESHOLD_": str(mmap_threshold),
-        "MALLOC_TRIM_THRESHOLD_": str(4 * mmap_threshold),
+        "MALLOC_MMAP_THRESHOLD_": str(MODEST_HEAP[0]),
+        "MALLOC_TRIM_THRESHOLD_": str(MODEST_HEAP[1]),
     }
+    if share >= LEAST_FOR_HUGE_PAGES:
+        required["GLIBC_TUNABLES"] = (base.get("GLIBC_TUNABLES", "") + _HUGE_PAGES).lstrip(":")
     environment = {**_THREADS, **base, **required}
     environment.pop("SLACKWATER_TOKEN", None)
     environment.pop(GATE_VARIABLE, None)
     return environment
+
+
+def drop_huge_pages(environment: MutableMapping[str, str]) -> None:
+    """For the programs that a task starts, which may be many and small."""
+    if rest := f":{environment.pop('GLIBC_TUNABLES', '')}".removesuffix(_HUGE_PAGES)[1:]:
+        environment["GLIBC_TUNABLES"] = rest
 
 
 @cache

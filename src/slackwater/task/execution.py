@@ -34,7 +34,7 @@ from slackwater.task.inputs import Inputs
 from slackwater.task.link import Link
 from slackwater.task.outputs import SpillFile, write_to_arena
 
-WORTH_FREEING = 16 * MIB  # of spare heap or of stored inputs: less is not worth a message
+WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
 
 
 @dataclass(frozen=True, slots=True)
@@ -138,8 +138,6 @@ class Execution:
             return Stored(size, result.checksum(), meaning, result.tobytes())
         offset = self._order.output_offset
         if not kit.allowance.claim_output() or size > self._order.output_size:
-            if size >= WORTH_FREEING:
-                trim_heap()
             granted = self._ask(NeedOutput(size))
             if granted.to_disk:
                 kit.spill_file.write(granted.offset, result)

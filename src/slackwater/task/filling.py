@@ -19,11 +19,12 @@ from slackwater.protocol.base import as_checksum
 from slackwater.serialization import Serialized
 from slackwater.system import pages
 from slackwater.system.cgroups import usable_cores
+from slackwater.system.linux import is_in_heap
 
 PIECE_BYTES = 32 * MIB
 BYTES_A_HELPER = 128 * MIB
 MOST_HELPERS = 4
-LEAST_CONSUMED = 32 * MIB  # a smaller array may be in heap, which is better left warm
+LEAST_CONSUMED = 32 * MIB
 _SMALL_PART = 256 * KIB  # not worth releasing the GIL for
 
 _Piece = tuple[int, list[memoryview]]  # an address, and the bytes that go there
@@ -32,8 +33,8 @@ _Piece = tuple[int, list[memoryview]]  # an address, and the bytes that go there
 def fill(arena: int, offset: int, result: Serialized) -> int:
     """Returns the result's checksum, and uses the result up.
 
-    An array that nothing else refers to gives up its pages as it goes. The arena takes those
-    same pages, so the node never touches twice the result's size.
+    An array that nothing else refers to gives up its pages as it goes, unless it is in the heap,
+    which is better left warm. So the node never touches twice a huge result's size.
     """
     owners, consumed = _take_over_arrays(result.parts)
     queue: SimpleQueue[_Piece | None] = SimpleQueue()
@@ -92,7 +93,7 @@ def _move(address: int, views: list[memoryview], consumed: list[range]) -> int:
         else:
             source = pages.address_of(view)
             ctypes.memmove(address + at, source, len(view))
-            if any(source in span for span in consumed):
+            if any(source in span for span in consumed) and not is_in_heap(source):
                 pages.discard_pages(source, len(view))
         at += len(view)
     return size

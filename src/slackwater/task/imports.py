@@ -1,9 +1,14 @@
-"""Times imports, which say nothing of how long tasks like this one take."""
+"""Watches imports: they say nothing of how long similar tasks take, and some can be shared."""
 
 from __future__ import annotations
 
+import contextlib
+import importlib
 import sys
 import time
+
+from slackwater.protocol.libraries import LIBRARIES, Import, Importing
+from slackwater.task.link import Link
 
 LONGEST_MODULE = 0.1  # a longer gap between two imports is the task's own work
 
@@ -11,15 +16,24 @@ LONGEST_MODULE = 0.1  # a longer gap between two imports is the task's own work
 class ImportClock:
     """A finder that finds nothing, and adds up the time between the imports that pass it."""
 
-    def __init__(self) -> None:
+    def __init__(self, link: Link) -> None:
         self.seconds = self._last = 0.0
+        self._link = link
         sys.meta_path.insert(0, self)
 
     def reset(self) -> None:
         self.seconds = self._last = 0.0
 
-    def find_spec(self, *_: object, **__: object) -> None:
+    def find_spec(self, name: str, *_: object, **__: object) -> None:
+        if name in LIBRARIES and self._link.task is not None:
+            self._link.send(Importing(name))
         now = time.perf_counter()
         if now - self._last < LONGEST_MODULE:
             self.seconds += now - self._last
         self._last = now
+
+
+def import_all(order: Import) -> None:
+    for module in order.modules:
+        with contextlib.suppress(Exception):  # a task that needs it will say what is wrong
+            importlib.import_module(module)

@@ -11,12 +11,13 @@ from typing import NoReturn
 
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.libraries import Import
 from slackwater.protocol.slots import Execute, Fork, Idle, Prepare, Raised, Result, Shrink
 from slackwater.task import forking
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
 from slackwater.task.execution import Equipment, Execution
-from slackwater.task.imports import ImportClock
+from slackwater.task.imports import ImportClock, import_all
 from slackwater.task.inputs import Inputs
 from slackwater.task.link import Link
 from slackwater.task.mapping import ArenaMap
@@ -41,7 +42,7 @@ class Slot:
         inputs, allowance = Inputs(ArenaMap(arena, arena_bytes), spill_file), Allowance(gate)
         self._kit = Equipment(self._link, allowance, inputs, arena, spill_file)
         self._prefaulter = Prefaulter(allowance)
-        self._imports = ImportClock()
+        self._imports = ImportClock(self._link)
 
     def serve(self) -> NoReturn:
         self._shrink()
@@ -56,6 +57,9 @@ class Slot:
                 self._prepare(order)
             elif isinstance(order, Fork):
                 self._fork(order)
+            elif isinstance(order, Import):
+                import_all(order)
+                self._shrink()
             del order
 
     def _shrink(self) -> None:

@@ -14,9 +14,11 @@ class Account:
 
     memory: Reservation
     held: int = 0  # when it last said so, or asked
+    loose: int = 0  # and on top of that, freed heap that it can reuse or give back
     base: int = 0  # what it held before its latest task
     peak: int = 0  # the most that it has held since
     expected: int = 0  # what it is likely to hold at the peak of its running task
+    grew_at: float = float("-inf")  # when that task last passed both `peak` and `expected`
     hunger: NeedMemory | None = None  # it is waiting for this
     waiting_since: float | None = None  # for memory, inputs or room for a result
     tight: bool = False  # it has been told that there is no more
@@ -29,11 +31,17 @@ class Account:
 
     def note(self, holding: Holding, now: float) -> None:
         self.memory.record(holding.size)
-        self.held, self.peak = holding.size, max(self.peak, holding.peak)
+        self.held, self.loose = holding.size - holding.loose, holding.loose
+        self.peak = max(self.peak, holding.peak)
         self.recounting, self.counted_at = False, now
         self.hunger = None  # whoever still waits will ask again
+
+    def note_growth(self, need: NeedMemory, now: float) -> None:
+        self.held, self.loose, self.hunger = max(need.wanted - need.loose, 0), need.loose, None
+        if self.held > max(self.peak, self.expected):
+            self.peak, self.grew_at = self.held, now
 
     def forget_process(self) -> None:
         self.hunger = self.waiting_since = None
         self.tight = self.recounting = False
-        self.held, self.expected = self.allowance, 0
+        self.held, self.loose, self.expected = self.allowance, 0, 0

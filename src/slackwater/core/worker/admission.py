@@ -111,7 +111,7 @@ class Admission:
                     return self._make_room(job, first, short)
                 if short > 0:
                     if place <= len(slots.all) and not self.holding_back:
-                        store.evict(short)
+                        self._make_way(short, slot)
                     return False
             if slot is not None and (job.stepwise or have_arrived(store, job)):
                 return self._start(job, slot, may_reclaim)
@@ -156,6 +156,11 @@ class Admission:
         self.blocked = room is not Room.NOW
         return room is Room.NOW
 
+    def _make_way(self, short: int, slot: Slot | None) -> None:
+        """For a task that is not first in line, so only by means that cost others little."""
+        if not self.reclaimer.take_back(short, slot):
+            self._store.evict(short)
+
     def _make_room_for_description(self, job: Job, slot: Slot) -> bool:
         if job.description is not None:
             return False
@@ -191,10 +196,10 @@ class Admission:
         if (short := least - ledger.available) > 0:
             if may_reclaim:
                 return self._make_room(job, slot, short)
-            self._store.evict(short)
+            self._make_way(short, slot)
             return False
         if (short := least + output - ledger.available) > 0:
-            self._store.evict(short)
+            self._make_way(short, slot)
         offset = ledger.reserve_pages(output) if 0 < output <= ledger.available - least else None
         if offset is None:
             output = offset = 0
@@ -205,7 +210,8 @@ class Admission:
         slot.output = Copy(run.key, output, 0, offset=offset) if output else None
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
         spare = (ledger.untouched if hint else ledger.available) // (2 * len(slots.all))
-        slot.memory.grow(min(max(expected + slots.small_grant, least, spare), ledger.available))
+        planned = expected + slots.small_grant - slot.loose
+        slot.memory.grow(min(max(planned, least, spare), ledger.available))
         job.waiting_since, job.staged_at = None, -1
         placed = None if job.stepwise else slots.pin(slot, job, run.inputs, crowded)
         order = process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)

@@ -15,6 +15,7 @@ from slackwater.protocol import slots as process
 from slackwater.protocol.memory import Allow, NeedMemory, Stage
 
 DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read it back
+HEADROOM = 3  # a task that is still growing is expected to grow by this fraction again
 
 
 class Endings(Protocol):
@@ -92,7 +93,8 @@ class Grants:
             growth = slot.hunger.wanted - slot.allowance
             # Memory that is being freed for the first in line is not for others to use up.
             modest = first_waits is not Room.SOON or growth <= self._slots.small_grant
-            return modest and self._grant(slot, slot.hunger.wanted)
+            yields = first_waits is not Room.NEVER and self._must_yield(slot, slot.hunger)
+            return modest and not yields and self._grant(slot, slot.hunger)
         if slot.job is None or first_waits is Room.SOON:
             return False
         if isinstance(slot.need, process.NeedOutput):
@@ -101,7 +103,9 @@ class Grants:
 
     def _serve_memory(self, slot: Slot, need: NeedMemory, line: list[Slot]) -> Room:
         ledger = self._ledger
-        if self._grant(slot, need.wanted, self._extra(slot, need) if len(line) == 1 else 0):
+        if self._must_yield(slot, need):
+            return Room.AFTER_TASKS
+        if self._grant(slot, need, self._extra(slot, need) if len(line) == 1 else 0):
             return Room.NOW
         if slot.tight and need.stage is not Stage.STORING and slot.output is not None:
             self._slots.drop_output(slot)  # a process that is tight asks for that space afresh
@@ -120,11 +124,34 @@ class Grants:
                 return Room.NOW
         return room
 
+    def _must_yield(self, slot: Slot, need: NeedMemory) -> bool:
+        """Whether to leave what is left to older tasks that are growing past what was expected.
+
+        If all such tasks grew at one pace they would fill memory together, and one would be ousted.
+        """
+        wanted, now = need.wanted - need.loose, self._store.now
+        if wanted <= slot.expected or need.wanted <= slot.allowance or need.stage is Stage.STORING:
+            return False
+        claims, growing = 0, False
+        for each in self._slots.everyone:
+            if each is slot:
+                continue
+            claim = max(each.held, each.expected) if each.job else each.held
+            lately = now - each.grew_at < max(each.grew_at - each.started, PATIENCE_SECONDS)
+            if each.job and lately and each.started < each.grew_at and _age(each) < _age(slot):
+                growing |= each.waiting_since is None
+                claim = each.peak + (each.peak - each.base) // HEADROOM
+            claims += claim
+        if not growing:
+            return False
+        pinned = {copy.key: copy.size for each in self._slots.all for copy in each.pinned}
+        return wanted + claims + sum(pinned.values()) + self._ledger.heap > self._ledger.usable
+
     def _extra(self, slot: Slot, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
         ledger, shares = self._ledger, 2 * len(self._slots.all)
         growth = need.wanted - slot.allowance
-        likely = max(slot.expected - need.wanted, (need.wanted - slot.base) // 4)
+        likely = max(slot.expected - need.wanted, (need.wanted - need.loose - slot.base) // 4)
         cheap = (ledger.untouched - growth) // shares  # it takes no warm page from the arena
         return max(cheap, min(likely, (ledger.available - growth) // 2), 0)
 
@@ -134,13 +161,13 @@ class Grants:
         pinned = sum({copy.key: copy.size for copy in slot.pinned}.values())
         return self._ledger.usable - self._ledger.heap - pinned - others
 
-    def _grant(self, slot: Slot, total: int, extra: int = 0) -> bool:
-        if total > slot.allowance:
-            if not slot.memory.grow(total + extra - slot.allowance):
+    def _grant(self, slot: Slot, need: NeedMemory, extra: int = 0) -> bool:
+        if need.wanted > slot.allowance:
+            if not slot.memory.grow(need.wanted + extra - slot.allowance):
                 return False
             slot.counted_at = None
             self._slots.tell(slot, Allow(slot.allowance, slot.tight))
-        slot.hunger, slot.held = None, total
+        slot.note_growth(need, self._store.now)
         if slot.need is None:
             slot.waiting_since = None
         return True
@@ -173,7 +200,9 @@ class Grants:
     def _serve_output(self, slot: Slot, job: Job, size: int) -> Room:
         ledger, store = self._ledger, self._store
         short = whole_pages(size) - ledger.available
-        if short > 0 and size + slot.allowance < self._most_for(slot):
+        if short > 0 and size + slot.held < self._most_for(slot):
+            if self._reclaimer.take_back(short):
+                return Room.SOON
             if size > ledger.usable // 8 and self._others_may_free(size, short):
                 return Room.SOON
             if store.evict(short) and whole_pages(size) > ledger.available:
@@ -222,9 +251,13 @@ class Grants:
         self._slots.tell(slot, granted)
 
 
-def _rank(slot: Slot) -> tuple[bool, bool, int, float]:
-    """A task that has been ousted counts as older than any that has not."""
+def _age(slot: Slot) -> tuple[int, float, int]:
+    """The oldest is least. A task that has been ousted counts as older than any that has not."""
+    return -slot.job.ousted if slot.job else 0, slot.started, slot.index
+
+
+def _rank(slot: Slot) -> tuple[bool, bool, tuple[int, float, int]]:
     storing = isinstance(slot.need, process.NeedOutput) or (
         slot.hunger is not None and slot.hunger.stage is Stage.STORING
     )
-    return slot.job is None, not storing, -slot.job.ousted if slot.job else 0, slot.started
+    return slot.job is None, not storing, _age(slot)

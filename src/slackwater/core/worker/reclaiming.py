@@ -7,7 +7,7 @@ from enum import Enum
 
 from slackwater.core.worker.slots import Phase, Slot, Slots
 from slackwater.core.worker.store import Store
-from slackwater.protocol.memory import Recount
+from slackwater.protocol.memory import LEAST_LOOSE, Recount
 from slackwater.protocol.slots import NeedInputs
 
 # Waiting this long for running tasks costs about as much as a new process's imports.
@@ -27,7 +27,7 @@ class Room(Enum):
 class Reclaimer:
     """Never ends a task. The means, in order:
 
-    1. Take back what running tasks were granted and don't use.
+    1. Take back what processes were granted and don't use, and the heap that they have freed.
     2. Spill or drop results that no task here wants.
     3. Have idle processes give up their free heap and caches.
     4. Spill the inputs of queued tasks.
@@ -48,12 +48,11 @@ class Reclaimer:
         target = ledger.available + short
         others = [slot for slot in slots.everyone if slot is not own]
         working = [slot for slot in others if slot.job and slot.waiting_since is None]
-        lenders = [s for s in working if s.allowance - max(s.held, s.expected) >= short]
-        if self.recount(lenders):
+        if self.take_back(short, own):
             return Room.SOON
         enough = store.evict(short)
         if not enough:
-            coming = self.recount(working) | self._shrink_idle()
+            coming = self.recount(working, trim=True) | self._shrink_idle()
             if coming or any(map(_is_about_to_rest, others)):
                 return Room.SOON
             patient = bool(working) and store.now - since < PATIENCE_SECONDS
@@ -70,14 +69,41 @@ class Reclaimer:
             return Room.AFTER_TASKS
         return Room.SOON if store.in_flight else Room.NEVER
 
-    def recount(self, slots: list[Slot], older_than: float = RECOUNT_SECONDS) -> bool:
-        """Asks running tasks what they hold. False if all have answered lately."""
+    def take_back(self, short: int, own: Slot | None = None) -> bool:
+        """The first of the means alone. True while memory may still come from it."""
+        everyone, least = self._slots.everyone, min(short, self._slots.share // 8)
+        resting = [s for s in everyone if s.is_idle and s is not own and s.loose >= LEAST_LOOSE]
+        if resting:
+            return self._ask(max(resting, key=lambda slot: slot.loose), keep=0)
+        for slot in everyone:
+            if slot.job is None:
+                if slot.is_idle and slot.allowance - slot.held - slot.loose >= LEAST_LOOSE:
+                    self._ask(slot, keep=None)  # granted to a parent, or to a thread left behind
+            elif slot.waiting_since is not None:
+                loose = slot.hunger.loose if slot.hunger else slot.loose
+                if loose >= LEAST_LOOSE:
+                    self._ask(slot, keep=0)
+            elif slot.allowance - slot.expected >= least and self._is_due(slot, RECOUNT_SECONDS):
+                self._ask(slot, keep=slot.expected)
+        return any(slot.recounting for slot in everyone)
+
+    def recount(
+        self, slots: list[Slot], older_than: float = RECOUNT_SECONDS, trim: bool = False
+    ) -> bool:
+        """Asks processes what they hold. False if all have answered lately."""
         for slot in slots:
-            due = slot.counted_at is None or self._store.now - slot.counted_at > older_than
-            if due and not slot.recounting:
-                slot.recounting = True
-                self._slots.tell(slot, Recount())
+            if self._is_due(slot, older_than):
+                self._ask(slot, keep=0 if trim else None)
         return any(slot.recounting for slot in slots)
+
+    def _is_due(self, slot: Slot, age: float) -> bool:
+        return slot.counted_at is None or self._store.now - slot.counted_at > age
+
+    def _ask(self, slot: Slot, keep: int | None) -> bool:
+        if not slot.recounting:
+            slot.recounting = True
+            self._slots.tell(slot, Recount(keep))
+        return True
 
     def _shrink_idle(self) -> bool:
         idle = [slot for slot in self._slots.all if slot.phase is Phase.IDLE and not slot.shrunk]

@@ -14,6 +14,7 @@ from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.files import Files
 from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.libraries import Libraries
 from slackwater.core.worker.parents import Parents
 from slackwater.core.worker.setup import SetUp
 from slackwater.core.worker.slot_effects import (
@@ -85,6 +86,7 @@ class Slots:
         self._parents = Parents(self, count)
         self.parents = self._parents.living  # they run no tasks, and fork those that do
         self._setup = SetUp(self._parents, self.files, self._replace_all)
+        self.libraries = Libraries(self, self._parents, self._setup, ledger)
         self._ledger = ledger
         self._store = store
         self._effects = effects
@@ -209,6 +211,7 @@ class Slots:
 
     def _start(self, slot: Slot, origin: Slot | None) -> None:
         self._retire(slot)
+        self.libraries.replaced(slot)
         slot.origin = origin
         slot.origins += filter(None, [origin])
         self.allow(slot, max(slot.allowance, slot.fresh_size))
@@ -248,6 +251,11 @@ class Slots:
             setup.began()
         return True
 
+    def prepare(self, parent: Slot, order: process.ToSlot) -> None:
+        """Gives a parent an order that ends in Idle."""
+        parent.phase, parent.started = Phase.PREPARING, self._store.now
+        self.tell(parent, order)
+
     def shrink(self, slot: Slot) -> None:
         slot.phase = Phase.SHRINKING
         self.tell(slot, process.Shrink())
@@ -271,6 +279,7 @@ class Slots:
             self.respawn(slot)
         elif slot.index >= len(self.all):
             self._setup.rested(slot)
+        self.libraries.rested(slot)
 
     def pin(self, slot: Slot, job: Job, inputs: list[Input], crowded: bool) -> list[process.Placed]:
         placed = []

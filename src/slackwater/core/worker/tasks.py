@@ -15,6 +15,7 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol import tasks as link
 from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_of
+from slackwater.protocol.libraries import Importing
 from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
 from slackwater.protocol.workers import FromWorker, Health
 
@@ -77,6 +78,8 @@ class Tasks:
             case process.NeedInputs():
                 slot.need = message
                 self._slots.unpin(slot)
+            case Importing():
+                self._slots.libraries.importing(slot, message.module)
             case process.InputsCopied():
                 self._slots.unpin(slot)
 

@@ -25,13 +25,13 @@
 #define HALF_LIFE_US 8000      /* of `surge`: two ticks */
 
 struct page *page;
-cell credit, arriving, threads = 1;
+cell credit, arriving, reopened, threads = 1;
 int is_root;
 PER_THREAD int inside;
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static struct member *me;
-static int64_t page_size, resident, untouched, issued, measured_at;
+static int64_t page_size, resident, untouched, heap_end, issued, measured_at;
 static int64_t pending; /* allocated by malloc, and still untouched */
 static int64_t surge;   /* twice the latest growth that no allocation announced */
 /* Forks share pages, and each page is charged to the parent. Copying one changes no size, so
@@ -39,7 +39,7 @@ static int64_t surge;   /* twice the latest growth that no allocation announced 
 static int64_t inherited; /* what this process still shares with its parent */
 static int64_t lent;      /* what it had when it last forked, */
 static int64_t replaced;  /* and how much of that it has since left to its forks */
-static int64_t doubt, faults, surveyed_at, forked_at;
+static int64_t doubt, faults, surveyed_faults, surveyed_at, forked_at;
 static int huge_pages_off;
 
 static int64_t now_us(void) {
@@ -79,7 +79,7 @@ static void survey(void) {
     syscall(SYS_close, file);
     inherited = MIN(total << 10, inherited ? inherited + doubt : 0);
     replaced = MIN(replaced, MAX(lent - (total << 10), 0));
-    doubt = 0;
+    doubt = 0, surveyed_faults = faults;
     surveyed_at = now_us();
 }
 
@@ -94,7 +94,8 @@ static int64_t count_copies(int64_t growth) {
     struct rusage usage;
     getrusage(RUSAGE_SELF, &usage);
     if (lent && now_us() > forked_at + SURVEY_US && !has_forks()) lent = replaced = 0;
-    int64_t copied = MAX((usage.ru_minflt - faults) * page_size - MAX(growth, 0), 0);
+    int64_t copied = (usage.ru_minflt - faults) * page_size;
+    if (growth > 0 && growth < copied + MIB) copied = MAX(copied - growth, 0); /* no huge pages */
     int64_t from_parent = MIN(copied, inherited);
     int64_t from_forks = MIN(copied + MAX(-growth, 0), lent - replaced);
     faults = usage.ru_minflt;
@@ -114,6 +115,8 @@ static void measure(int64_t allocated) {
     resident += growth;
     int64_t widening = statm[5] * page_size - resident - untouched;
     untouched += widening;
+    if (is_root) widening += atomic_exchange(&reopened, 0) - MAX((int64_t)sbrk(0) - heap_end, 0);
+    heap_end = (int64_t)sbrk(0); /* the heap has holes, so it is counted by block */
     int64_t unannounced = growth - pending - spent + (inherited || lent ? count_copies(growth) : 0);
     surge = MAX(2 * unannounced, surge >> MIN((now - measured_at) / HALF_LIFE_US, 62));
     surge = MIN(surge, page->largest / 8);
@@ -132,6 +135,9 @@ static int64_t total(void) {
 
 int is_over(void) { return total() > page->limit; }
 
+/* Whether enough is untouched to be worth only watching, once the worker has no more. */
+static int is_sampled(void) { return pending > page->largest / 32; }
+
 static void publish(int64_t next) {
     int64_t sure = resident - inherited + replaced + issued + surge + next;
     int64_t unsure = MAX(pending - next, 0);
@@ -139,7 +145,7 @@ static void publish(int64_t next) {
     me->touched = resident - inherited;
     me->freed = 0;
     me->wanted = sure + unsure;
-    me->least = sure + MIN(unsure, FILL_A_TICK * MIN(threads, 8));
+    me->least = sure + (is_sampled() ? MIN(unsure, FILL_A_TICK * MIN(threads, 8)) : unsure);
 }
 
 static int join(void) {
@@ -175,13 +181,15 @@ void await_answer(void) {
 static int has_room(int64_t allocated, int64_t next) {
     measure(allocated);
     publish(next);
-    if (doubt > 2 * MOST_CREDIT && (is_over() || measured_at > surveyed_at + SURVEY_US)) {
+    int64_t age = measured_at - surveyed_at, unseen = (faults - surveyed_faults) * page_size;
+    if ((doubt > 2 * MOST_CREDIT && (is_over() || age > SURVEY_US)) ||
+        (inherited && unseen > 2 * MOST_CREDIT && age > 10 * SURVEY_US)) {
         survey();
         publish(next);
     }
     int64_t used = total();
     if (used > page->limit) return 0;
-    page->peak = MAX(page->peak, used);
+    if (!page->untidy) page->peak = MAX(page->peak, used - page->loose - surge);
     issued = MIN(LEAST_CREDIT + (page->limit - used) / 4, MOST_CREDIT);
     publish(next); /* before the check, as the worker lowers the limit before it reads */
     if (is_over()) issued = LEAST_CREDIT;
@@ -204,7 +212,7 @@ void settle(int64_t allocated, int64_t coming) {
         } else await_answer();
     }
     /* Untouched memory is now only sampled, and huge pages would fill it five times as fast. */
-    if (page->tight != huge_pages_off)
+    if ((page->tight && is_sampled()) != huge_pages_off)
         prctl(PR_SET_THP_DISABLE, (long)(huge_pages_off ^= 1), 0L, 0L, 0L);
     pthread_mutex_unlock(&lock);
     inside = 0;
@@ -233,7 +241,7 @@ EXPORT int slackwater_begin_storing(void) {
 EXPORT int64_t slackwater_pending(void) { return page->tight ? 0 : pending; }
 
 static void begin(void) {
-    credit = issued = arriving = inherited = lent = replaced = doubt = faults = 0;
+    credit = issued = arriving = inherited = lent = replaced = doubt = faults = surveyed_faults = 0;
     measure(0);
     pending = surge = 0;
 }

@@ -6,9 +6,11 @@
  *
  *   account.c   measures this process, and waits
  *   wrappers.c  libc's ways to take memory, and a timer for the ways that make no call
- *   lookout.c   children that can't load this library
+ *   heap.c      counts freed heap that is kept warm
+ *   lookout.c   children that can't load this library, and the worker's requests to trim
  */
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <sys/syscall.h>
@@ -19,7 +21,14 @@
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define MIB ((int64_t)1 << 20)
+#define LARGE (128 << 10) /* a block that is counted as loose once it is freed */
 #define MOST_MEMBERS 1000
+
+/* libc's own function, or that of an allocator that was preloaded after this library. */
+#define NEXT(name) ({ \
+    static __typeof__(name) *next; \
+    if (!next) resolving = 1, next = dlsym(RTLD_NEXT, #name), resolving = 0; \
+    next; })
 
 typedef _Atomic int64_t cell;
 
@@ -37,7 +46,9 @@ struct page {
     cell tight;   /* the worker has no more, so `least` counts instead of `wanted` */
     cell largest; /* a larger allocation can never fit, and is refused */
     cell refused; /* one such was asked for */
-    cell peak;    /* of the total, */
+    cell loose;   /* the part of the total that is freed heap */
+    cell untidy;  /* set by the worker until that has been given back */
+    cell peak;    /* of the total without it, */
     cell waited;  /* and microseconds spent waiting, since the latest task began */
     cell stage;   /* protocol.memory.Stage */
     cell shared;  /* shared memory ever made */
@@ -53,15 +64,20 @@ struct page {
 extern struct page *page;      /* NULL in a process that has no worker */
 extern cell credit;            /* what may be allocated before measuring again */
 extern cell arriving;          /* allocations that have begun and are not yet settled */
+extern cell reopened;          /* heap without pages that has been allocated, less what was freed */
 extern cell threads;
 extern int is_root;            /* the task process itself */
 extern PER_THREAD int inside;  /* this thread is in the gate already */
+extern PER_THREAD int resolving;
 
 void settle(int64_t allocated, int64_t coming);
 int is_over(void);
 void await_answer(void);
 void leave(void);
 int read_numbers(const char *path, int64_t *numbers, int count);
+int is_in_heap(void *block);
+int64_t take_from_heap(void *block, int64_t size);
+void *zeroed(char *block, int64_t size);
 void start_ticking(void);
 void start_lookout(void);
 void alert_lookout(void);

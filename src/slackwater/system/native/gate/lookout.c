@@ -1,11 +1,13 @@
 /* A thread of the task process that watches children which can't load this library: static
  * programs, and those started with an environment of their own. It stops them with a signal
- * while the tree is over its limit. It sleeps when there are none.
+ * while the tree is over its limit. It sleeps when there are none, and the worker wakes it to
+ * give loose heap back, whatever the task is doing.
  */
 #include "gate.h"
 
 #include <dirent.h>
 #include <linux/futex.h>
+#include <malloc.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
@@ -55,6 +57,7 @@ static void *keep_watch(void *unused) {
     inside = 1;
     for (int32_t spawns = 0, looks = 0;; usleep(LOOK_MICROSECONDS)) {
         if (--looks < 0) syscall(SYS_futex, &page->spawns, FUTEX_WAIT, spawns, NULL);
+        if (page->untidy) malloc_trim(0), page->untidy = 0;
         found_count = 0;
         page->foreign = look(getpid(), 0);
         if (found_count || spawns != page->spawns) spawns = page->spawns, looks = LOOKS_AFTER_A_SPAWN;

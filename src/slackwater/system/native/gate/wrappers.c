@@ -6,7 +6,6 @@
  */
 #include "gate.h"
 
-#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <malloc.h>
@@ -21,17 +20,12 @@
 
 #define TICK SIGURG            /* ignored by default, and next to unused */
 #define BATCH (64 << 10)       /* of credit, that a thread takes at once */
-#define MOST_COPIED (32 * MIB) /* realloc remaps a larger block */
+#define MOST_COPIED (32 * MIB) /* realloc remaps a larger block, unless it is in the heap */
 
 static PER_THREAD size_t batch, written;
-static PER_THREAD int resolving, timer;
+static PER_THREAD int timer;
+PER_THREAD int resolving;
 static pthread_key_t ending;
-
-/* libc's own function, or that of an allocator that was preloaded after this library. */
-#define NEXT(name) ({ \
-    static __typeof__(name) *next; \
-    if (!next) resolving = 1, next = dlsym(RTLD_NEXT, #name), resolving = 0; \
-    next; })
 
 /* A child is not refused, as the task could take its failure for an answer. Its task is ended. */
 static int is_refused(size_t size) {
@@ -41,42 +35,47 @@ static int is_refused(size_t size) {
     return 1;
 }
 
-static void pay(int64_t size, int succeeded) {
-    if (succeeded && (credit -= size + BATCH) < 0) settle(size, 0);
+static void pay(int64_t size, void *block) {
+    int64_t fresh = take_from_heap(block, size);
+    if (block && (credit -= fresh + BATCH) < 0) settle(fresh, 0);
     arriving -= size;
     batch = BATCH;
 }
 
-#define ALLOCATE(size, call, refusal) \
+#define ALLOCATE(size, call, refusal, block) \
     if (size <= batch) return batch -= size, call; \
     if (is_refused(size)) return refusal; \
     arriving += size; \
     __auto_type outcome = call; \
-    pay(size, outcome != refusal); \
+    pay(size, block); \
     return outcome
 
-EXPORT void *malloc(size_t size) { ALLOCATE(size, NEXT(malloc)(size), NULL); }
-EXPORT void *memalign(size_t by, size_t size) { ALLOCATE(size, NEXT(memalign)(by, size), NULL); }
+EXPORT void *malloc(size_t size) { ALLOCATE(size, NEXT(malloc)(size), NULL, outcome); }
+EXPORT void *memalign(size_t by, size_t size) {
+    ALLOCATE(size, NEXT(memalign)(by, size), NULL, outcome);
+}
 EXPORT void *aligned_alloc(size_t by, size_t size) {
-    ALLOCATE(size, NEXT(aligned_alloc)(by, size), NULL);
+    ALLOCATE(size, NEXT(aligned_alloc)(by, size), NULL, outcome);
 }
 EXPORT int posix_memalign(void **block, size_t by, size_t size) {
-    ALLOCATE(size, NEXT(posix_memalign)(block, by, size), ENOMEM);
+    ALLOCATE(size, NEXT(posix_memalign)(block, by, size), ENOMEM, outcome ? NULL : *block);
 }
 
 EXPORT void *calloc(size_t count, size_t each) {
     size_t size;
     /* Before glibc 2.34 dlsym calls this, and copes with a refusal. */
     if (resolving || __builtin_mul_overflow(count, each, &size)) return errno = ENOMEM, NULL;
-    ALLOCATE(size, NEXT(calloc)(count, each), NULL);
+    if (is_root && size >= 2 * MIB) return zeroed(malloc(size), size);
+    ALLOCATE(size, NEXT(calloc)(count, each), NULL, outcome);
 }
 
 EXPORT void *realloc(void *block, size_t size) {
     if (size <= batch) return batch -= size, NEXT(realloc)(block, size);
     if (is_refused(size)) return NULL;
     size_t old = malloc_usable_size(block), growth = size - MIN(old, size);
-    if (growth > BATCH / 16 && old <= MOST_COPIED && (credit -= old) < 0) settle(0, old);
-    ALLOCATE(growth, NEXT(realloc)(block, size), NULL);
+    int may_copy = growth > BATCH / 16 && (old <= MOST_COPIED || is_in_heap(block));
+    if (may_copy && (credit -= old) < 0) settle(0, old);
+    ALLOCATE(growth, NEXT(realloc)(block, size), NULL, outcome ? (char *)outcome + old : NULL);
 }
 
 static int is_in_memory(int file) {

@@ -1,0 +1,33 @@
+"""Messages between a worker and its task processes, about libraries that they can share."""
+
+from __future__ import annotations
+
+from slackwater.config.limits import MIB
+from slackwater.protocol.base import Message
+
+# Modules that are safe to import before a fork, with about what each adds to those that it needs.
+LIBRARIES = {
+    "numpy": 12 * MIB,
+    "pandas": 35 * MIB,
+    "pyarrow": 5 * MIB,
+    "pyarrow.dataset": 5 * MIB,
+    "pyarrow.parquet": MIB,
+    "dask.array": 15 * MIB,
+    "dask.dataframe": 20 * MIB,
+    "scipy.sparse": 10 * MIB,
+    "scipy.stats": 30 * MIB,
+    "sklearn": 10 * MIB,
+    "xarray": 10 * MIB,
+}
+
+
+class Importing(Message):
+    """A task has begun to import one of LIBRARIES."""
+
+    module: str
+
+
+class Import(Message):
+    """Has a parent import these, and answer with Idle."""
+
+    modules: list[str]

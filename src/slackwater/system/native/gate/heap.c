@@ -1,0 +1,58 @@
+/* Counts a task process's loose heap: large blocks that are free and still have their pages.
+ *
+ * They are kept for the next allocation, since making a page costs more than most uses of it. The
+ * count only guides the worker, which has them given back when it needs the room.
+ */
+#include "gate.h"
+
+#include <malloc.h>
+#include <string.h>
+#include <sys/mman.h>
+
+#define LEAST_LOOKED_AT (2 * MIB) /* a smaller block is taken to have its pages */
+
+int is_in_heap(void *block) { return is_root && block && block < sbrk(0); }
+
+static int64_t absent_from(char *block, int64_t size) {
+    unsigned char flags[2048];
+    int64_t unit = getpagesize(), absent = 0, count;
+    char *at = block + -(uintptr_t)block % unit;
+    if (size < LEAST_LOOKED_AT) return 0;
+    for (; (count = MIN((block + size - at) / unit, 2048)) > 0; at += count * unit) {
+        if (mincore(at, count * unit, flags)) return size;
+        for (int i = 0; i < count; i++) absent += ~flags[i] & 1;
+    }
+    return absent * unit;
+}
+
+/* Returns how much of a block that was just allocated needs new pages. */
+int64_t take_from_heap(void *block, int64_t size) {
+    if (size < LARGE || !is_in_heap(block)) return size;
+    int64_t absent = absent_from(block, size), warm = MIN(size - absent, page->loose);
+    page->loose -= warm;
+    reopened += absent;
+    return size < LEAST_LOOKED_AT ? size - warm : absent;
+}
+
+/* As calloc does, but it touches no more pages than a new map would. */
+void *zeroed(char *block, int64_t size) {
+    int64_t unit = getpagesize(), head = -(uintptr_t)block % unit, whole = (size - head) & -unit;
+    if (!block || !absent_from(block, size)) return block ? memset(block, 0, size) : NULL;
+    memset(block, 0, head), memset(block + head + whole, 0, size - head - whole);
+    return madvise(block + head, whole, MADV_DONTNEED) ? memset(block, 0, size) : block;
+}
+
+EXPORT void free(void *block) {
+    int64_t size = is_root ? malloc_usable_size(block) : 0;
+    if (size < LARGE || !is_in_heap(block)) return NEXT(free)(block);
+    int64_t absent = absent_from(block, size);
+    char *end = sbrk(0);
+    NEXT(free)(block);
+    page->loose = MAX(page->loose + size - absent - MAX(end - (char *)sbrk(0), 0), 0);
+    reopened -= absent;
+}
+
+EXPORT int malloc_trim(size_t pad) {
+    if (is_root) page->loose = 0;
+    return NEXT(malloc_trim)(pad);
+}
