@@ -228,11 +228,12 @@ class Tasks:
         self._start_again(slot, job, "it did not fit beside the tasks that were running with it")
 
     def cannot_fit(self, slot: Slot, size: int) -> None:
-        job, usable = slot.job, self._ledger.usable
+        job, usable, cap = slot.job, self._ledger.usable, self._ledger.cap
         assert job is not None
         left_behind, pinned = slot.base - slot.fresh_size, sum(each.size for each in slot.pinned)
         may_fit = not self._obstacle()
-        if may_fit and left_behind > usable // 8 and size - left_behind + pinned < usable:
+        # What was left behind is a low estimate, so the rest is held against the whole cap.
+        if may_fit and left_behind > usable // 16 and size - left_behind + pinned < cap:
             self._start_again(slot, job, "earlier tasks had left too much in its process")
         elif may_fit and pinned > usable // 16 and size < usable and not job.stepwise:
             job.from_disk = True

@@ -21,7 +21,7 @@
 #define MOST_CREDIT (is_root ? 8 * MIB : MIB) /* measuring costs as much as touching 10 KiB */
 #define LEAST_CREDIT (MIB / 4)
 #define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
-#define SURVEY_US 100000       /* reading smaps takes milliseconds */
+#define SURVEY_US 100000
 #define HALF_LIFE_US 8000      /* of `surge`: two ticks */
 
 struct page *page;
@@ -39,7 +39,7 @@ static int64_t surge;   /* twice the latest growth that no allocation announced 
 static int64_t inherited; /* what this process still shares with its parent */
 static int64_t lent;      /* what it had when it last forked, */
 static int64_t replaced;  /* and how much of that it has since left to its forks */
-static int64_t doubt, faults, surveyed_faults, surveyed_at, forked_at;
+static int64_t doubt, faults, surveyed_faults, surveyed_at, survey_took, forked_at;
 static int huge_pages_off;
 
 static int64_t now_us(void) {
@@ -65,7 +65,7 @@ int read_numbers(const char *path, int64_t *numbers, int count) {
 /* Finds out how much anonymous memory this fork still shares with other processes. */
 static void survey(void) {
     static char text[16384], line[64];
-    int64_t total = 0, shared = 0, length = 0, size;
+    int64_t total = 0, shared = 0, length = 0, size, began = now_us();
     int file = syscall(SYS_openat, AT_FDCWD, "/proc/self/smaps", O_RDONLY | O_CLOEXEC);
     if (file < 0) return;
     while ((size = syscall(SYS_read, file, text, sizeof text)) > 0)
@@ -80,8 +80,11 @@ static void survey(void) {
     inherited = MIN(total << 10, inherited ? inherited + doubt : 0);
     replaced = MIN(replaced, MAX(lent - (total << 10), 0));
     doubt = 0, surveyed_faults = faults;
-    surveyed_at = now_us();
+    survey_took = (surveyed_at = now_us()) - began;
 }
+
+/* Reading smaps takes milliseconds, and more for each GiB, so it gets a small share of the time. */
+static int is_survey_due(void) { return measured_at > surveyed_at + MAX(SURVEY_US, 100 * survey_took); }
 
 static int has_forks(void) {
     for (struct member *each = page->members; each < page->members + page->count; each++)
@@ -182,8 +185,8 @@ static int has_room(int64_t allocated, int64_t next) {
     measure(allocated);
     publish(next);
     int64_t age = measured_at - surveyed_at, unseen = (faults - surveyed_faults) * page_size;
-    if ((doubt > 2 * MOST_CREDIT && (is_over() || age > SURVEY_US)) ||
-        (inherited && unseen > 2 * MOST_CREDIT && age > 10 * SURVEY_US)) {
+    int is_needed = doubt > 2 * MOST_CREDIT && is_over() && (page->tight || age > 4 * survey_took);
+    if (is_needed || (inherited + doubt && MAX(unseen, doubt) > 2 * MOST_CREDIT && is_survey_due())) {
         survey();
         publish(next);
     }
@@ -224,7 +227,7 @@ EXPORT void slackwater_rest(int task_has_ended) {
     inside = 1;
     pthread_mutex_lock(&lock);
     measure(0);
-    if (doubt > 2 * MOST_CREDIT) survey();
+    if (doubt > 2 * MOST_CREDIT && is_survey_due()) survey();
     if (task_has_ended) pending = 0;
     surge = 0;
     if (join()) publish(0);
