@@ -136,7 +136,7 @@ class Gate:
                 elif freed < 0:  # growth that it has not announced, as by the kernel's doing
                     member.freed = min(freed + member.least - member.touched, 0)
                 else:
-                    member.freed = min(freed, member.touched)
+                    member.freed = min(max(freed - member.lent, 0), member.touched)
         made = page.shared
         if thoroughly or made != self._surveyed or made + page.correction > MIB:
             in_maps = made != self._surveyed or made + page.correction > 0

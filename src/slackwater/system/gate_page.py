@@ -13,7 +13,7 @@ def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
 
 
 class Member(ctypes.Structure):
-    _fields_ = _cells("pid wanted least resident touched freed")
+    _fields_ = _cells("pid wanted least resident touched lent freed")
 
 
 class Page(ctypes.Structure):

@@ -146,6 +146,7 @@ static void publish(int64_t next) {
     int64_t unsure = MAX(pending - next, 0);
     me->resident = resident;
     me->touched = resident - inherited;
+    me->lent = lent - replaced;
     me->freed = 0;
     me->wanted = sure + unsure;
     me->least = sure + (is_sampled() ? MIN(unsure, FILL_A_TICK * MIN(threads, 8)) : unsure);
@@ -251,11 +252,13 @@ static void begin(void) {
 
 static void before_fork(void) {
     struct rusage usage;
+    if (is_root && page->loose > MIB) malloc_trim(0); /* or both would copy it as they reuse it */
     settle(0, 0);
     getrusage(RUSAGE_SELF, &usage);
     faults = usage.ru_minflt;
     lent = resident + replaced;
     forked_at = now_us();
+    if (me) me->lent = resident;
 }
 
 static void after_fork(void) {

@@ -38,6 +38,7 @@ struct member {
     cell least;    /* the same, without earlier allocations that have stayed untouched */
     cell resident; /* its anonymous memory when it last looked, */
     cell touched;  /* and the part that is not its parent's too */
+    cell lent;     /* the part that its forks may share, which freeing would not give back */
     cell freed;    /* set by the worker: what it has given back since */
 };
 
