@@ -36,7 +36,8 @@ def test_a_brief_pause_keeps_the_queue_and_ends_when_the_disk_catches_up():
     fill(node).wait(0.5)
     node.finish_writes()
     assert not node.health.paused and not node.take(Returned)
-    assert node.health.paused_seconds == node.health.slot_time.disk == pytest.approx(0.5)
+    waited = sum(each.disk for spent in node.take(link.Spent) for each in spent.groups)
+    assert node.health.paused_seconds == waited == pytest.approx(0.5)
 
 
 def test_a_pause_that_lasts_hands_back_the_queue():

@@ -11,7 +11,15 @@ import uvloop
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.observe.server import serve_dashboard
-from slackwater.protocol.views import Decision, JobView, ResultView, Status, Totals, WorkerView
+from slackwater.protocol.views import (
+    Decision,
+    JobView,
+    ResultView,
+    Status,
+    Totals,
+    UserView,
+    WorkerView,
+)
 
 TOKEN = "the-token-that-runs-code"
 AWKWARD = '<img src=x onerror="document.title=1"> "a\\b"\n\x1b[2J[bold]é表'
@@ -59,6 +67,7 @@ def make_status(workers, text="nightly"):
         jobs=[JobView("7-1", text, text, "running", now - 60, 60.0, 3000, 1234, 9 * GIB)],
         largest=results,
         hottest=results,
+        users=[UserView(text, kept=9 * GIB, running_jobs=1)],
         decisions=[Decision(now, "drop", text, "rack0-0", f"no task waits for {text}")],
     )
     for worker in status.workers[1:2]:

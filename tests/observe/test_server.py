@@ -143,4 +143,4 @@ def test_findings_name_the_cause_and_are_empty_when_all_is_well():
     assert findings(make_status(0)) == ["No worker is connected."]
     said = "\n".join(findings(make_status(200)))
     assert "2 workers paused (rack2-18, rack4-35): its disk is full" in said
-    assert "Job 7-1 of nightly holds the most: 9.0 GiB" in said
+    assert "nightly keeps the most: 9.0 GiB" in said

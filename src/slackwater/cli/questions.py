@@ -18,6 +18,7 @@ from slackwater.client.errors import ClusterError
 from slackwater.config.settings import SettingError
 from slackwater.deploy.sources import parse_size
 from slackwater.net.tokens import new_ticket, user_token
+from slackwater.observe.job_report import JobReport
 from slackwater.observe.text import printable
 from slackwater.protocol.views import Explanation, Report, Status, UserView
 
@@ -61,9 +62,9 @@ def cancel(options: argparse.Namespace) -> None:
 
 def report(options: argparse.Namespace) -> None:
     with _connected(options) as client:
-        answer = client.ask("report", job=options.job.strip())
+        answer = JobReport(client.ask("report", job=options.job.strip()))
     if not _printed_as_json(options, answer):
-        tables.show_report(msgspec.convert(answer, Report))
+        print(answer)
 
 
 def user(options: argparse.Namespace) -> None:

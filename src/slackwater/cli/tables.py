@@ -5,15 +5,19 @@ from __future__ import annotations
 import time
 from collections.abc import Iterable, Sequence
 
-from rich.cells import cell_len
-
 from slackwater.observe.findings import findings, used_share
-from slackwater.observe.text import count_text, printable, seconds_text, size_text
+from slackwater.observe.text import (
+    count_text,
+    printable,
+    progress_text,
+    seconds_text,
+    size_text,
+    table_text,
+)
 from slackwater.protocol.views import (
     Decision,
     Explanation,
     JobView,
-    Report,
     ResultView,
     Status,
     UserView,
@@ -32,9 +36,14 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
     )
     _say(
         f"So far: {count_text(totals.tasks_finished, 'task')} finished, "
-        f"{size_text(totals.bytes_copied)} copied, {size_text(totals.bytes_spilled)} spilled, "
-        f"{size_text(totals.bytes_read_back)} read back, "
+        f"{totals.tasks_recomputed:,} recomputed, {totals.tasks_restarted:,} started again; "
+        f"{count_text(totals.workers_lost, 'worker')} lost, "
         f"{seconds_text(totals.paused_seconds)} paused"
+    )
+    _say(
+        f"Bytes: {size_text(totals.bytes_copied)} copied, "
+        f"{size_text(totals.bytes_exchanged)} exchanged, "
+        f"{size_text(totals.bytes_spilled)} spilled, {size_text(totals.bytes_read_back)} read back"
     )
     waits = totals.slot_seconds_memory, totals.slot_seconds_disk, totals.slot_seconds_copies
     if busy := totals.slot_seconds_running + sum(waits):
@@ -46,7 +55,15 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
     for finding in findings(status):
         _say(f"! {finding}")
     _show_workers(status.workers, every_worker)
-    _show_jobs(sorted(status.jobs, key=lambda job: (job.state != "running", job.user)))
+    _table(
+        ["USER", ">HOLDS", ">RUNNING JOBS"],
+        (
+            [user.name, size_text(user.kept), f"{user.running_jobs:,}"]
+            for user in status.users[:MOST_RESULTS]
+            if user.kept or user.running_jobs
+        ),
+    )
+    _show_jobs(status.jobs)
     _show_results("LARGEST", status.largest)
     _show_results("HOTTEST", status.hottest)
 
@@ -83,37 +100,17 @@ def show_explanations(explanations: list[Explanation]) -> None:
         whose = f", {size_text(each.size)}, job {each.job} of {each.user}" if each.job else ""
         _say(f"{each.name}: {each.state}{whose}")
         holders = [f"{held.worker}{' (on disk)' if held.on_disk else ''}" for held in each.holders]
-        _say(f"Held by {len(holders)}: {', '.join(holders)}" if holders else "Held by no worker")
+        if each.error:
+            _say(f"Error in {each.error}")
+        if each.exchanged:
+            _say(f"An exchange of {size_text(each.exchanged)}, read from the blocks that it takes")
+        elif holders:
+            _say(f"Held by {len(holders)}: {', '.join(holders)}")
+        else:
+            _say("Held by no worker")
         waiters = ", ".join(each.waiters) + (", ..." * (each.waiter_count > len(each.waiters)))
         _say(f"Awaited by {each.waiter_count:,}: {waiters}" if waiters else "Awaited by no task")
         _table(["TIME", "ACTION", "WORKER", "REASON"], map(_decision_row, each.decisions))
-
-
-def show_report(report: Report) -> None:
-    job, groups = report.job, sorted(report.groups, key=lambda group: -group.seconds)
-    _say(f"Job {job.id} ({job.name}) of {job.user}: {job.state}, {_progress(job)} tasks")
-    _say(
-        f"{seconds_text(job.seconds)}, a peak of {size_text(report.peak_bytes)} in memory, "
-        f"{size_text(sum(group.bytes_copied for group in groups))} copied, "
-        f"{size_text(sum(group.bytes_spilled for group in groups))} spilled, "
-        f"{count_text(sum(group.recomputed for group in groups), 'task')} recomputed"
-    )
-    restarted = any(group.restarts for group in groups)
-    _table(
-        ["GROUP", ">TASKS", ">TASK TIME", ">PEAK", ">COPIED", ">SPILLED", ">RECOMPUTED"]
-        + [">STARTED AGAIN"] * restarted,
-        (
-            [
-                group.name,
-                f"{group.tasks:,}",
-                seconds_text(group.seconds),
-                *map(size_text, (group.peak_bytes, group.bytes_copied, group.bytes_spilled)),
-                f"{group.recomputed:,}",
-                *[f"{group.restarts:,}"] * restarted,
-            ]
-            for group in groups
-        ),
-    )
 
 
 def _show_workers(workers: list[WorkerView], every_worker: bool) -> None:
@@ -156,11 +153,15 @@ def _show_jobs(jobs: list[JobView]) -> None:
         ["JOB", "USER", "STATE", ">TASKS DONE", ">TIME", ">HOLDS", "NAME"],
         (
             [
-                *(job.id, job.user, job.state, _progress(job)),
+                *(job.id, job.user, job.state, progress_text(job)),
                 *(seconds_text(job.seconds), size_text(job.held), job.name),
             ]
             for job in jobs
         ),
+    )
+    _table(
+        ["FAILED JOB", "TASK", "ERROR"],
+        ([job.id, job.error.task, job.error.text] for job in jobs if job.error),
     )
 
 
@@ -174,10 +175,6 @@ def _show_results(title: str, results: list[ResultView]) -> None:
     )
 
 
-def _progress(job: JobView) -> str:
-    return f"{job.finished:,}/{job.tasks:,}" if job.tasks else f"{job.finished:,}"
-
-
 def _decision_row(decision: Decision) -> list[str]:
     clock = time.strftime("%H:%M:%S", time.localtime(decision.time))
     return [clock, decision.action, decision.worker, decision.reason]
@@ -188,16 +185,5 @@ def _say(line: str) -> None:
 
 
 def _table(headings: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
-    """A heading that starts with ">" aligns its column to the right. Empty tables are left out."""
-    lines = [[heading.lstrip(">") for heading in headings]]
-    lines += [[printable(cell) for cell in row] for row in rows]
-    if len(lines) == 1:
-        return
-    widths = [max(map(cell_len, column)) for column in zip(*lines, strict=True)]
-    print()
-    for line in lines:
-        cells = []
-        for heading, cell, width in zip(headings, line, widths, strict=True):
-            padding = " " * (width - cell_len(cell))
-            cells.append(padding + cell if heading.startswith(">") else cell + padding)
-        print("  ".join(cells).rstrip())
+    if text := table_text(headings, rows):
+        print(f"\n{text}")

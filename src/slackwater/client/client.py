@@ -106,9 +106,11 @@ class Client(SettingUp, Sharing):
         calls = list(zip(keys, rows, itertools.repeat(kwargs)))
         step = whole_number("batch_size", batch_size or len(calls) or 1, 1)
         futures = []
+        self.session.end_calls(funcname(func))
         with collector_paused():
             for start in range(0, len(calls), step):
                 futures += work.submit_calls(self, func, calls[start : start + step], options)
+        self.session.end_calls(funcname(func))
         return futures
 
     def gather(self, futures: Any, errors: str = "raise", **unsupported: Any) -> Any:

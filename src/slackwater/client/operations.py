@@ -24,6 +24,7 @@ from slackwater.client.session import UNNUMBERED, pieces
 from slackwater.client.waiting import await_ends
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.config.versions import versions
+from slackwater.observe.job_report import JobReport
 from slackwater.protocol.clients import UploadFile
 
 LONGEST_POLL_SECONDS = 0.5
@@ -81,10 +82,12 @@ class Operations(Connection):
             "client": {"packages": versions()},
         }
 
-    def report(self) -> Any:
-        """Time, memory, copies and spills by task group, for this client's latest graph."""
+    def report(self, job: str | None = None) -> JobReport:
+        """Why a job failed, or where its time went. By default, this client's latest job."""
         session = self.session
-        return session.ask("report", {"job": f"{session.number}-{session.latest_job}"})
+        if job is None and not session.latest_job:
+            raise ValueError("this client has submitted nothing yet, so there is no job to report")
+        return JobReport(self.ask("report", job=job or f"{session.number}-{session.latest_job}"))
 
     def who_has(self, futures: Any = None) -> dict[Any, list[str]]:
         """The workers that hold each future's result; by default, for all of this client's."""

@@ -8,8 +8,10 @@ key. The session does no I/O, and lasts across connections.
 from __future__ import annotations
 
 import itertools
+import math
 import secrets
 import threading
+import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator, Sequence
@@ -57,6 +59,8 @@ KEYS_PER_MESSAGE = 20_000
 KEY_BYTES = 9
 UPLOADS_AT_ONCE = 64  # messages whose literals are Put together, so that disk syncs are shared
 UNNUMBERED = 0
+CALLS_GAP_SECONDS = 2.0
+MOST_CALLED = 1_000  # functions whose jobs are remembered
 
 T = TypeVar("T")
 Uploads = Sequence[tuple[int, Serialized]]
@@ -102,6 +106,7 @@ class Session:
         self.error: Exception | None = None  # why it ended
         self.mismatch = ""  # why it can submit nothing, though it can still ask
         self.latest_job = 0
+        self.logs: dict[str, int] = {}  # see Options; replaced, never changed
         self.next_id = self.number << COUNTER_BITS
         self.last_id = self.next_id + (1 << COUNTER_BITS) - 1
         self._wake = wake
@@ -113,6 +118,7 @@ class Session:
         self._numbers = itertools.count(1)
         self._job_numbers = itertools.count(1)
         self._jobs: dict[int, Reply[Failure]] = {}
+        self._calls: dict[str, tuple[int, float]] = {}  # each function's job, and its latest call
         # Only the link's thread touches the rest.
         self._seq = 0
         self._acknowledged = 0
@@ -143,6 +149,21 @@ class Session:
             yield number, self._jobs[number]
         finally:
             del self._jobs[number]
+
+    def job_for_calls(self, name: str) -> int:
+        """Calls of one function share a job while they keep coming, until one of them fails."""
+        now = time.monotonic()
+        number, latest = self._calls.get(name, (0, -math.inf))
+        if now - latest > CALLS_GAP_SECONDS:
+            number = next(self._job_numbers)
+            if len(self._calls) > MOST_CALLED:
+                self._calls = {}
+        self._calls[name] = number, now
+        return number
+
+    def end_calls(self, name: str) -> None:
+        """The next call of this function starts a new job."""
+        self._calls.pop(name, None)
 
     def send(self, change: Change, uploads: Uploads = (), reply: Reply[None] | None = None) -> None:
         """Queues an UNNUMBERED change. `reply` is set once the scheduler has it on disk."""
@@ -374,6 +395,9 @@ class Session:
     def _fail_job(self, job: int, failure: Failure) -> None:
         if (failed := self._jobs.get(job)) and not failed.done():
             failed.set_result(failure)
+        for name, (number, _) in self._calls.copy().items():
+            if number == job:
+                self.end_calls(name)
 
     def _on_stalled(self, stalled: Stalled) -> None:
         """Nothing is left to wait on a disk that may never work again."""

@@ -11,6 +11,8 @@ from functools import cache, partial
 from typing import Any, Self
 
 from dask.base import get_annotations
+from dask.utils import funcname
+from msgspec.structs import replace
 
 from slackwater.client.connection import Connection
 from slackwater.client.errors import as_exception
@@ -24,16 +26,16 @@ from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, Submit
 
 Call = tuple[Hashable, tuple[Any, ...], dict[str, Any]]  # key, args, kwargs
-CALLS_JOB = 0
+SET_UP = "client.run"  # the name of such jobs
 UPLOAD_WINDOW_BYTES = 64 * MIB
 
 
 class Job:
     """Sends a job's batches. On leaving, releases all that it held, except through futures."""
 
-    def __init__(self, session: Session, number: int = CALLS_JOB) -> None:
+    def __init__(self, session: Session, number: int, name: str = "") -> None:
         self.session = session
-        self.name, self.steps = "futures", 0
+        self.name, self.steps = name, 0
         self._number = number
         self._first_id = session.next_id
         self._held: set[int] = set()
@@ -76,6 +78,8 @@ class Job:
         older = {id for task in batch.tasks for id in task.deps if not first <= id <= last}
         self._borrowed += map(session.borrow, older)
         self._held.update(hold)
+        for task in batch.tasks if session.logs else ():
+            task.options = replace(task.options or Options(), logs=session.logs)
         submit = Submit(
             UNNUMBERED,
             self._number,
@@ -93,6 +97,8 @@ class Job:
             session.send(submit, batch.uploads, self._uploading[-1][0])
         else:
             session.send(submit)
+        if self.name != SET_UP:
+            session.latest_job = self._number
         self._held.difference_update(batch.release)
 
     def _await_uploads(self, leaving: int = 0) -> None:
@@ -138,7 +144,8 @@ def submit_calls(
     with_key = session.holds.with_key
     leases = [with_key(call[0]) for call in calls]
     new = {call[0]: call for call, lease in zip(calls, leases, strict=True) if lease is None}
-    with Job(session) as job:
+    name = SET_UP if options and options.sets_up else funcname(function)
+    with Job(session, session.job_for_calls(name), name) as job:
         batches = compile_calls(function, [*new.values()], session.reserve, options) if new else ()
         made = job.want(batches, client)
     if len(made) == len(calls):
@@ -174,7 +181,7 @@ def submit_literals(
             yield batch
             session.pose("replicate", {"keys": list(batch.outputs.values()), **copies})
 
-    with Job(session) as job:
+    with Job(session, session.job_for_calls("scatter"), "scatter") as job:
         futures |= job.want(batches(), client)
     return [copy(futures[key]) for key in keys]
 
@@ -213,7 +220,6 @@ def _graph_job(
         compiled = compile_graph(
             graph, keys, session.reserve, options, annotations, known, gather, survey
         )
-        session.latest_job = number
         job.name, job.steps = compiled.name, compiled.steps
         yield job, compiled, failed
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import defaultdict
 
-from slackwater.observe.text import count_text, size_text
+from slackwater.observe.text import count_text, seconds_text, size_text
 from slackwater.protocol.views import Status, WorkerView
 
 MOST_REASONS = 3
@@ -23,21 +23,16 @@ def findings(status: Status) -> list[str]:
     elif not status.workers:
         found.append("No worker is connected.")
     found += _storage(status) + _standbys(status)
-    found += _pauses(status.workers)
+    found += _silences(status) + _pauses(status.workers)
     if spilling := [worker for worker in status.workers if worker.on_disk]:
         on_disk = size_text(sum(worker.on_disk for worker in spilling))
         found.append(f"{on_disk} is on the disks of {count_text(len(spilling), 'worker')}.")
-        if status.jobs and (job := max(status.jobs, key=lambda job: job.held)).held:
-            found[-1] += f" Job {job.id} of {job.user} holds the most: {size_text(job.held)}."
+        if status.users and (user := status.users[0]).kept:
+            found[-1] += f" {user.name} keeps the most: {size_text(user.kept)}."
     if totals.bytes_refetched > NOTABLE_REFETCH_SHARE * totals.bytes_copied:
         found.append(
             f"{size_text(totals.bytes_refetched)} of the {size_text(totals.bytes_copied)} copied "
             "so far went to workers that had dropped it: hot results may not fit together."
-        )
-    if totals.workers_lost or totals.tasks_recomputed:
-        found.append(
-            f"So far {count_text(totals.workers_lost, 'worker')} lost, "
-            f"and {count_text(totals.tasks_recomputed, 'task')} recomputed."
         )
     if totals.policy_errors:
         failures = count_text(totals.policy_errors, "time")
@@ -80,17 +75,38 @@ def _standbys(status: Status) -> list[str]:
     return found
 
 
+def _silences(status: Status) -> list[str]:
+    found = []
+    if silent := [worker for worker in status.workers if worker.silent]:
+        seconds = seconds_text(min(worker.silent for worker in silent))
+        if len(silent) == len(status.workers):
+            found.append(
+                f"No worker has been heard for {seconds}. "
+                "They are frozen, or the scheduler is cut off from them."
+            )
+        else:
+            found.append(f"{_some([each.name for each in silent], 'silent')} for {seconds}.")
+    by_reason = defaultdict(list)
+    for worker in reversed(status.lost):
+        by_reason[worker.reason].append(worker)
+    for reason, workers in by_reason.items():
+        ago = seconds_text(status.time - workers[0].time)
+        found.append(f"{_some([each.name for each in workers], f'lost {ago} ago')}: {reason}.")
+    return found
+
+
+def _some(names: list[str], how: str) -> str:
+    listed = ", ".join(names[:3]) + (", ..." if names[3:] else "")
+    return f"{count_text(len(names), 'worker')} {how} ({listed})"
+
+
 def _pauses(workers: list[WorkerView]) -> list[str]:
     by_reason = defaultdict(list)
     for worker in workers:
-        if worker.paused:
+        if worker.paused and not worker.silent:
             by_reason[worker.paused].append(worker.name)
     commonest = sorted(by_reason.items(), key=lambda item: -len(item[1]))
-    lines = [
-        f"{count_text(len(names), 'worker')} paused "
-        f"({', '.join(names[:3])}{', ...' if names[3:] else ''}): {reason}"
-        for reason, names in commonest[:MOST_REASONS]
-    ]
+    lines = [f"{_some(names, 'paused')}: {reason}" for reason, names in commonest[:MOST_REASONS]]
     if others := sum(len(names) for _, names in commonest[MOST_REASONS:]):
         lines.append(f"{count_text(others, 'more worker')} paused for other reasons.")
     return lines

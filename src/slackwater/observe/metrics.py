@@ -19,6 +19,7 @@ LONGEST_LABEL = 200
 COUNTERS = {  # field of Totals: (metric, meaning)
     "tasks_finished": ("tasks_finished", "Users' tasks that finished"),
     "tasks_recomputed": ("tasks_recomputed", "Finished tasks that had to run again"),
+    "jobs_failed": ("jobs_failed", "Jobs in which a task failed"),
     "tasks_restarted": ("tasks_restarted", "Tasks that were started again for want of memory"),
     "bytes_exchanged": ("exchanged_bytes", "Bytes that shuffles and rechunks moved"),
     "bytes_copied": ("copied_bytes", "Bytes copied to workers"),
@@ -81,7 +82,7 @@ def _plain_gauges(status: Status) -> list[tuple[str, str, float]]:
 
 def _labelled_gauges(status: Status) -> Iterator[Metric]:
     workers = status.workers
-    states = Counter({"running": 0, "paused": 0, "retiring": 0})
+    states = Counter({"running": 0, "paused": 0, "retiring": 0, "silent": 0})
     states.update(worker.state for worker in workers)
     yield _gauge("workers", "Connected workers", "state", states)
     memory = {
@@ -92,11 +93,12 @@ def _labelled_gauges(status: Status) -> Iterator[Metric]:
     yield _gauge("memory_bytes", "Memory in use on all workers", "kind", memory)
     paused = {worker.name: 1 for worker in workers if worker.paused}
     yield _gauge("worker_paused", "1 for each paused worker", "worker", paused)
-    held: Counter[str] = Counter()
-    for job in status.jobs:
-        held[job.user] += job.held
+    absent = [worker.name for worker in workers if worker.silent] + [w.name for w in status.lost]
+    meaning = "1 for each worker that is silent, or was lost in the last hour and has not returned"
+    yield _gauge("worker_absent", meaning, "worker", dict.fromkeys(absent, 1))
+    held = {user.name: user.kept for user in status.users}
     yield _gauge("held_bytes", "Results of each user's jobs, counting every copy", "user", held)
-    running = Counter(job.user for job in status.jobs if job.state == "running")
+    running = {user.name: user.running_jobs for user in status.users}
     yield _gauge("running_jobs", "Each user's running jobs", "user", running)
     copies = {result.name: result.copies for result in reversed(status.hottest)}
     yield _gauge("hot_result_copies", "Copies of the hottest results", "key", copies)

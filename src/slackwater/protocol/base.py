@@ -69,6 +69,7 @@ class Failure(Record):
     text: str
     exception: bytes = b""  # pickled, with its traceback; only clients open it
     task: str = ""  # the name of the task that failed first
+    traceback: str = ""  # as text, for the dashboard
 
 
 class Output(Message):

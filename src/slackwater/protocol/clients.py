@@ -52,6 +52,7 @@ class Options(Record):
     gang: tuple[int, int] | None = None  # (id, size): ranks that start together, and only once
     depth: Annotated[int, Meta(ge=0, le=1 << 20)] = 0  # of tasks that submitted it, one in another
     resources: dict[str, Annotated[float, Meta(ge=0, le=1e30)]] = {}  # taken while it runs
+    logs: dict[str, int] | None = None  # loggers whose records go to the client, from these levels
 
 
 class Literal(Record):
@@ -88,7 +89,7 @@ class Change(Message):
 class Submit(Change):
     """One batch of a job. Batches run as they arrive, and a task lives while it is held."""
 
-    job: Count  # numbered by the client; job 0 gathers its `submit` and `map` calls
+    job: Count  # numbered by the client: a graph, a `map`, or a run of `submit` calls
     job_name: str
     job_steps: Count  # user tasks in the whole job; 0 if it is open-ended
     groups: list[str]  # names shared by similar tasks, whose time, size and needs are learnt
@@ -242,7 +243,7 @@ class Retried(Message):
 
 
 class JobFailed(Message):
-    """The first failure in a job other than job 0, whether or not that task is held."""
+    """The first failure in a job, whether or not that task is held."""
 
     job: int
     failure: Failure

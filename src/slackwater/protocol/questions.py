@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta, Struct
@@ -32,10 +32,36 @@ class HasWhat(Question):
 
 class Explain(Question):
     name: str
+    partial: bool = False  # if no key is that, list some that contain it
 
 
 class Report(Question):
     job: str
+
+
+class Processing(Question):
+    pass
+
+
+class Probe(Question):
+    what: Literal["stacks", "profile", "logs"]
+    workers: list[str] | None = None
+    group: str | None = None  # a profile of the tasks whose keys start with this name
+    own: bool = False  # a profile of this client's tasks
+    seconds_ago: tuple[float, float] | None = None  # a profile of that stretch of time
+
+
+class Jobs(Question):
+    """The ids of this client's jobs that have run lately."""
+
+    seconds_ago: float
+
+
+class Recipe(Question):
+    """What a task is, or with `origin`, the task from which its failure came."""
+
+    key: Key
+    origin: bool
 
 
 class Datasets(Question):
@@ -88,6 +114,10 @@ VERBS: dict[str, type[Question]] = {
     "has_what": HasWhat,
     "explain": Explain,
     "report": Report,
+    "processing": Processing,
+    "probe": Probe,
+    "jobs": Jobs,
+    "recipe": Recipe,
     "datasets": Datasets,
     "dataset": Dataset,
     "replicate": Replicate,

@@ -37,6 +37,8 @@ class Run(Message):
     weight: float = 1.0
     once: bool = False  # a rank of a gang: once started, it ends in Done or Erred
     depth: int = 0  # deeper ones start first, since their parents wait for them
+    group: int = 0  # to which its slot time is charged
+    logs: dict[str, int] | None = None  # as in Options
 
 
 class Recall(Message):

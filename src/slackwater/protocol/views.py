@@ -23,6 +23,7 @@ class Totals(Struct):
     drops_unconfirmed: int = 0  # proposed drops that no other holder vouched for in time
     workers_lost: int = 0
     policy_errors: int = 0
+    jobs_failed: int = 0
     slot_seconds_running: float = 0.0
     slot_seconds_memory: float = 0.0  # a slot had a task, which waited for this
     slot_seconds_disk: float = 0.0
@@ -34,7 +35,7 @@ class WorkerView(Struct):
     name: str
     address: str
     host: str
-    state: str  # "running", "paused" or "retiring"
+    state: str  # "running", "paused", "retiring" or "silent"
     paused: str  # the reason
     slots: int
     tasks: int  # sent to it and not finished
@@ -49,6 +50,25 @@ class WorkerView(Struct):
     read_back: int
     paused_seconds: float
     unclaimed: int = 0  # bytes that this state folder does not know, kept for a while
+    silent: float = 0.0  # seconds since its last heartbeat, if that is overdue
+
+
+class LostWorker(Struct):
+    """A worker that left without retiring, and has not come back."""
+
+    name: str
+    address: str
+    host: str
+    time: float
+    reason: str
+
+
+class JobError(Struct):
+    """A job's first failure."""
+
+    task: str
+    text: str
+    traceback: str = ""  # only in a report
 
 
 class JobView(Struct):
@@ -61,6 +81,8 @@ class JobView(Struct):
     tasks: int
     finished: int
     held: int  # bytes of its results that exist now, counting every copy
+    failed: int = 0  # tasks, with those that failed because an input did
+    error: JobError | None = None
 
 
 class ResultView(Struct):
@@ -88,6 +110,7 @@ class UserView(Struct):
     state_quota: int = 0  # 0 for the default
     kept: int = 0  # its results on workers, counting every copy
     kept_quota: int = 0
+    running_jobs: int = 0
 
 
 class Storage(Struct):
@@ -116,7 +139,7 @@ class Status(Struct):
     policies: list[str]
     totals: Totals
     workers: list[WorkerView]
-    jobs: list[JobView]  # the running ones, then the latest ended
+    jobs: list[JobView]  # running, lately failed, holding the most, and latest ended
     largest: list[ResultView]
     hottest: list[ResultView]
     decisions: list[Decision]  # the latest, oldest first
@@ -124,6 +147,8 @@ class Status(Struct):
     longest_stall: float = 0.0  # seconds for which the scheduler did not listen
     storage: Storage = field(default_factory=Storage)
     standbys: Standbys | None = None  # None for a scheduler that runs alone
+    users: list[UserView] = []  # those who keep the most first
+    lost: list[LostWorker] = []
 
 
 class Holder(Struct):
@@ -143,6 +168,21 @@ class Explanation(Struct):
     waiter_count: int
     waiters: list[str]  # the first few
     decisions: list[Decision]
+    exchanged: int = 0  # for an exchange, the bytes of all its outputs
+    error: str = ""
+
+
+class SlotTime(Struct):
+    """Seconds, by what a slot was doing for a job."""
+
+    running: float = 0.0
+    memory: float = 0.0  # it had one of the job's tasks, which waited for this
+    disk: float = 0.0
+    copies: float = 0.0
+    turn: float = 0.0  # a task was ready, and other jobs had the slots
+    dispatch: float = 0.0  # a task was ready and a slot was free, but they had not met
+    client: float = 0.0  # no task was ready, and more were still to be submitted
+    idle: float = 0.0  # no task was ready
 
 
 class GroupReport(Struct):
@@ -155,9 +195,19 @@ class GroupReport(Struct):
     recomputed: int = 0
     bytes_exchanged: int = 0
     restarts: int = 0  # for want of memory
+    slot_time: SlotTime = field(default_factory=SlotTime)  # as far as `copies`
+    running: list[float] = []  # slots, on average, in each step of the timeline
+    waiting: list[float] = []
 
 
 class Report(Struct):
+    """Also stored in state folders, so a field may only be added, with a default."""
+
     job: JobView
     peak_bytes: int
-    groups: list[GroupReport]
+    groups: list[GroupReport]  # in the order in which they were submitted
+    slot_time: SlotTime = field(default_factory=SlotTime)  # summed over the cluster's slots
+    step: float = 0.0  # seconds
+    timeline: list[SlotTime] = []  # slots, on average, in each step since the job started
+    blocked: float = 0.0  # seconds in which all its tasks waited for results from elsewhere
+    unserved: float = 0.0  # seconds in which the cluster had no workers, or no scheduler

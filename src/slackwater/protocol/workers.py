@@ -6,10 +6,9 @@ an earlier connection counts on a later one. Within it, every copy has a number 
 
 from __future__ import annotations
 
-from msgspec import field
-
 from slackwater.protocol.base import Message, Ping, Record, Rejected
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
+from slackwater.protocol.observing import Probe, Probed, Spent
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import Describe as Describe
 from slackwater.protocol.tasks import Done as Done
@@ -58,15 +57,6 @@ class Register(Message):
     seceded: list[int] = []  # those of `running` that have
 
 
-class SlotTime(Record):
-    """Slot-seconds: running tasks, and having a task but waiting, by what it waits for."""
-
-    running: float = 0.0
-    memory: float = 0.0
-    disk: float = 0.0
-    copies: float = 0.0
-
-
 class Health(Message):
     """The heartbeat, also sent whenever `paused` changes. Counters run from the worker's start."""
 
@@ -85,7 +75,6 @@ class Health(Message):
     disk_rate: float = 0.0  # bytes a second, as measured; 0 before the first measurement
     network_rate: float = 0.0
     stalled: bool = False  # the pause has lasted, so it has handed back its queue
-    slot_time: SlotTime = field(default_factory=SlotTime)
     unclaimed: int = 0  # bytes kept in case the scheduler has the wrong state folder
     disk_room: int = 1 << 50  # bytes that its disk would still take
 
@@ -185,5 +174,5 @@ class Stop(Message):
 
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
-FromWorker = Inventory | Register | Health | FromStore | FromTasks
-ToWorker = WorkerWelcome | Rejected | Stamps | Stop | Ping | ToStore | ToTasks
+FromWorker = Inventory | Register | Health | Spent | Probed | FromStore | FromTasks
+ToWorker = WorkerWelcome | Rejected | Stamps | Stop | Ping | Probe | ToStore | ToTasks

@@ -24,6 +24,7 @@ from slackwater.core.state.records import (
     Session,
     Task,
 )
+from slackwater.core.state.users import number_of
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.views import GroupReport
 
@@ -148,7 +149,8 @@ class Batches:
             name = "other"
         if (group := job.groups.get(name)) is None:
             latest = job.session.latest_groups
-            group = job.groups[name] = Group(job, job.session, GroupReport(name))
+            group = Group(job, job.session, GroupReport(name), number_of(f"{job.id} {name}"))
+            job.groups[name] = self._cluster.groups[group.number] = group
             if earlier := latest.pop(name, None):
                 group.seconds, group.size = earlier.seconds, earlier.size
                 group.scratch, group.writes_inputs = earlier.scratch, earlier.writes_inputs

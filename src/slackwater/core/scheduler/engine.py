@@ -12,6 +12,7 @@ from slackwater.core.replicas.manager import Guard, Manager
 from slackwater.core.replicas.orders import Orders
 from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler import invariants
+from slackwater.core.scheduler.accounts import Accounts
 from slackwater.core.scheduler.batches import Batches
 from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.delivery import Delivery
@@ -24,6 +25,7 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.outcomes import Outcomes
 from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.probes import Probes
 from slackwater.core.scheduler.reachability import Reachability
 from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.scheduler.reservations import Reservations
@@ -37,8 +39,8 @@ from slackwater.core.state.records import Task, Worker
 from slackwater.protocol import workers
 from slackwater.protocol.base import Failure, Output
 from slackwater.protocol.exchanges import SectionSizes
+from slackwater.protocol.observing import Probed, Spent
 
-REMEMBERED_JOBS = 1_000
 SAMPLED_RATES = 64  # workers whose measured network rate stands for the cluster's
 
 
@@ -74,6 +76,8 @@ class Engine:
         self.delivery = Delivery(cluster, history, facts, lifecycle, failures, generations)
         self.batches = Batches(cluster, history, facts, lifecycle, forgetting, placement, gangs)
         self.room = room = Room(cluster, states, lifecycle, placement)
+        self.probes = Probes(cluster)
+        self.accounts = Accounts(cluster, history, room.held_back)
         self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
         self.recovery = Recovery(cluster, lifecycle, generations, forgetting, claims)
         self.membership = members = Membership(
@@ -128,6 +132,8 @@ class Engine:
                 case workers.Health():
                     if message != worker.health or not worker.open:
                         self.membership.health(worker, message)
+                case Spent():
+                    self.accounts.spent(message)
                 case workers.Locate():
                     if not self.exchanges.locate(worker, message):
                         self.reachability.locate(worker, message)
@@ -157,6 +163,8 @@ class Engine:
                     outcomes.damaged(worker, message)
                 case SectionSizes():
                     self.exchanges.measured(worker, message)
+                case Probed():
+                    self.probes.answered(worker, message)
                 case Output():
                     if printing := worker.task(message.key):
                         self.cluster.reply(printing.group.session, message)
@@ -190,6 +198,7 @@ class Engine:
             self.recovery.end_if_ready()
         else:
             self.outcomes.start_reserved(self.gangs.tick())
+            self.accounts.tick()
             self.orders.tick(cluster.weakened.values())
             self.manager.changed.extend(cluster.weakened.values())
             cluster.weakened.clear()
@@ -197,9 +206,7 @@ class Engine:
     def cycle(self, elapsed: float) -> None:
         cluster = self.cluster
         self.membership.tick(elapsed)
-        if (excess := len(cluster.jobs) - REMEMBERED_JOBS) > 0:
-            for job in list(islice((job for job in cluster.jobs.values() if not job.live), excess)):
-                del cluster.jobs[job.id], job.session.jobs[job.number]
+        self.accounts.cycle()
         if cluster.recovering:
             self.recovery.pass_time(elapsed)
             return

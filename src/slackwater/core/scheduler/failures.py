@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
@@ -132,7 +133,8 @@ class Failures:
         if task.state == FAILED:
             self._states.idle(task)
         if task.group.job.outcome == "failed":
-            task.group.job.outcome = ""
+            job = task.group.job
+            job.outcome, job.error, job.failed = "", None, 0
         self._cleared.append(task)
         self.revived += task.results
 
@@ -209,6 +211,7 @@ class Failures:
 
     def _report(self, task: Task, failure: Failure) -> None:
         job = task.group.job
+        note_failure(self._cluster, job, failure)
         if job.number and not job.outcome:
             job.outcome = "cancelled" if failure.cause is Cause.CANCELLED else "failed"
             self._cluster.reply(job.session, JobFailed(job.number, failure))

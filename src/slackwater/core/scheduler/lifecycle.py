@@ -287,7 +287,8 @@ class Lifecycle:
     def _release_running(self, task: Task, asked: bool) -> None:
         """It may be writing a file, so only a cancellation or its client's end stops it."""
         group = task.group
-        cancelled = task.result.cancelled is not None or group.job.outcome == "cancelled"
+        whole_graph = group.job.declared and group.job.outcome == "cancelled"
+        cancelled = task.result.cancelled is not None or whole_graph
         session = group.session
         if (
             cancelled

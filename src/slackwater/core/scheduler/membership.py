@@ -15,6 +15,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import History, Shelf
 from slackwater.core.state.records import Worker
 from slackwater.protocol import workers as link
+from slackwater.protocol.views import LostWorker
 
 REMEMBERED_PROCESSES = 10_000  # several times the largest cluster
 SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever its length
@@ -63,6 +64,10 @@ class Membership:
     def hear(self, worker: Worker) -> None:
         worker.heard, self._heard_any = self.listening, True
 
+    def silence(self, worker: Worker) -> float:
+        """About how long ago it was heard, whether or not any other has been."""
+        return max(self.listening - worker.heard, self._quiet)
+
     def join(self, hello: link.Register) -> Worker:
         cluster = self._cluster
         rivals = cluster.workers.get(hello.name), cluster.addresses.get(hello.address)
@@ -84,6 +89,7 @@ class Membership:
             open=False,
         )
         cluster.workers[worker.name] = cluster.addresses[worker.address] = worker
+        cluster.lost.pop(worker.name, None)
         cluster.hosts[host] += 1
         cluster.slots += worker.slots
         if cluster.hosts[host] == 1 and len(cluster.hosts) == 2:
@@ -110,11 +116,6 @@ class Membership:
         self._counted[worker.process] = health
         if len(self._counted) > REMEMBERED_PROCESSES:
             del self._counted[next(iter(self._counted))]
-        spent, spent_before = health.slot_time, before.slot_time
-        totals.slot_seconds_running += spent.running - spent_before.running
-        totals.slot_seconds_memory += spent.memory - spent_before.memory
-        totals.slot_seconds_disk += spent.disk - spent_before.disk
-        totals.slot_seconds_copies += spent.copies - spent_before.copies
         if health.stalled != worker.health.stalled:  # brief pauses are too common to note
             action = "pause" if health.stalled else "resume"
             cluster.note(action, None, worker, health.paused or "it has room again")
@@ -199,6 +200,9 @@ class Membership:
             if worker.held or worker.has_tasks or not worker.retiring:
                 self._cluster.totals.workers_lost += 1
                 self._cluster.note("lost", None, worker, reason)
+                self._cluster.lost[worker.name] = LostWorker(
+                    worker.name, worker.address, worker.host, self._cluster.now, reason
+                )
             last_copies = self._write_off(worker, f"its last holder is gone: {reason}")
             seconds = RETURN_SECONDS if silent else self._cluster.settings.worker_timeout
             self._failures.await_return(worker.name, last_copies, seconds)

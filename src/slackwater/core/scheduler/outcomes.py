@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.scheduler.accounts import charged_for_copy
 from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.exchanges import with_skew_named
 from slackwater.core.scheduler.gangs import Gangs
@@ -122,7 +123,7 @@ class Outcomes:
         result, size = cluster.result(key), fetched.size
         if result is not None and key in worker.incoming:
             cluster.totals.bytes_copied += size
-            result.group.report.bytes_copied += size
+            charged_for_copy(result).report.bytes_copied += size
             if key in worker.dropped:
                 cluster.totals.bytes_refetched += size
             if key not in worker.asked:
@@ -169,6 +170,9 @@ class Outcomes:
         group.report.tasks += task.steps
         group.report.seconds += done.seconds
         totals.tasks_finished += task.steps
+        if done.restarts:
+            group.report.restarts += done.restarts
+            totals.tasks_restarted += done.restarts
         if task.made:
             group.report.recomputed += task.steps
             totals.tasks_recomputed += task.steps

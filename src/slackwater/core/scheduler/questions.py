@@ -21,6 +21,7 @@ from slackwater.protocol.parts import in_parts
 
 WITNESS_SECONDS = 0.5  # after a start, in which any live worker has called
 PURSUIT_SECONDS_A_WORKER = 1e-4  # about ten times what one step of an order costs
+MOST_INSPECTIONS = 16  # unfinished ones, from the dashboard
 INTERNAL_ERROR = "the scheduler could not answer"
 _FOR_OPERATORS = (q.Retire, q.SetUser)
 _JOURNALLED = (q.Replicate, q.CancelJob, q.SetUser)
@@ -55,6 +56,7 @@ class Questions:
         self._names = names
         self._reports = reports
         self._pending: list[_Pending] = []
+        self._inspections: dict[str, Order] = {}
         self._pursued = self._cluster.now
 
     def ask(self, asker: Asker, ask: Ask) -> None:
@@ -68,11 +70,19 @@ class Questions:
             self._pending.append(pending)
 
     def inspect(self, verb: str, arguments: dict[str, Any]) -> Any:
-        """Raises TimeoutError if the answer would take a while."""
+        """Raises TimeoutError if the answer takes a while. Asking again goes on with it."""
+        question = q.parse(verb, arguments)
+        order = self._inspections.pop(repr(question), None)
+        order = order or self._order(Asker(Session(0, ""), True), question)
         try:
-            next(self._order(Asker(Session(0, ""), True), q.parse(verb, arguments)))
+            next(order)
         except StopIteration as end:
             return end.value
+        except OrderFailed as error:
+            raise ValueError(str(error)) from None
+        self._inspections[repr(question)] = order
+        if len(self._inspections) > MOST_INSPECTIONS:
+            del self._inspections[next(iter(self._inspections))]
         raise TimeoutError(f"the scheduler can't answer {verb!r} at once")
 
     def abandon(self, session: Session) -> None:
@@ -144,10 +154,19 @@ class Questions:
                 return [[worker.address for worker in each or ()] for each in holders]
             case q.HasWhat():
                 return reports.has_what()
-            case q.Explain(name):
-                return reports.explain(name)
+            case q.Explain(name, partial):
+                return reports.explain(name, partial)
             case q.Report(job):
                 return reports.report(job)
+            case q.Processing():
+                return reports.processing()
+            case q.Probe(workers=names):
+                probed = cluster.workers.values() if names is None else self._named(names)
+                return self._engine.probes.ask(question, list(probed), asker.session)
+            case q.Jobs(seconds_ago):
+                return reports.jobs_of(asker.session, cluster.now - seconds_ago)
+            case q.Recipe(key, origin):
+                return reports.recipe(key, origin)
             case q.Datasets():
                 return list(self._durable.datasets)
             case q.Dataset():

@@ -2,33 +2,33 @@
 
 from __future__ import annotations
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Generator
 from heapq import nlargest
-from itertools import islice
+from itertools import chain, islice
+from operator import attrgetter
 from typing import Any
 
 from msgspec.structs import asdict
 
+from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.replicas.orders import Order, OrderFailed
+from slackwater.core.scheduler.accounts import is_running, job_view
 from slackwater.core.scheduler.chores import consume
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.membership import SHUN_REASON
 from slackwater.core.scheduler.quota import Quota
-from slackwater.core.state.records import STATE_NAMES, Job, Result, Task, Worker
+from slackwater.core.state.records import STATE_NAMES, Job, Result, Session, Task, Worker
 from slackwater.protocol import views
 
 LISTED_AT_ONCE = 50_000  # results in one turn: about 5 ms
 SHOWN = 12
-SHOWN_JOBS = 100
+SHOWN_RUNNING = 100  # jobs
+SHOWN_ENDED = 20  # of each kind: failed, holding the most, and latest
 SHOWN_DECISIONS = 50
+SILENT_SECONDS = 4 * HEARTBEAT_SECONDS
 _PUNCTUATION = str.maketrans("", "", "()[]'\" ")
-
-
-def is_running(job: Job) -> bool:
-    streaming = job.live and not job.outcome and job.received < job.declared
-    return bool(job.active or streaming)
 
 
 class Reports:
@@ -40,13 +40,10 @@ class Reports:
         self._quota = quota
 
     def report(self, job: str) -> views.Report:
-        found = self.job(job)
-        groups = [group.report for group in found.groups.values()]
-        return views.Report(self._job_view(found), found.peak, groups)
+        return self._engine.accounts.report(self.job(job))
 
     def status(self) -> views.Status:
         cluster = self._cluster
-        jobs = sorted(cluster.jobs.values(), key=lambda job: (not is_running(job), -job.ended))
         largest = dict(cluster.largest)
         for worker in islice(cluster.workers.values(), 32):
             largest.update(islice(worker.held.items(), SHOWN))
@@ -61,7 +58,7 @@ class Reports:
             [type(policy).__name__ for policy in self._engine.manager.policies],
             cluster.totals,
             [self._worker_view(worker) for worker in cluster.workers.values()],
-            [self._job_view(job) for job in jobs[:SHOWN_JOBS]],
+            [job_view(job, cluster.now) for job in self._notable_jobs()],
             [self._result_view(t) for t in nlargest(SHOWN, largest.values(), lambda t: t.size)],
             [self._result_view(t) for t in nlargest(SHOWN, hot, lambda t: t.waiter_count)],
             [views.Decision(*decision) for decision in latest],
@@ -69,17 +66,21 @@ class Reports:
             cluster.longest_stall,
             self._storage(),
             self.standbys,
+            sorted(self.users(), key=lambda user: -user.kept),
+            list(cluster.lost.values()),
         )
 
     def users(self) -> list[views.UserView]:
         clients = Counter(each.user for each in self._cluster.sessions.values() if each.connected)
-        kept = Counter[str]()
+        kept, running = Counter[str](), Counter[str]()
         for job in self._cluster.jobs.values():
-            kept[job.session.user] += job.held
+            if job.live:
+                kept[job.session.user] += job.held
+                running[job.session.user] += is_running(job)
         found = (
             views.UserView(
                 *(name, bool(user.ticket), user.weight, clients[name]),
-                *(user.stored, user.state_quota, kept[name], user.kept_quota),
+                *(user.stored, user.state_quota, kept[name], user.kept_quota, running[name]),
             )
             for name, user in sorted(self._cluster.users.items())
         )
@@ -97,6 +98,39 @@ class Reports:
                     yield
         return found
 
+    def processing(self) -> dict[str, list[tuple[int, str]]]:
+        return {
+            address: [(task.key, task.name) for task in worker.assigned.values()]
+            for address, worker in self._cluster.addresses.items()
+        }
+
+    def jobs_of(self, session: Session, since: float) -> list[str]:
+        return [job.id for job in session.jobs.values() if is_running(job) or job.ended >= since]
+
+    def recipe(self, key: int, origin: bool) -> tuple[bytes, list[tuple[str, int]]]:
+        """A task's payload, and its inputs' names and keys."""
+        if (result := self._cluster.result(key)) is None:
+            raise OrderFailed("the scheduler no longer has that task")
+        task = result.task
+        while origin and (failed := [dep.task for dep in task.deps if dep.task.failure]):
+            task = failed[0]
+        if task.result.literal or task.exchange is not None:
+            raise OrderFailed(f"{task.name} is data, not a call that could be made again")
+        return task.payload, [(dep.name, dep.key) for dep in task.deps]
+
+    def _notable_jobs(self) -> list[Job]:
+        """No number of small jobs pushes out one that failed, or one that holds much."""
+        jobs = self._cluster.jobs.values()
+        running = [job for job in jobs if job.live and is_running(job)]
+        return list(
+            dict.fromkeys(
+                nlargest(SHOWN_RUNNING, running, lambda job: (job.active, job.held))
+                + nlargest(SHOWN_ENDED, (job for job in jobs if job.error), attrgetter("ended"))
+                + nlargest(SHOWN_ENDED, (job for job in jobs if job.held), attrgetter("held"))
+                + nlargest(SHOWN_ENDED, jobs, attrgetter("ended"))
+            )
+        )
+
     def _storage(self) -> views.Storage:
         quota, datasets = self._quota, self._durable.datasets
         users = nlargest(1, self._cluster.users.values(), key=lambda user: user.stored)
@@ -109,23 +143,38 @@ class Reports:
             [name for name, (_, dataset) in datasets.items() if dataset.outdated][:SHOWN],
         )
 
-    def explain(self, name: str) -> Order:
-        """Takes a key as people type it: `('x', 0)`, `("x",0)` and `x,0` are the same."""
+    def explain(self, name: str, partial: bool) -> Order:
+        """Takes a key as people type it: `('x', 0)`, `("x",0)` and `x,0` are the same.
+
+        With `partial`, if no key is that, those that contain it will do.
+        """
         wanted = name.strip().translate(_PUNCTUATION)
         stem = wanted.partition(",")[0]
+        exact: deque[Task] = deque(maxlen=SHOWN)
+        near: list[Task] = []
 
-        def matches(text: str) -> bool:
-            return text == name or (stem in text and text.translate(_PUNCTUATION) == wanted)
+        def visit(tasks: list[Task]) -> None:
+            for task in [task for task in tasks if stem in task.name or task.name == name]:
+                if (bare := task.name.translate(_PUNCTUATION)) == wanted:
+                    exact.append(task)
+                elif partial and len(near) < SHOWN and wanted in bare:
+                    near.append(task)
 
-        found: list[Task] = []
-        yield from self.scan(lambda tasks: found.extend(t for t in tasks if matches(t.name)))
-        decisions = [views.Decision(*each) for each in self._cluster.decisions if matches(each[2])]
-        found = [task for task in found if task.key in self._cluster.tasks]
-        if decisions and wanted and not found:
-            return [
-                views.Explanation(decisions[0].name, "", "", "forgotten", 0, [], 0, [], decisions)
-            ]
-        return [self._explanation(task, decisions) for task in found[-SHOWN:]]
+        yield from self.scan(visit)
+        decided: dict[str, list[views.Decision]] = {}
+        for each in self._cluster.decisions:
+            if each[2] and (stem in each[2] or each[2] == name):
+                decided.setdefault(each[2], []).append(views.Decision(*each))
+        known = self._cluster.tasks
+        found = [task for task in exact if task.key in known]
+        forgotten = [each for each in decided if each.translate(_PUNCTUATION) == wanted]
+        if partial and not (found or forgotten):
+            found = [task for task in near if task.key in known]
+            forgotten = [each for each in decided if wanted in each.translate(_PUNCTUATION)]
+        return [_explanation(task, decided) for task in found] or [
+            views.Explanation(each, "", "", "forgotten", 0, [], 0, [], decided[each])
+            for each in forgotten[-SHOWN:]
+        ]
 
     def scan(self, visit: Callable[[list[Task]], None]) -> Generator[None, None, None]:
         """Shows every task to `visit`, as a chore."""
@@ -133,21 +182,6 @@ class Reports:
         self._engine.lifecycle.chores.start(chore)
         while chore in self._engine.lifecycle.chores.pending:
             yield
-
-    def _explanation(self, task: Task, decisions: list[views.Decision]) -> views.Explanation:
-        result = task.result
-        waiters = (each.name for each in result.dependents or () if each.active)
-        return views.Explanation(
-            task.name,
-            task.group.session.user,
-            task.group.job.id,
-            STATE_NAMES[task.state],
-            result.size,
-            [views.Holder(w.name, task.key in w.on_disk) for w in result.holders or ()],
-            result.waiter_count,
-            list(islice(waiters, min(SHOWN, result.waiter_count))),
-            decisions,
-        )
 
     def job(self, name: str) -> Job:
         if (job := self._cluster.jobs.get(name.strip())) is None:
@@ -159,15 +193,17 @@ class Reports:
             "versions": worker.versions
         }
 
-    @staticmethod
-    def _worker_view(worker: Worker) -> views.WorkerView:
+    def _worker_view(self, worker: Worker) -> views.WorkerView:
         health = worker.health
         paused = health.paused or (SHUN_REASON if worker.shunned else "")
+        state = "retiring" if worker.retiring else "paused" if paused else "running"
+        if (silent := self._engine.membership.silence(worker)) < SILENT_SECONDS:
+            silent = 0.0
         return views.WorkerView(
             worker.name,
             worker.address,
             worker.host,
-            "retiring" if worker.retiring else "paused" if paused else "running",
+            "silent" if silent else state,
             paused,
             worker.slots,
             len(worker.assigned),
@@ -182,21 +218,34 @@ class Reports:
             health.read_back,
             health.paused_seconds,
             health.unclaimed,
-        )
-
-    def _job_view(self, job: Job) -> views.JobView:
-        running = is_running(job)
-        total = max(job.declared, job.received)
-        abandoned = job.number and job.finished < job.received
-        state = "running" if running else job.outcome or ("cancelled" if abandoned else "finished")
-        seconds = (self._cluster.now if running else job.ended) - job.started
-        finished = total if state == "finished" and job.number else min(job.finished, total)
-        user = job.session.user
-        return views.JobView(
-            job.id, job.name, user, state, job.started, seconds, total, finished, job.held
+            silent,
         )
 
     @staticmethod
     def _result_view(result: Result) -> views.ResultView:
         user, copies = result.group.session.user, len(result.holders or ())
         return views.ResultView(result.name, user, result.size, copies, result.waiter_count)
+
+
+def _explanation(task: Task, decided: dict[str, list[views.Decision]]) -> views.Explanation:
+    results = task.results
+    waiter_count = sum(result.waiter_count for result in results)
+    waiters = (each.name for result in results for each in result.dependents or () if each.active)
+    decisions = decided.get(task.name, [])
+    if task.exchange is not None:  # its results are named `task[index]`
+        of_results = (each for name, each in decided.items() if name.startswith(f"{task.name}["))
+        decisions = sorted(chain(decisions, *of_results), key=attrgetter("time"))
+    size, error = sum(result.size for result in results), task.result.error
+    return views.Explanation(
+        task.name,
+        task.group.session.user,
+        task.group.job.id,
+        STATE_NAMES[task.state],
+        size,
+        [views.Holder(w.name, task.key in w.on_disk) for w in task.result.holders or ()],
+        waiter_count,
+        list(islice(waiters, min(SHOWN, waiter_count))),
+        decisions,
+        size if task.exchange is not None else 0,
+        f"{error.task}: {error.text}" if error else "",
+    )

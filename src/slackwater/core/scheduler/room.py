@@ -78,6 +78,10 @@ class Room:
             waiting = self._held_back.setdefault(task.group.job, _HeldBack(self._cluster.now))
             heappush(waiting.keys, task.key)
 
+    def held_back(self, job: Job) -> int:
+        """About how many of its tasks wait for room."""
+        return len(self._held_back[job].keys) if job in self._held_back else 0
+
     def progressed(self, group: Group) -> None:
         """One of its tasks has found room."""
         if self._stranded or self._refusals:

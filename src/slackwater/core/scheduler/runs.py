@@ -82,6 +82,8 @@ def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
         files=task.batch.files,
         user=user.number,
         weight=user.weight,
+        group=group.number,
+        logs=task.options.logs if task.options else None,
     )
     if (options := task.options) is not None:
         run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth

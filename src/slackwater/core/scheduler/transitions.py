@@ -55,6 +55,7 @@ ALLOWED: dict[int, set[int]] = {
     FAILED: {IDLE, DONE, FORGOTTEN},
     FORGOTTEN: set(),
 }
+_RUNNABLE = [int(RESERVING <= state <= RUNNING) for state in range(len(ALLOWED))]
 
 CROWD = 4_000  # tasks to check, past which new ones queue behind what follows from running work
 
@@ -70,6 +71,8 @@ class Exchanges(Protocol):
 
 def _move(task: Task, state: int) -> None:
     assert state in ALLOWED[task.state], f"{task} can't go to state {state}"
+    if change := _RUNNABLE[state] - _RUNNABLE[task.state]:
+        task.group.job.runnable += change
     task.state = state
 
 

@@ -9,10 +9,19 @@ from itertools import islice
 
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.state.keymap import KeyMap
-from slackwater.core.state.records import NO_RESULT, Job, Meaning, Result, Session, Task, Worker
+from slackwater.core.state.records import (
+    NO_RESULT,
+    Group,
+    Job,
+    Meaning,
+    Result,
+    Session,
+    Task,
+    Worker,
+)
 from slackwater.core.state.users import Users
 from slackwater.protocol.clients import ToClient
-from slackwater.protocol.views import Totals
+from slackwater.protocol.views import LostWorker, Totals
 from slackwater.protocol.workers import ToWorker
 
 REMEMBERED_DECISIONS = 20_000
@@ -35,6 +44,7 @@ class Cluster:
         self.addresses: dict[str, Worker] = {}
         self.hosts: Counter[str] = Counter()
         self.retiring: dict[Worker, None] = {}
+        self.lost: dict[str, LostWorker] = {}  # lately, oldest first
         self.slots = 0
         self.in_memory = 0  # bytes of results, on all workers
         self.stored = 0  # the same, with those on disk
@@ -43,6 +53,7 @@ class Cluster:
         self.sessions: dict[int, Session] = {}
         self.users = Users()
         self.jobs: dict[str, Job] = {}
+        self.groups: dict[int, Group] = {}  # of those jobs, by number
         self.hot: dict[int, Result] = {}
         self.largest: dict[int, Result] = {}
         self.requested_copies: dict[int, int] = {}  # what users asked `replicate` for

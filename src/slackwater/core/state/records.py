@@ -16,7 +16,7 @@ from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.users import User
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
-from slackwater.protocol.views import GroupReport
+from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
 
 # A task's states, which `core.scheduler.transitions` explains. They are plain integers in this
@@ -215,6 +215,7 @@ class Group:
     job: Job
     session: Session
     report: GroupReport
+    number: int = 0  # names it to workers; the same after any restart
     live: int = 0
     active: int = 0  # waiting, queued or running
     last_key: int = 0
@@ -245,9 +246,12 @@ class Job:
     received: int = 0
     finished: int = 0
     active: int = 0
+    runnable: int = 0  # reserving, queued or running
     live: int = 0
     ended: float = 0.0
     outcome: str = ""  # "failed" or "cancelled"
+    failed: int = 0  # tasks
+    error: JobError | None = None
     held: int = 0  # bytes of every copy of its results
     in_memory: int = 0
     peak: int = 0

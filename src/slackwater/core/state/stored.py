@@ -17,6 +17,7 @@ from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Refused, Submit
 from slackwater.protocol.coordination import Item, Process
 from slackwater.protocol.stamps import Stamps
+from slackwater.protocol.views import Report
 
 Row = tuple[int, int, bytes | None]
 
@@ -35,6 +36,7 @@ class Shelf(IntEnum):
     HEAD = 9  # only with standbys
     ITEM = 10  # name: a number of its own
     RECEIPT = 11  # name: its session and request
+    JOB = 12  # name: its session and number; what its report says, while it has tasks
 
 
 class Record(NamedTuple):
@@ -125,6 +127,7 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.HEAD: Decoder(Head),
     Shelf.ITEM: Decoder(StoredItem),
     Shelf.RECEIPT: Decoder(StoredReceipt),
+    Shelf.JOB: Decoder(Report),
 }
 
 

@@ -21,6 +21,7 @@ from slackwater.core.worker.slot_effects import Ended, Spoilt
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
+from slackwater.core.worker.timesheet import Timesheet
 from slackwater.core.worker.vouching import Vouching
 from slackwater.core.worker.waits import Waits
 from slackwater.protocol import workers as link
@@ -72,7 +73,8 @@ class WorkerMachine:
         self._acquiring = Acquiring(store, self._pausing, health, outbox)
         self._vouching = Vouching(store, effects, outbox)
         self._assembling = Assembling(store, effects, outbox)
-        self._waits = Waits(self.slots.all, self.admission, store, health)
+        self._timesheet = Timesheet()
+        self._waits = Waits(self.slots.all, self.admission, store, health, self._timesheet)
         self._enrolment = Enrolment(settings, store, effects)
         self._departure = Departure(store, settings.drain_timeout)
         self._connecting: events.Connected | None = None
@@ -143,6 +145,8 @@ class WorkerMachine:
             self._report_residence()  # while the scheduler still knows whose results they are
         if self._outbox and now - self._reported_at > self._heartbeat / 2:
             self._report_health()  # a frame costs the scheduler more than a message does
+        elif self._outbox and not self.jobs:
+            self._timesheet.hand_in(now, self._outbox)  # its job may just have ended
         may_linger = len(self.admission.queue) > 2 * self.settings.slots and not self.health.paused
         ready = Ready(greeting, self._effects.copy(), self._outbox.copy(), may_linger)
         self._effects.clear()
@@ -235,11 +239,12 @@ class WorkerMachine:
         health.on_disk, health.unclaimed = store.disk.used, store.unclaimed.size
         health.spilled, health.read_back = store.spilled, store.read_back
         health.disk_room = store.disk.room + (0 if store.disk.error else store.unclaimed.size)
-        return replace(health, slot_time=replace(health.slot_time))
+        return replace(health)
 
     def _report_health(self) -> None:
         self._reported_at = self.store.now
         self._outbox.append(self._measure())
+        self._timesheet.hand_in(self.store.now, self._outbox)
 
     def _report_residence(self) -> None:
         if report := self.store.residence.take(self.store.copies):

@@ -109,6 +109,8 @@ class Durable:
                 self.roster = value
             case Shelf.FOLDER:
                 self.folder = value
+            case Shelf.JOB:
+                self._engine.accounts.read_back(name, value)
 
     def end_replay(self) -> None:
         """Ends the sessions that only tasks and facts mention: they had left."""

@@ -1,0 +1,175 @@
+"""Names the main cause of a job's time, and says it in a sentence.
+
+Slot time alone would mislead: one straggler takes little of it and most of the job's time. So each
+step of the timeline is shared out among what the job's own tasks were doing then.
+"""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Callable
+from math import fsum
+
+from slackwater.observe.text import count_text, seconds_text, size_text
+from slackwater.protocol.views import GroupReport, Report, SlotTime
+
+WAITS = ("memory", "disk", "copies", "turn", "dispatch")
+RUNNING = ("running", "narrow")
+MANY_TASKS = 100
+NARROW = 0.5  # of the cluster's slots; with fewer tasks than that, more slots would not help
+NOTABLE = 0.25  # of a job's time, for a wait to be named although tasks ran for longer
+TINY_SECONDS = 0.002  # in a task, below which handing it to a slot costs about as much
+SHORT_SECONDS = 0.1  # a shorter job is too brief to be sampled
+
+
+def elapsed_by_cause(report: Report) -> dict[str, float]:
+    """Shares out the seconds from the job's submission to its end."""
+    seconds: dict[str, float] = defaultdict(float)
+    for index, step in enumerate(report.timeline):
+        length = max(min(report.step, report.job.seconds - index * report.step), 0.0)
+        for cause, share in _shares(step, length / report.step).items():
+            seconds[cause] += length * share
+    empty = seconds.pop("empty", 0.0)
+    seconds["unserved"] = min(empty, report.unserved)
+    seconds["blocked"] = min(empty - seconds["unserved"], report.blocked)
+    seconds["client"] += empty - seconds["unserved"] - seconds["blocked"]
+
+    groups = [group for group in report.groups if group.tasks]
+    tasks, in_tasks = _total(report, "tasks"), fsum(group.seconds for group in groups)
+    wasted = {
+        "restarts": fsum(max(g.slot_time.running - g.seconds, 0) for g in groups if g.restarts),
+        "recomputing": fsum(g.seconds * g.recomputed / g.tasks for g in groups),
+    }
+    for cause, lost in wasted.items():
+        share = min(lost / max(report.slot_time.running, in_tasks, 1e-9), 1.0)
+        for source in RUNNING:
+            seconds[cause] += seconds[source] * share
+            seconds[source] *= 1 - share
+    if seconds["restarts"] > seconds["memory"] / 2:  # those waits led up to the restarts
+        seconds["restarts"] += seconds.pop("memory")
+    if tasks >= MANY_TASKS and in_tasks < TINY_SECONDS * tasks:
+        seconds["tiny"] = sum(seconds.pop(cause, 0.0) for cause in (*RUNNING, "dispatch"))
+    return {cause: each for cause, each in seconds.items() if each}
+
+
+def main_cause(report: Report) -> tuple[str, str]:
+    """A word from SENTENCES, or the job's state if its time is not the question; and a sentence."""
+    job, seconds = report.job, elapsed_by_cause(report)
+    if job.error:
+        what = f"{job.failed:,} tasks failed, first" if job.failed > 1 else "A task failed,"
+        return "failed", f"{what} {job.error.task}: {job.error.text}"
+    if job.state == "cancelled":
+        return "cancelled", f"It was cancelled after {job.finished:,} of {job.tasks:,} tasks."
+    if job.seconds < SHORT_SECONDS or not seconds:
+        return "brief", f"It has taken only {seconds_text(job.seconds)}."
+    total = sum(seconds.values())
+    cause = max(seconds, key=seconds.__getitem__)
+    if cause == "running" and (rest := seconds.keys() - {"running"}):
+        worst = max(sorted(rest), key=seconds.__getitem__)
+        cause = worst if seconds[worst] >= NOTABLE * total else cause
+    return cause, f"{seconds[cause] / total:.0%} of its time went to {SENTENCES[cause](report)}"
+
+
+def _shares(step: SlotTime, covered: float) -> dict[str, float]:
+    """`covered` is the part of the step that lies within the job's time."""
+    amounts = {cause: getattr(step, cause) for cause in ("running", *WAITS)}
+    used = sum(amounts.values())
+    slots = used + step.client + step.idle
+    shares = {}
+    if (empty := 1 - used / (covered or 1.0)) > 0:  # for this long it had not even one task
+        shares["empty"] = empty
+    if used:
+        shares |= {cause: (1 - max(empty, 0)) * amount / used for cause, amount in amounts.items()}
+        if used < NARROW * slots:
+            shares["client" if step.client > step.idle else "narrow"] = shares.pop("running")
+    return shares
+
+
+def _most(report: Report, measure: Callable[[GroupReport], float]) -> GroupReport:
+    return max(report.groups, key=measure)
+
+
+def _total(report: Report, field: str) -> int:
+    return sum(getattr(group, field) for group in report.groups)
+
+
+def _each(group: GroupReport) -> str:
+    if not group.tasks:
+        return f"{group.name}, of which no task has finished"
+    each = f"{seconds_text(group.seconds / group.tasks)}{' each' if group.tasks > 1 else ''}"
+    return f"{group.name} ({count_text(group.tasks, 'task')} of {each})"
+
+
+def _running(report: Report) -> str:
+    group = _most(report, lambda group: max(group.seconds, group.slot_time.running))
+    return f"running tasks on a busy cluster, most of all {_each(group)}. More slots would help."
+
+
+def _narrow(report: Report) -> str:
+    narrow = {at for at, step in enumerate(report.timeline) if "narrow" in _shares(step, 1.0)}
+    group = _most(
+        report, lambda g: sum(min(x, 1) for at, x in enumerate(g.running) if at in narrow)
+    )
+    return (
+        f"running too few tasks at once to fill the cluster, most of all {_each(group)}. "
+        "Smaller or more even pieces would help; more slots would not."
+    )
+
+
+def _memory(report: Report) -> str:
+    group = _most(report, lambda group: group.slot_time.memory)
+    whose = f", most of all for {group.name}" if group.slot_time.memory else ""
+    return f"waiting for memory{whose}. Smaller pieces or more memory for each slot would help."
+
+
+def _disk(report: Report) -> str:
+    group = _most(report, lambda group: group.bytes_spilled)
+    spilled = size_text(_total(report, "bytes_spilled"))
+    what = f"it spilled {spilled}, most of all {group.name}"
+    if not group.bytes_spilled:
+        what = "results of other jobs were spilled or read back for it"
+    return f"waiting for the disk: {what}. More memory, or keeping less at once, would help."
+
+
+def _copies(report: Report) -> str:
+    group = _most(report, lambda group: group.slot_time.copies)
+    return f"waiting for inputs to be copied between workers, most of all for {group.name}."
+
+
+def _tiny(report: Report) -> str:
+    tasks = _total(report, "tasks")
+    each = seconds_text(fsum(group.seconds for group in report.groups) / tasks)
+    return f"handing out {tasks:,} tasks of only {each} each. Fewer, larger ones would help."
+
+
+def _restarts(report: Report) -> str:
+    group = _most(report, lambda group: group.restarts)
+    return (
+        f"tasks that were stopped and started again ({_total(report, 'restarts'):,} times) "
+        f"because they did not fit in memory together, most of all {group.name}."
+    )
+
+
+def _recomputing(report: Report) -> str:
+    tasks = count_text(_total(report, "recomputed"), "task")
+    return f"running {tasks} again, whose results had been lost or released."
+
+
+SENTENCES: dict[str, Callable[[Report], str]] = {
+    "running": _running,
+    "narrow": _narrow,
+    "memory": _memory,
+    "disk": _disk,
+    "copies": _copies,
+    "tiny": _tiny,
+    "restarts": _restarts,
+    "recomputing": _recomputing,
+    "turn": lambda _: "waiting for its turn while other jobs had the slots.",
+    "dispatch": lambda _: (
+        "ready tasks that had not reached a slot: they were tied to busy or silent workers, "
+        "or the scheduler or a task process was not ready for them."
+    ),
+    "client": lambda _: "waiting for its client to prepare and submit tasks.",
+    "blocked": lambda _: "waiting, with no task ready, for the results of another job.",
+    "unserved": lambda _: "waiting while the cluster had no workers, or its scheduler restarted.",
+}

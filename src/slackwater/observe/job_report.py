@@ -1,0 +1,149 @@
+"""A job's report, as `client.report()` returns it and `slackwater report` prints it."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import msgspec
+
+from slackwater.observe.causes import elapsed_by_cause, main_cause
+from slackwater.observe.text import (
+    count_text,
+    printable,
+    seconds_text,
+    size_text,
+    table_text,
+)
+from slackwater.protocol.views import GroupReport, Report
+
+USES = {  # field of SlotTime: label
+    "running": "running",
+    "memory": "waiting for memory",
+    "disk": "waiting for disk",
+    "copies": "waiting for copies",
+    "turn": "waiting for a turn",
+    "dispatch": "being dispatched",
+    "client": "waiting for the client",
+    "idle": "no task ready",
+}
+MOST_GROUPS = 40
+LONGEST_NAME = 48
+TIMELINE_WIDTH = 32
+_BLOCKS = " ▁▂▃▄▅▆▇█"
+
+
+class JobReport(dict[str, Any]):
+    """A dictionary of plain values, which prints as text and shows as a page in a notebook."""
+
+    def __init__(self, answer: dict[str, Any]) -> None:
+        report = msgspec.convert(answer, Report)
+        cause, summary = main_cause(report)
+        super().__init__(answer, cause=cause, summary=summary, elapsed=elapsed_by_cause(report))
+
+    def __repr__(self) -> str:
+        return _text(msgspec.convert(dict(self), Report))
+
+
+def figures(report: Report) -> dict[str, str]:
+    def total(field: str) -> int:
+        return sum(getattr(group, field) for group in report.groups)
+
+    return {
+        "peak in memory": size_text(report.peak_bytes),
+        "copied": size_text(total("bytes_copied")),
+        "exchanged": size_text(total("bytes_exchanged")),
+        "spilled": size_text(total("bytes_spilled")),
+        "recomputed": count_text(total("recomputed"), "task"),
+        "started again": count_text(total("restarts"), "task"),
+    }
+
+
+def slot_shares(report: Report) -> dict[str, float]:
+    """The uses that are large enough to show."""
+    time = msgspec.structs.asdict(report.slot_time)
+    total = sum(time.values())
+    return {use: time[use] / total for use in USES if time[use] > 0.005 * total}
+
+
+def shown_groups(report: Report) -> list[GroupReport]:
+    """Those that cost the most, in the order in which they began."""
+
+    def cost(group: GroupReport) -> tuple[bool, float]:
+        ran = max(group.seconds, group.slot_time.running)
+        return bool(group.bytes_exchanged), ran + waited(group)
+
+    def start(group: GroupReport) -> int:
+        return next((at for at, slots in enumerate(group.running) if slots), len(report.timeline))
+
+    costliest = set(map(id, sorted(report.groups, key=cost, reverse=True)[:MOST_GROUPS]))
+    return sorted((group for group in report.groups if id(group) in costliest), key=start)
+
+
+def waited(group: GroupReport) -> float:
+    return group.slot_time.memory + group.slot_time.disk + group.slot_time.copies
+
+
+def group_columns(groups: list[GroupReport]) -> dict[str, list[str]]:
+    """A column of zeros is left out."""
+    columns: dict[str, tuple[Any, list[float]]] = {
+        "tasks": ("{:,}".format, [group.tasks for group in groups]),
+        "in tasks": (seconds_text, [group.seconds for group in groups]),
+        "for memory": (seconds_text, [round(group.slot_time.memory, 2) for group in groups]),
+        "for disk": (seconds_text, [round(group.slot_time.disk, 2) for group in groups]),
+        "for copies": (seconds_text, [round(group.slot_time.copies, 2) for group in groups]),
+        "peak": (size_text, [group.peak_bytes for group in groups]),
+        "copied": (size_text, [group.bytes_copied for group in groups]),
+        "exchanged": (size_text, [group.bytes_exchanged for group in groups]),
+        "spilled": (size_text, [group.bytes_spilled for group in groups]),
+        "recomputed": ("{:,}".format, [group.recomputed for group in groups]),
+        "started again": ("{:,}".format, [group.restarts for group in groups]),
+    }
+    return {
+        heading: [show(value) if value else "" for value in values]
+        for heading, (show, values) in columns.items()
+        if any(values)
+    }
+
+
+def _text(report: Report) -> str:
+    job, groups = report.job, shown_groups(report)
+    shares = ", ".join(f"{share:.0%} {USES[use]}" for use, share in slot_shares(report).items())
+    lines = [
+        f"Job {job.id} ({job.name}) of {job.user}: {job.state}, "
+        f"{job.finished:,} of {count_text(job.tasks, 'task')} in {seconds_text(job.seconds)}",
+        main_cause(report)[1],
+        *(job.error.traceback.splitlines() if job.error else ()),
+        "",
+        *[f"Slot time: {shares}"] * bool(shares),
+        ", ".join(f"{value} {name}" for name, value in figures(report).items()),
+    ]
+    columns = group_columns(groups)
+    table = table_text(
+        ["GROUP", "TIMELINE", *(f">{heading.upper()}" for heading in columns)],
+        zip(
+            [_shortened(group.name) for group in groups],
+            _sparklines(report, groups),
+            *columns.values(),
+            strict=True,
+        ),
+    )
+    hidden = len(report.groups) - len(groups)
+    more = [f"{count_text(hidden, 'smaller group')} not shown."] * bool(hidden)
+    return "\n".join([*map(printable, lines), "", table, *more])
+
+
+def _shortened(name: str) -> str:
+    half = LONGEST_NAME // 2
+    return name if len(name) <= LONGEST_NAME else f"{name[:half]}…{name[1 - half :]}"
+
+
+def _sparklines(report: Report, groups: list[GroupReport]) -> list[str]:
+    """The slots that each group was running on, all to one scale."""
+    steps = len(report.timeline)
+    starts = [column * steps // TIMELINE_WIDTH for column in range(TIMELINE_WIDTH)]
+    spans = [(a, max(b, a + 1)) for a, b in zip(starts, [*starts[1:], steps], strict=True)]
+    rows = [[sum(group.running[a:b]) / (b - a) for a, b in spans] for group in groups]
+    top = max((max(row) for row in rows), default=0.0) or 1.0
+    return [
+        "".join(_BLOCKS[max(round(8 * slots / top), slots > 0)] for slots in row) for row in rows
+    ]
