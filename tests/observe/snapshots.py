@@ -2,14 +2,15 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import threading
 import time
 
-import msgspec
 import uvloop
 
 from slackwater.config.limits import GIB, MIB
+from slackwater.config.settings import SchedulerSettings
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol.views import (
     Decision,
@@ -87,10 +88,10 @@ def serving(current_status, host="127.0.0.1"):
 
     def ask(verb, arguments):
         assert (verb, arguments) == ("status", {})
-        return msgspec.to_builtins(current_status())
+        return current_status()
 
     try:
-        dashboard = run(serve_dashboard(host, 0, TOKEN, ask))
+        dashboard = run(serve_dashboard(SchedulerSettings(host, state_dir=os.devnull), TOKEN, ask))
         try:
             yield dashboard.port
         finally:

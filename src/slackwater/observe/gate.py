@@ -12,19 +12,26 @@ from collections.abc import Callable
 from functools import cached_property
 
 from slackwater.config.limits import STALL_SECONDS
-from slackwater.net.certificate import make_certificate
 from slackwater.net.tls import Certificate
 from slackwater.observe.access import scheme_for
+from slackwater.observe.keepsakes import Keepsakes
 
 MOST_CONNECTIONS = 128
 
 
 class Gate:
-    def __init__(self, host: str, port: int, protocol: Callable[[], asyncio.Protocol]) -> None:
-        family, *_, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
-        self._socket = socket.create_server(address, family=family)
+    def __init__(
+        self, host: str, port: int, kept: Keepsakes, protocol: Callable[[], asyncio.Protocol]
+    ) -> None:
+        """Port 0 is the one that it had last time or, if that is taken, any free one."""
+        try:
+            self._socket = _listen(host, port or kept.last_port())
+        except OSError:
+            self._socket = _listen(host, port)
         self._socket.setblocking(False)
         self.port: int = self._socket.getsockname()[1]
+        kept.keep_port(self.port)
+        self._kept = kept
         self._protocol = protocol
         self._connections: list[asyncio.Task[asyncio.Transport | None]] = []
         self._accepting = asyncio.create_task(self._accept())
@@ -38,7 +45,7 @@ class Gate:
 
     @cached_property
     def _certificate(self) -> Certificate:
-        return Certificate(make_certificate())
+        return self._kept.certificate()
 
     async def _accept(self) -> None:
         while True:
@@ -64,6 +71,11 @@ class Gate:
             )
             return transport
         return None
+
+
+def _listen(host: str, port: int) -> socket.socket:
+    family, *_, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+    return socket.create_server(address, family=family)
 
 
 def _is_open(connection: asyncio.Task[asyncio.Transport | None]) -> bool:

@@ -16,11 +16,13 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
+from slackwater.config.settings import SchedulerSettings
 from slackwater.observe import metrics
 from slackwater.observe.access import dashboard_key
 from slackwater.observe.findings import findings
 from slackwater.observe.gate import Gate
 from slackwater.observe.history import COARSE_SECONDS, History
+from slackwater.observe.keepsakes import Keepsakes
 from slackwater.protocol.views import Status
 
 log = logging.getLogger(__name__)
@@ -107,7 +109,7 @@ class Pages:
 
     def _current(self) -> Snapshot:
         if not self._snapshot or time.monotonic() - self._snapshot.taken_at >= SNAPSHOT_SECONDS:
-            self._snapshot = Snapshot(msgspec.convert(self._ask("status", {}), Status))
+            self._snapshot = Snapshot(self._ask("status", {}))
             self._history.record(self._snapshot.status)
         return self._snapshot
 
@@ -153,7 +155,7 @@ class Dashboard:
         await self._runner.cleanup()
 
 
-async def serve_dashboard(host: str, port: int, token: str, ask: Ask) -> Dashboard:
+async def serve_dashboard(settings: SchedulerSettings, token: str, ask: Ask) -> Dashboard:
     """Raises OSError if the port can't be had. `ask` answers a verb at once."""
     pages = Pages(token, ask)
     http_log = log.getChild("http")
@@ -163,7 +165,10 @@ async def serve_dashboard(host: str, port: int, token: str, ask: Ask) -> Dashboa
     )
     await runner.setup()
     assert runner.server
-    return Dashboard(Gate(host, port, runner.server), runner, pages)
+    gate = Gate(
+        settings.host, settings.dashboard_port, Keepsakes(settings.state_dir), runner.server
+    )
+    return Dashboard(gate, runner, pages)
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:

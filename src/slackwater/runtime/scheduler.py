@@ -14,7 +14,6 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
-import msgspec
 import uvloop
 from msgspec.msgpack import Decoder
 
@@ -159,7 +158,7 @@ class Scheduler:
         settings, host, certificate = self._settings, self._settings.host, make_certificate()
         async with contextlib.AsyncExitStack() as stack:
             try:
-                pages = await serve_dashboard(host, settings.dashboard_port, self._token, self._ask)
+                pages = await serve_dashboard(settings, self._token, self._ask)
             except OSError as error:
                 raise cannot_listen(host, settings.dashboard_port, error) from None
             stack.push_async_callback(pages.close)
@@ -202,7 +201,7 @@ class Scheduler:
         return self._machine.handle(event, self._now)
 
     def _ask(self, verb: str, arguments: dict[str, Any]) -> Any:
-        return msgspec.to_builtins(self._handle(events.Inspect(verb, arguments)))
+        return self._handle(events.Inspect(verb, arguments))
 
     async def _serve(self, channel: Channel, purpose: Purpose) -> None:
         try:
