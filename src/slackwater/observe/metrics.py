@@ -62,6 +62,7 @@ def _plain_gauges(status: Status) -> list[tuple[str, str, float]]:
     return [
         ("start_time_seconds", "When the scheduler started", status.started),
         ("recovering", "1 while a restarted scheduler waits for workers", int(status.recovering)),
+        ("wanted_workers", "Workers that the backlog and results call for", status.wanted_workers),
         ("clients", "Connected clients", status.clients),
         ("tasks", "Tasks known to the scheduler", status.tasks),
         ("slots", "Slots of all workers", sum(worker.slots for worker in workers)),

@@ -149,6 +149,7 @@ class Status(Struct):
     standbys: Standbys | None = None  # None for a scheduler that runs alone
     users: list[UserView] = []  # those who keep the most first
     lost: list[LostWorker] = []
+    wanted_workers: int = 0  # for its backlog, and the results that it keeps
 
 
 class Holder(Struct):

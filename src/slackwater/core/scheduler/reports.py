@@ -15,6 +15,7 @@ from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.replicas.orders import Order, OrderFailed
 from slackwater.core.scheduler.accounts import is_running, job_view
 from slackwater.core.scheduler.chores import consume
+from slackwater.core.scheduler.demand import Demand
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.membership import SHUN_REASON
@@ -38,6 +39,7 @@ class Reports:
         self._engine = engine
         self._durable = durable
         self._quota = quota
+        self._demand = Demand(engine)
 
     def report(self, job: str) -> views.Report:
         return self._engine.accounts.report(self.job(job))
@@ -68,6 +70,7 @@ class Reports:
             self.standbys,
             sorted(self.users(), key=lambda user: -user.kept),
             list(cluster.lost.values()),
+            self._demand.wanted_workers(),
         )
 
     def users(self) -> list[views.UserView]:
