@@ -35,7 +35,7 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
     count = nodes.default_count(worker) if count is None else count
     nodes.check_count(count)
     worker = nodes.with_memory_share(worker, count or machine.cores())
-    ports = _ports(first.port, standbys + 2 * ETCD_MEMBERS)
+    ports = free_ports(first.port, standbys + 2 * ETCD_MEMBERS)
     machine.raise_file_limit()
     with contextlib.ExitStack() as stack:
         supervisor = stack.enter_context(contextlib.closing(Supervisor(worker.spill_dir)))
@@ -92,7 +92,7 @@ def main(arguments: Sequence[str]) -> None:
     os.execvp("etcd", ["etcd", *(each for each in arguments if "--outcome-file" not in each)])
 
 
-def _ports(first: int, others: int) -> list[int]:
+def free_ports(first: int, others: int) -> list[int]:
     wanted = [first, *(first and first + PORT_GAP + index for index in range(others))]
     with contextlib.ExitStack() as stack:
         try:
