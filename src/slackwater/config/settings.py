@@ -36,10 +36,8 @@ def _check_numbers(settings: SchedulerSettings | WorkerSettings) -> None:
 class SchedulerSettings:
     host: str = _setting("127.0.0.1", "address to listen on")
     port: int = _setting(8786, "port to listen on; 0 picks a free one")
-    contact_address: str = _setting("", "HOST or HOST:PORT by which others reach it, if not that")
-    scheduler_file: str = _setting("", "file to write the address and token to, for others")
     state_dir: str = _setting("slackwater-state", "folder where accepted jobs are kept")
-    dashboard_port: int = _setting(0, "port of the dashboard and metrics; 0 picks a free one")
+    dashboard_port: int = _setting(0, "port of the dashboard; 0 keeps the last, or picks one")
     policies: str = _setting(
         "default", "comma-separated policies: default, none, built-in names or module:Class"
     )
@@ -50,6 +48,10 @@ class SchedulerSettings:
     full_timeout: float = _setting(15.0, "seconds with no room anywhere before a job fails")
     etcd: str = _setting("", "comma-separated URLs of etcd, to run with standbys")
     cluster_name: str = _setting("default", "tells clusters apart in one etcd")
+    contact_address: str = _setting(
+        "", "HOST or HOST:PORT by which others reach it, if not as bound"
+    )
+    scheduler_file: str = _setting("", "file to write the address and token to, for others")
 
     def __post_init__(self) -> None:
         _check_numbers(self)
@@ -68,8 +70,6 @@ class SchedulerSettings:
 class WorkerSettings:
     host: str = _setting("127.0.0.1", "address to listen on; also names this worker's machine")
     port: int = _setting(0, "port that peers fetch from; 0 picks a free one")
-    contact_address: str = _setting("", "HOST or HOST:PORT by which peers reach it, if not that")
-    scheduler_file: str = _setting("", "file to read the scheduler's address and token from")
     name: str = _setting("", "this worker's name; its address by default")
     slots: int = _setting(1, "tasks that run at once")
     memory_limit: int = _setting(0, "the memory cap; by default the cgroup's limit", size=True)
@@ -80,6 +80,10 @@ class WorkerSettings:
     drain_timeout: float = _setting(60.0, "most seconds to spend draining after SIGTERM")
     preload: str = _setting("", "comma-separated modules or scripts that set a worker up")
     resources: str = _setting("", "what tasks may ask for by name, as in 'GPU=2 MEM=1e9'")
+    contact_address: str = _setting(
+        "", "HOST or HOST:PORT by which peers reach it, if not as bound"
+    )
+    scheduler_file: str = _setting("", "file to read the scheduler's address and token from")
 
     def __post_init__(self) -> None:
         _check_numbers(self)
