@@ -6,6 +6,8 @@ The names below load on first use, because every worker imports this package and
 import importlib
 from typing import TYPE_CHECKING, Any
 
+from slackwater import unsupported
+
 __version__ = "0.1.0"
 
 __all__ = [
@@ -14,13 +16,20 @@ __all__ = [
     "ClusterError",
     "ClusterFull",
     "DataLost",
+    "Event",
     "Future",
+    "HolderSilent",
     "KilledWorker",
     "LimitExceeded",
     "LocalCluster",
+    "Lock",
+    "MultiLock",
+    "Queue",
     "ResultDiverged",
+    "Semaphore",
     "SessionLost",
     "TaskMemoryError",
+    "Variable",
     "WorkerPlugin",
     "as_completed",
     "default_client",
@@ -29,8 +38,18 @@ __all__ = [
     "get_client",
     "get_worker",
     "progress",
+    "rejoin",
+    "secede",
     "wait",
+    "worker_client",
 ]
+_HOMES = {
+    **dict.fromkeys(__all__, "slackwater.client"),
+    **dict.fromkeys(("WorkerPlugin", "get_worker", "rejoin", "secede"), "slackwater.task.worker"),
+    # Dask's own versions of these only pass things on to the client, which ours all do.
+    **dict.fromkeys(("TimeoutError", "print"), "builtins"),
+    "warn": "warnings",
+}
 
 if TYPE_CHECKING:
     from slackwater.client import (
@@ -39,13 +58,20 @@ if TYPE_CHECKING:
         ClusterError,
         ClusterFull,
         DataLost,
+        Event,
         Future,
+        HolderSilent,
         KilledWorker,
         LimitExceeded,
         LocalCluster,
+        Lock,
+        MultiLock,
+        Queue,
         ResultDiverged,
+        Semaphore,
         SessionLost,
         TaskMemoryError,
+        Variable,
         as_completed,
         default_client,
         fire_and_forget,
@@ -53,15 +79,17 @@ if TYPE_CHECKING:
         get_client,
         progress,
         wait,
+        worker_client,
     )
-    from slackwater.task.worker import WorkerPlugin, get_worker
+    from slackwater.task.worker import WorkerPlugin, get_worker, rejoin, secede
 else:
 
     def __getattr__(name: str) -> Any:
-        if name not in __all__:
-            raise AttributeError(f"module 'slackwater' has no attribute {name!r}")
-        home = "task.worker" if name in ("WorkerPlugin", "get_worker") else "client"
-        return getattr(importlib.import_module(f"slackwater.{home}"), name)
+        if name in _HOMES:
+            return getattr(importlib.import_module(_HOMES[name]), name)
+        if name in unsupported.NAMES:  # `from ... import` would hide an AttributeError's words
+            raise ImportError(unsupported.refusal(name, unsupported.NAMES))
+        raise AttributeError(f"module 'slackwater' has no attribute {name!r}")
 
     def __dir__() -> list[str]:
         return sorted({*globals(), *__all__})

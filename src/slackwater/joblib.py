@@ -3,7 +3,7 @@
 Making a client does so too.
 """
 
-from slackwater.client import bridge
+from slackwater import bridge
 from slackwater.client.joblib_backend import Backend, run_calls
 
 __all__ = ["Backend"]

@@ -71,8 +71,8 @@ def test_keywords_of_compute_are_never_silently_ignored(default):
     assert five.compute(retries=1, num_workers=2) == 5
     with pytest.warns(UserWarning, match="retrys"):
         assert five.compute(retrys=1) == 5
-    with pytest.raises(TypeError, match="resources"):
-        five.compute(resources={"GPU": 1})
+    with pytest.raises(TypeError, match="actors"):
+        five.compute(actors=True)
 
 
 def test_compute_takes_every_kind_of_value(client):

@@ -326,19 +326,20 @@ def test_the_cluster_describes_itself(client):
 @pytest.mark.parametrize(
     ("name", "call"),
     [
-        ("resources", lambda c: c.submit(neg, 1, resources={"GPU": 1})),
+        ("resources", lambda c: c.submit(neg, 1, resources={"GPU": "many"})),
         ("actor", lambda c: c.map(neg, [1], actor=True)),
         ("retrys", lambda c: c.get({"x": 1}, "x", retrys=2)),
-        ("asynchronous", lambda c: Client(c.address, asynchronous=True)),
+        ("security'; use the .*token", lambda c: Client(c.address, security=True)),
         ("n_workers", lambda c: Client(c.address, n_workers=2)),
         ("nanny", lambda c: c.run(neg, 1, nanny=True)),
         ("close_workers", lambda c: c.retire_workers(["x"], close_workers=False)),
         ("priority", lambda c: c.submit(neg, 1, priority="high")),
-        ("run_on_scheduler", lambda c: c.run_on_scheduler(neg, 1)),
+        ("log_event; use a Queue", lambda c: c.log_event("topic", 1)),
+        ("SSHCluster; use", lambda c: slackwater.SSHCluster),
     ],
 )
 def test_what_is_not_supported_is_refused_by_name(client, name, call):
-    with pytest.raises((TypeError, AttributeError), match=name):
+    with pytest.raises((TypeError, ValueError, AttributeError, ImportError), match=name):
         call(client)
 
 

@@ -165,7 +165,7 @@ def test_the_memory_filesystem_is_refused():
         frame().to_csv("memory://out-*.csv")
 
 
-def test_netcdf_writing_is_refused_and_reading_works(machine, tmp_path):
+def test_a_netcdf_file_opened_for_one_process_is_only_read(machine, tmp_path):
     data = xr.Dataset({"v": ("x", noise(8))})
     with pytest.raises(GraphError, match="netCDF"):
         data.to_netcdf(tmp_path / "refused.nc", engine="scipy")
@@ -247,7 +247,9 @@ def test_annotations_around_compute(machine):
     assert [task.options for task in machine.tasks] == [Options(1, 2), Options(2, 2)]
 
 
-@pytest.mark.parametrize("annotation", [{"resources": {"GPU": 1}}, {"priority": 0.5}])
+@pytest.mark.parametrize(
+    "annotation", [{"resources": {"GPU": -1}}, {"span": "a"}, {"priority": 0.5}]
+)
 def test_unsupported_annotations_are_refused_by_name(annotation):
     with dask.annotate(**annotation):
         array = noise(4) + 1

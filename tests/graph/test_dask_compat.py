@@ -28,4 +28,4 @@ def test_the_declared_versions_are_the_checked_ones():
 def test_another_version_is_refused_by_name(monkeypatch, found):
     monkeypatch.setattr(dask, "__version__", found)
     with pytest.raises(ImportError, match=re.escape(found)):
-        version.check_version()
+        version.check_version(dask)

@@ -1,4 +1,5 @@
 import os
+import pickle
 import signal
 import subprocess
 import sys
@@ -59,9 +60,10 @@ def test_exiting_is_an_exception_like_any_other(worker):
     assert worker.run(lambda: 1) == 1
 
 
-def test_an_unpicklable_result_is_explained(worker):
-    assert isinstance(worker.run(lambda: __import__("threading").Lock()), TypeError)
-    assert "result can't be pickled" in worker.end.failure.text
+def test_an_unpicklable_result_stays_and_is_explained_elsewhere(worker):
+    with pytest.raises(pickle.PicklingError, match=r"result can't be pickled .*_thread.lock"):
+        worker.run(lambda: __import__("threading").Lock())
+    assert worker.end.stays
 
 
 def test_a_missing_module_is_named(worker):

@@ -6,8 +6,17 @@
 
 from concurrent.futures import CancelledError
 
-from slackwater.client import bridge
+from slackwater import bridge
 from slackwater.client.client import Client, default_client, get_client
+from slackwater.client.coordination import (
+    Event,
+    HolderSilent,
+    Lock,
+    MultiLock,
+    Queue,
+    Semaphore,
+    Variable,
+)
 from slackwater.client.errors import (
     ClusterError,
     ClusterFull,
@@ -19,6 +28,7 @@ from slackwater.client.errors import (
     TaskMemoryError,
 )
 from slackwater.client.futures import Future, futures_of
+from slackwater.client.inside import worker_client
 from slackwater.client.local_cluster import LocalCluster
 from slackwater.client.progress_bar import progress
 from slackwater.client.waiting import as_completed, fire_and_forget, wait
@@ -29,13 +39,20 @@ __all__ = [
     "ClusterError",
     "ClusterFull",
     "DataLost",
+    "Event",
     "Future",
+    "HolderSilent",
     "KilledWorker",
     "LimitExceeded",
     "LocalCluster",
+    "Lock",
+    "MultiLock",
+    "Queue",
     "ResultDiverged",
+    "Semaphore",
     "SessionLost",
     "TaskMemoryError",
+    "Variable",
     "as_completed",
     "default_client",
     "fire_and_forget",
@@ -43,6 +60,7 @@ __all__ = [
     "get_client",
     "progress",
     "wait",
+    "worker_client",
 ]
 
 bridge.install()  # which changes nothing for a program that makes no client

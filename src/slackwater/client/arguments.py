@@ -10,10 +10,13 @@ from typing import Any
 
 from dask.utils import parse_timedelta
 
+from slackwater.graph.annotations import resource_amounts
 from slackwater.protocol.clients import Options
+from slackwater.unsupported import ARGUMENTS
 
 Timeout = float | str | timedelta | None
 Workers = str | int | Iterable[str | int] | None
+Resources = Mapping[str, float] | None
 
 # Arguments of dask.distributed that we lack, with the values that ask for nothing of them.
 _HARMLESS: dict[str, tuple[object, ...]] = {
@@ -23,9 +26,8 @@ _HARMLESS: dict[str, tuple[object, ...]] = {
     "direct": (True,),
     "direct_to_workers": (True,),
     "nanny": (False,),
-    "resources": ({},),
 }
-CALL_ARGUMENTS = ("actor", "actors", "fifo_timeout", "resources")
+CALL_ARGUMENTS = ("actor", "actors", "fifo_timeout")
 # Dask hands every scheduler these too, though they are meant for its optimisers and local
 # pools, or left over from xarray's writers. They can't change a result.
 _NOT_FOR_US = frozenset({"chunksize", "flush", "fuse", "num_workers", "optimize_graph", "traverse"})
@@ -37,7 +39,10 @@ def refuse(method: str, arguments: dict[str, Any], only: Collection[str] | None 
     for name in [name for name in arguments if only is None or name in only]:
         value = arguments.pop(name)
         if value is not None and value not in _HARMLESS.get(name, ()):
-            raise TypeError(f"Slackwater's {method} does not support the argument {name!r}")
+            instead = f"; use {ARGUMENTS[name]}" if name in ARGUMENTS else ""
+            raise TypeError(
+                f"Slackwater's {method} does not support the argument {name!r}{instead}"
+            )
 
 
 def refuse_forwarded(method: str, arguments: dict[str, Any], through_dask: bool) -> None:
@@ -80,17 +85,20 @@ def whole_number(name: str, value: Any, least: int, most: int = MAX_PRIORITY) ->
 
 
 def task_options(
-    workers: Workers, allow_other_workers: bool | None, retries: int | None, priority: int | None
+    workers: Workers,
+    allow_other_workers: bool | None,
+    retries: int | None,
+    priority: int | None,
+    resources: Resources,
 ) -> Options | None:
-    if workers is None and not (allow_other_workers or retries or priority):
+    if workers is None and not (retries or priority or resources):
         return None
     if isinstance(workers, Mapping):
         raise TypeError("workers must be names or addresses; use dask.annotate to vary it by task")
-    if allow_other_workers and workers is None:
-        raise ValueError("allow_other_workers only means something together with workers")
     return Options(
         priority=whole_number("priority", priority or 0, -MAX_PRIORITY),
         retries=whole_number("retries", retries or 0, 0),
         workers=worker_names(workers),
         allow_other_workers=bool(allow_other_workers),
+        resources=resource_amounts(resources or {}),
     )

@@ -7,26 +7,28 @@ import os
 import pwd
 import warnings
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property, partial
 from typing import Any, Self
 
 from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, refuse, seconds
+from slackwater.client.asynchronous import MaybeAsynchronous, in_thread, outcome, start_thread
 from slackwater.client.futures import futures_of, usable
 from slackwater.client.link import Link
 from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.config.versions import versions
 from slackwater.dask_compat.result_order import keep_collections_in_order
-from slackwater.net.links import parse_address
+from slackwater.net.addresses import normal_addresses, parse_address
 from slackwater.observe.access import link_with_key
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Cancel
 
 CONNECT_SECONDS = 30.0
 _CLIENT_ARGUMENTS = (
-    *("asynchronous", "connection_limit", "deserializers", "direct_to_workers", "extensions"),
-    *("heartbeat_interval", "loop", "scheduler_file", "security", "serializers"),
+    *("connection_limit", "deserializers", "direct_to_workers", "extensions"),
+    *("heartbeat_interval", "scheduler_file", "security", "serializers"),
 )
 
 
@@ -34,8 +36,8 @@ class VersionMismatchWarning(UserWarning):
     """Python or a library differs between this client and the cluster."""
 
 
-class Connection:
-    asynchronous = False
+class Connection(MaybeAsynchronous):
+    depth = 0  # of its tasks; see Options.depth
 
     def __init__(
         self,
@@ -45,13 +47,15 @@ class Connection:
         set_as_default: bool = True,
         name: str | None = None,
         token: str | None = None,
+        asynchronous: bool = False,
+        loop: object = None,
         **kwargs: Any,
     ) -> None:
         """Connects to an address or a cluster, waiting up to `timeout` for its scheduler.
 
         With neither, it uses SLACKWATER_ADDRESS, or else starts a LocalCluster with `kwargs`.
         Slots and memory are shared out by `name`, which is the login name by default.
-        A user's own token sets the name.
+        A user's own token sets the name. An `asynchronous` client serves any `loop`.
         """
         refuse("Client", kwargs, _CLIENT_ARGUMENTS)
         limit = seconds(timeout)
@@ -64,28 +68,49 @@ class Connection:
                 f"when it connects to an existing cluster ({address})"
             )
         self.name = _login_name() if name is None else str(name)
+        self.cluster: Any = None
         self._callbacks = ThreadPoolExecutor(1, "slackwater-callbacks")
+        self._for_coroutines = bool(asynchronous)
+        connect = partial(self._connect, address, token, set_as_default, kwargs)
+        if asynchronous:
+            self._connecting = start_thread(connect)
+        else:
+            connect()
+
+    def _connect(
+        self, address: Any, token: str | None, set_as_default: bool, for_cluster: dict[str, Any]
+    ) -> Link:
         with contextlib.ExitStack() as cleanup:
             if address is None:
                 from slackwater.client.local_cluster import LocalCluster
 
-                address = cleanup.enter_context(LocalCluster(**kwargs))
-            self.cluster = None if isinstance(address, str) else address
-            if self.cluster is not None:
-                if not hasattr(self.cluster, "scheduler_address"):
+                address = cleanup.enter_context(LocalCluster(**for_cluster))
+            if not isinstance(address, str):
+                if not hasattr(address, "scheduler_address"):
                     raise TypeError(f"Client takes 'tcp://HOST:PORT' or a cluster, not {address!r}")
-                address = self.cluster.scheduler_address
+                self.cluster, address = address, address.scheduler_address
                 token = token or getattr(self.cluster, "token", None)
             cleanup.callback(self._callbacks.shutdown, wait=False)
-            self.link = Link(address, token and token.strip(), self.name, self.timeout)
-            cleanup.callback(self.link.close)
-            self.name = self.link.welcome.user or self.name
-            if differences := version_differences(self.link.welcome.versions):
-                warnings.warn(differences, VersionMismatchWarning, stacklevel=2)
+            link = Link(address, token and token.strip(), self.name, self.timeout)
+            cleanup.callback(link.close)
+            self.name = link.welcome.user or self.name
+            if differences := version_differences(link.welcome.versions):
+                warnings.warn(differences, VersionMismatchWarning, stacklevel=3)
             self._close = weakref.finalize(self, _close_in, os.getpid(), cleanup.pop_all())
+        self.link = link
         keep_collections_in_order()
         if set_as_default:
             defaults.add(self)
+        return link
+
+    @cached_property
+    def link(self) -> Link:
+        """An asynchronous client that is used before it has been awaited waits here."""
+        return self._connecting.result()
+
+    @property
+    def id(self) -> str:
+        return f"Client-{self.link.session.number}"
 
     @property
     def session(self) -> Session:
@@ -105,6 +130,10 @@ class Connection:
     @property
     def address(self) -> str:
         return f"tcp://{self.link.address}"
+
+    def is_at(self, address: str) -> bool:
+        is_tcp = address.startswith("tcp://") or "://" not in address
+        return is_tcp and normal_addresses(address) in (self.link.address, self.link.leader)
 
     @property
     def dashboard_link(self) -> str:
@@ -139,6 +168,8 @@ class Connection:
 
     def close(self, timeout: Timeout = None) -> None:
         """Releases this client's work and stops a cluster that it started, within seconds."""
+        if self._for_coroutines and self._connecting.exception():
+            return
         defaults.remove(self)
         self._close()
 
@@ -156,7 +187,18 @@ class Connection:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.close()
+        Connection.close(self)
+
+    def __await__(self) -> Generator[Any, None, Self]:
+        return self.__aenter__().__await__()
+
+    async def __aenter__(self) -> Self:
+        if self._for_coroutines:
+            await outcome(self._connecting)
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await in_thread(self.close)
 
     def __repr__(self) -> str:
         return f"<Client: {self.address!r} {self.status}>"

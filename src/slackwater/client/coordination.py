@@ -5,16 +5,23 @@ The scheduler stores them, so they outlive its restart. Each can be pickled and 
 
 from __future__ import annotations
 
+import asyncio
 import threading
 import uuid
 from collections import deque
-from collections.abc import Hashable, Iterable
+from collections.abc import Generator, Hashable, Iterable
 from typing import Any, ClassVar, Self
 
 import msgspec
 
 from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
+from slackwater.client.asynchronous import (
+    in_thread,
+    make_awaitable,
+    unless_abandoned,
+    when_returned,
+)
 from slackwater.client.datasets import describe, revive
 from slackwater.client.errors import ClusterError
 from slackwater.client.session import UNNUMBERED
@@ -48,6 +55,9 @@ class _Shared:
     def _arguments(self) -> tuple[Any, ...]:
         return (self.name,)
 
+    def __await__(self) -> Generator[Any, None, Self]:
+        return asyncio.sleep(0, self).__await__()
+
     def __reduce__(self) -> Any:
         return type(self), self._arguments()
 
@@ -65,7 +75,9 @@ class _Shared:
         result = _Result(client, receipt_number(session.number, request))
         try:
             try:
-                answer = reply.result(None if limit is None else max(limit, 0) + ANSWER_SECONDS)
+                answer = unless_abandoned(
+                    reply, None if limit is None else max(limit, 0) + ANSWER_SECONDS
+                )
             except TimeoutError:
                 raise TimeoutError(f"the scheduler gave no answer on the {self._label}") from None
             outcome = msgspec.convert(answer, Outcome)
@@ -80,7 +92,7 @@ class _Shared:
                 f"If you know that it has ended, call reset() on this {type(self).__name__}"
             )
         if outcome.has_receipt and not isinstance(step, steps.Acquire):
-            session.settle(result.receipt, undo=False)
+            when_returned(lambda claimed: session.settle(result.receipt, undo=not claimed))
         return result
 
     def _count(self) -> int:
@@ -101,8 +113,12 @@ def release_abandoned() -> None:
     """Ends the leases that this thread still has. A task process calls it as each task ends."""
     for lease, thread in list(_held.items()):
         if thread == threading.get_ident():
-            del _held[lease]
-            lease.client.link.session.settle(lease.receipt, undo=True)
+            _abandon(lease)
+
+
+def _abandon(lease: _Result) -> None:
+    del _held[lease]
+    lease.client.link.session.settle(lease.receipt, undo=True)
 
 
 class _Leased(_Shared):
@@ -126,7 +142,12 @@ class _Leased(_Shared):
         if lease.done:
             self._leases.append(lease)
             _held[lease] = threading.get_ident()
+            when_returned(lambda claimed: None if claimed else self._give_up(lease))
         return lease.done
+
+    def _give_up(self, lease: _Result) -> None:
+        self._leases.remove(lease)
+        _abandon(lease)
 
     def acquire(self) -> bool:
         raise NotImplementedError
@@ -150,11 +171,20 @@ class _Leased(_Shared):
             self.release()
 
     def __enter__(self) -> Self:
+        if _is_asynchronous(self):
+            raise TypeError(f"with an asynchronous client, use 'async with' on {self!r}")
         self.acquire()
         return self
 
     def __exit__(self, *_: object) -> None:
         self.release()
+
+    async def __aenter__(self) -> Self:
+        await in_thread(self.acquire)
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await in_thread(self.release)
 
 
 class _NotHeld(RuntimeError, ValueError):
@@ -326,3 +356,17 @@ class Queue(_Shared):
         if self._is_private:
             for label in (self._label, self._size_label):
                 self._do(steps.Clear(label))
+
+
+def _is_asynchronous(shared: _Shared) -> bool:
+    client = shared._client or defaults.current()
+    return client is not None and bool(client.asynchronous)
+
+
+make_awaitable(MultiLock, ["acquire"], _is_asynchronous)
+make_awaitable(_Leased, ["release", "reset"], _is_asynchronous)
+make_awaitable(Lock, ["acquire", "locked"], _is_asynchronous)
+make_awaitable(Semaphore, ["acquire", "get_value", "close"], _is_asynchronous)
+make_awaitable(Event, ["set", "clear", "is_set", "wait"], _is_asynchronous)
+make_awaitable(Variable, ["set", "get"], _is_asynchronous)
+make_awaitable(Queue, ["put", "get", "qsize"], _is_asynchronous)

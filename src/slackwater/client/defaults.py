@@ -11,6 +11,7 @@ import dask
 
 from slackwater.dask_compat.delayeds import optimise_delayed
 from slackwater.graph import DASK_CONFIG
+from slackwater.task import worker
 
 _lock = threading.RLock()
 _clients: list[Any] = []
@@ -23,9 +24,13 @@ def current() -> Any:
 
 
 def require() -> Any:
-    if (client := current()) is None:
-        raise ValueError("there is no default client: make one with Client(), outside any task")
-    return client
+    if (client := current()) is not None:
+        return client
+    if (task := worker.task) is None:
+        raise ValueError("there is no default client: make one with Client()")
+    from slackwater.client.inside import lend_client
+
+    return lend_client(task)
 
 
 def add(client: Any) -> None:

@@ -2,22 +2,30 @@
 
 from __future__ import annotations
 
+import asyncio
+import builtins
+import itertools
 import logging
-import threading
-from collections.abc import Callable, Hashable, Iterator, Mapping, ValuesView
-from concurrent.futures import CancelledError
+from collections.abc import Callable, Generator, Hashable, Iterator, Mapping, Sequence, ValuesView
+from concurrent.futures import CancelledError, InvalidStateError
+from concurrent.futures import Future as Reply
+from contextlib import contextmanager, suppress
+from functools import partial
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 
 from dask.base import is_dask_collection
 from dask.task_spec import DataNode, Task
 
-from slackwater.client.arguments import Timeout, refuse, seconds
+from slackwater.client.arguments import Timeout, seconds
+from slackwater.client.asynchronous import outcome
 from slackwater.client.errors import as_exception
-from slackwater.client.holds import Hold, Lease
+from slackwater.client.holds import Lease
 from slackwater.client.results import collect
 from slackwater.client.session import Session
+from slackwater.dask_compat.diverting import StandIn
 from slackwater.graph import Handle
+from slackwater.task.worker import seceded
 
 if TYPE_CHECKING:
     from slackwater.client.connection import Connection
@@ -26,7 +34,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
-class Future(Handle, Generic[T]):
+class Future(Handle, StandIn, Generic[T]):
     """A result on the cluster, which is kept for as long as a future refers to it."""
 
     __slots__ = ("__weakref__", "_lease", "client", "session")
@@ -56,26 +64,33 @@ class Future(Handle, Generic[T]):
     def cancelled(self) -> bool:
         return self.status == "cancelled"
 
+    @property
+    def type(self) -> builtins.type | None:
+        """The result's class, which a task finds out. None unless it has finished."""
+        client: Any = self.client
+        finished = self.status == "finished"
+        return client.submit(builtins.type, self)._result() if finished else None
+
     def result(self, timeout: Timeout = None) -> T:
         """Waits for the result and fetches it, or raises what the task raised."""
-        lease = self.lease
-        lease.hold.check()
-        values = collect(self.client.link, self.session, [self.id], seconds(timeout))
-        return values[self.id]  # type: ignore[no-any-return]
+        if self.client.asynchronous:
+            return self._awaited_result(timeout)  # type: ignore[return-value]
+        return self._result(timeout)
 
-    def exception(self, timeout: Timeout = None) -> BaseException | None:
-        lease = self.lease
-        self._await_end(lease.hold, seconds(timeout))
-        return None if lease.hold.failure is None else as_exception(lease.hold.failure)
+    def exception(self, timeout: Timeout = None) -> Any:
+        return self._once_done(self._exception, timeout)
 
-    def traceback(self, timeout: Timeout = None) -> TracebackType | None:
-        error = self.exception(timeout)
-        return None if error is None else error.__traceback__
+    def traceback(self, timeout: Timeout = None) -> Any:
+        return self._once_done(self._traceback, timeout)
 
-    def cancel(self, reason: str | None = None, msg: str | None = None, **unsupported: Any) -> None:
+    def cancel(self, reason: str | None = None, msg: str | None = None, **options: Any) -> Any:
         """Stops this task, even while it runs, and the tasks that wait for it."""
-        refuse("Future.cancel", unsupported)
-        self.client.cancel([self], reason=reason, msg=msg)
+        return self.client.cancel([self], reason=reason, msg=msg, **options)
+
+    def retry(self, **options: Any) -> Any:
+        """Runs a failed task again, with the failed tasks before and after it."""
+        client: Any = self.client
+        return client.retry([self], **options)
 
     def release(self) -> None:
         """Lets go of the result, as dropping this future would."""
@@ -96,14 +111,30 @@ class Future(Handle, Generic[T]):
         if (lease := self._lease) is not None:
             self.session.holds.unwatch(lease.hold, watcher)
 
-    def _await_end(self, hold: Hold, timeout: float | None) -> None:
-        ended = threading.Event()
-        self.session.holds.watch(hold, ended.set)
-        try:
-            if not ended.wait(timeout):
-                raise TimeoutError(f"{self.key!r} was not done after {timeout} s")
-        finally:
-            self.session.holds.unwatch(hold, ended.set)
+    def _result(self, timeout: Timeout = None) -> T:
+        lease = self.lease
+        lease.hold.check()
+        with seceded(lease.hold.status == "pending"):
+            values = collect(self.client.link, self.session, [self.id], seconds(timeout))
+        return values[self.id]  # type: ignore[no-any-return]
+
+    async def _awaited_result(self, timeout: Timeout = None) -> T:
+        await ends([self], seconds(timeout))
+        return await asyncio.to_thread(self._result, timeout)
+
+    def _exception(self) -> BaseException | None:
+        failure = self.lease.hold.failure
+        return None if failure is None else as_exception(failure)
+
+    def _traceback(self) -> TracebackType | None:
+        error = self._exception()
+        return None if error is None else error.__traceback__
+
+    def _once_done(self, look: Callable[[], Any], timeout: Timeout) -> Any:
+        return once_ended(self.client.asynchronous, look, [self], seconds(timeout))
+
+    def __await__(self) -> Generator[Any, None, T]:
+        return self._awaited_result().__await__()
 
     def __dask_tokenize__(self) -> tuple[str, int]:
         return f"slackwater-{self.session.number}", self.id
@@ -126,6 +157,64 @@ def _logging_errors(callback: Callable[[Any], object], future: Future[Any]) -> N
         callback(future)
     except Exception:
         log.exception("a callback of %r failed", future)
+
+
+@contextmanager
+def _watching(
+    futures: Sequence[Future[Any]], timeout: float | None, until: str
+) -> Iterator[Reply[None]]:
+    """Gives a reply that is set once enough of the futures have ended."""
+    enough: Reply[None] = Reply()
+    count = itertools.count(1)
+
+    def ended(future: Future[Any]) -> None:
+        failed = until == "FIRST_EXCEPTION" and future.status != "finished"
+        if next(count) == len(futures) or until == "FIRST_COMPLETED" or failed:
+            with suppress(InvalidStateError):
+                enough.set_result(None)
+
+    watchers = [(future, partial(ended, future)) for future in futures]
+    try:
+        for future, watcher in watchers:
+            future.watch(watcher)
+        if not futures:
+            enough.set_result(None)
+        yield enough
+    except TimeoutError:
+        what = f"{futures[0].key!r} was" if len(futures) == 1 else "the futures were"
+        raise TimeoutError(f"{what} not done after {timeout} s") from None
+    finally:
+        for future, watcher in watchers:
+            future.unwatch(watcher)
+
+
+def await_ends(
+    futures: Sequence[Future[Any]], timeout: float | None = None, until: str = "ALL_COMPLETED"
+) -> None:
+    with _watching(futures, timeout, until) as enough, seceded(not enough.done()):
+        enough.result(timeout)
+
+
+async def ends(
+    futures: Sequence[Future[Any]], timeout: float | None = None, until: str = "ALL_COMPLETED"
+) -> None:
+    """`await_ends` for coroutines. It takes no thread, so any number can wait at once."""
+    with _watching(futures, timeout, until) as enough, seceded(not enough.done()):
+        if not enough.done():
+            await asyncio.wait_for(outcome(enough), timeout)
+
+
+def once_ended(asynchronous: bool, look: Callable[[], Any], *waiting: Any) -> Any:
+    """What `look` gives after `await_ends(*waiting)`, or an awaitable for that."""
+
+    async def later() -> Any:
+        await ends(*waiting)
+        return look()
+
+    if asynchronous:
+        return later()
+    await_ends(*waiting)
+    return look()
 
 
 def usable(future: Future[Any], session: Session) -> Lease:

@@ -140,6 +140,13 @@ class Holds:
         for watcher in watchers:
             watcher()
 
+    def revive(self, ids: Iterable[int]) -> None:
+        """These keys had failed, and are being tried again."""
+        with self._lock:
+            for hold in filter(None, map(self._by_id.get, ids)):
+                if hold.status == "error":
+                    hold.failure, hold.status, hold.may_return = None, "pending", False
+
     def deliver(self, values: list[Value]) -> None:
         for value in values:
             if (hold := self._by_id.get(value.key)) is not None:
@@ -154,6 +161,13 @@ class Holds:
         with self._lock:
             ids = list(self._by_id)
         self.end(ids, failure)
+
+    def cancel_all(self, reason: CancelledError) -> None:
+        """Even the keys that had failed, so that an equal call runs again."""
+        with self._lock:
+            ids = list(self._by_id)
+        self.revive(ids)
+        self.end(ids, reason)
 
     def watch(self, hold: Hold, watcher: Watcher) -> None:
         """Calls `watcher` once, when the key has ended. It must be quick, and must not raise."""

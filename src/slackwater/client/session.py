@@ -42,6 +42,7 @@ from slackwater.protocol.clients import (
     JobFailed,
     Refused,
     Release,
+    Retried,
     Settle,
     Stalled,
     Submit,
@@ -306,6 +307,8 @@ class Session:
             self._on_collected(message)
         elif isinstance(message, Failed):
             self.holds.end(message.keys, message.failure)
+        elif isinstance(message, Retried):
+            self.holds.revive(message.keys)
         elif isinstance(message, JobFailed):
             self._fail_job(message.job, message.failure)
         elif isinstance(message, Refused):

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import queue
+import asyncio
 import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -10,11 +10,15 @@ from concurrent.futures import CancelledError
 from functools import partial
 from typing import Any, NamedTuple, Self
 
-from slackwater.client.arguments import Timeout, refuse, seconds
-from slackwater.client.futures import Future, futures_of
+from slackwater.client import defaults
+from slackwater.client.arguments import Timeout, seconds
+from slackwater.client.asynchronous import in_thread
+from slackwater.client.futures import Future, futures_of, once_ended
+from slackwater.client.futures import await_ends as await_ends
 from slackwater.client.results import Deadline
 from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.protocol.clients import Detach
+from slackwater.task.worker import seceded
 
 RETURN_WHEN = ("ALL_COMPLETED", "FIRST_COMPLETED", "FIRST_EXCEPTION")
 
@@ -24,38 +28,24 @@ class DoneAndNotDoneFutures(NamedTuple):
     not_done: set[Future[Any]]
 
 
-def wait(
-    fs: Any, timeout: Timeout = None, return_when: str = "ALL_COMPLETED"
-) -> DoneAndNotDoneFutures:
-    """Waits for futures or persisted collections. Raises if one was cancelled, or on timeout."""
+def wait(fs: Any, timeout: Timeout = None, return_when: str = "ALL_COMPLETED") -> Any:
+    """Waits for futures or persisted collections, and gives those done and those not done.
+
+    Raises if one was cancelled, or on timeout.
+    """
     if return_when not in RETURN_WHEN:
         raise ValueError(f"return_when must be one of {RETURN_WHEN}, not {return_when!r}")
     futures = futures_of(list(fs) if isinstance(fs, Iterator) else fs)
-    await_ends(futures, seconds(timeout), return_when)
-    done = {future for future in futures if future.done()}
-    if cancelled := [future.key for future in done if future.cancelled()]:
-        raise CancelledError(cancelled)
-    return DoneAndNotDoneFutures(done, set(futures) - done)
 
+    def sort() -> DoneAndNotDoneFutures:
+        done = {future for future in futures if future.done()}
+        if cancelled := [future.key for future in done if future.cancelled()]:
+            raise CancelledError(cancelled)
+        return DoneAndNotDoneFutures(done, set(futures) - done)
 
-def await_ends(
-    futures: list[Future[Any]], timeout: float | None = None, until: str = "ALL_COMPLETED"
-) -> None:
-    deadline = Deadline(timeout)
-    ended: queue.SimpleQueue[Future[Any]] = queue.SimpleQueue()
-    watchers = [(future, partial(ended.put, future)) for future in futures]
-    try:
-        for future, watcher in watchers:
-            future.watch(watcher)
-        for _ in futures:
-            status = ended.get(timeout=deadline.left()).status
-            if until == "FIRST_COMPLETED" or (until == "FIRST_EXCEPTION" and status != "finished"):
-                return
-    except queue.Empty:
-        raise TimeoutError(f"the futures were not done after {timeout} s") from None
-    finally:
-        for future, watcher in watchers:
-            future.unwatch(watcher)
+    client = futures[0].client if futures else defaults.current()
+    asynchronous = client is not None and client.asynchronous
+    return once_ended(asynchronous, sort, futures, seconds(timeout), return_when)
 
 
 def fire_and_forget(obj: Any) -> None:
@@ -75,13 +65,12 @@ class as_completed:
     def __init__(
         self,
         futures: Iterable[Future[Any]] | None = None,
-        loop: None = None,
+        loop: object = None,
         with_results: bool = False,
         raise_errors: bool = True,
         *,
         timeout: Timeout = None,
     ) -> None:
-        refuse("as_completed", {"loop": loop})
         self.with_results = with_results
         self.raise_errors = raise_errors
         self._deadline = Deadline(seconds(timeout))
@@ -128,6 +117,17 @@ class as_completed:
 
     next = __next__
 
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Any:
+        while not (futures := self._take(block=False, most=1)):
+            if not await in_thread(self._await_ready):
+                raise StopAsyncIteration
+        return (
+            await asyncio.to_thread(self._present, futures[0]) if self.with_results else futures[0]
+        )
+
     def next_batch(self, block: bool = True) -> list[Any]:
         """All that are ready. With `block`, waits for one, and raises StopIteration at the end."""
         futures = self._take(block)
@@ -149,20 +149,28 @@ class as_completed:
                 self._pending -= 1
                 self._changed.notify_all()
 
-    def _take(self, block: bool, most: int | None = None) -> list[Future[Any]]:
-        with self._changed:
-            if block and not self._changed.wait_for(
+    def _await_ready(self) -> bool:
+        """False if there is nothing left to wait for."""
+        with seceded(not self._ready and self._pending > 0), self._changed:
+            if not self._changed.wait_for(
                 lambda: self._ready or not self._pending, self._deadline.left()
             ):
                 raise TimeoutError(f"the futures were not done after {self._deadline.seconds} s")
-            count = len(self._ready) if most is None else min(most, len(self._ready))
-            return [self._ready.popleft() for _ in range(count)]
+            return bool(self._ready)
+
+    def _take(self, block: bool, most: int | None = None) -> list[Future[Any]]:
+        while True:
+            with self._changed:
+                count = len(self._ready) if most is None else min(most, len(self._ready))
+                taken = [self._ready.popleft() for _ in range(count)]
+            if taken or not (block and self._await_ready()):
+                return taken
 
     def _present(self, future: Future[Any]) -> Any:
         if not self.with_results:
             return future
         try:
-            return future, future.result()
+            return future, future._result()
         except Exception as error:
             if future.cancelled():
                 return future, error

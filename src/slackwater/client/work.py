@@ -24,6 +24,7 @@ from slackwater.config.limits import MIB
 from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, compile_literals
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, Submit
+from slackwater.task.worker import seceded
 
 Call = tuple[Hashable, tuple[Any, ...], dict[str, Any]]  # key, args, kwargs
 SET_UP = "client.run"  # the name of such jobs
@@ -140,7 +141,7 @@ def submit_calls(
     client: Connection, function: Callable[..., Any], calls: Sequence[Call], options: Options | None
 ) -> list[Future[Any]]:
     """Calls with equal keys, here or among the client's live futures, are run once."""
-    session = client.session
+    session, options = client.session, _at_depth(client, options)
     with_key = session.holds.with_key
     leases = [with_key(call[0]) for call in calls]
     new = {call[0]: call for call, lease in zip(calls, leases, strict=True) if lease is None}
@@ -203,7 +204,8 @@ def run_graph(
         ids = job.hold(compiled.batches(), failed)
         existing = _existing(compiled, job.session)
         ids |= {key: lease.hold.id for key, lease in existing.items()}
-        values = collect(client.link, job.session, [*dict.fromkeys(ids.values())], None, failed)
+        with seceded():
+            values = collect(client.link, job.session, [*dict.fromkeys(ids.values())], None, failed)
     results = {key: values[id] for key, id in ids.items()}
     return results if compiled.gathering is None else compiled.gathering.join(results)
 
@@ -212,7 +214,7 @@ def run_graph(
 def _graph_job(
     client: Connection, graph: Any, keys: list[Hashable], options: Options | None, gather: bool
 ) -> Iterator[tuple[Job, Compiled, Reply[Failure]]]:
-    session = client.session
+    session, options = client.session, _at_depth(client, options)
     with session.job() as (number, failed), Job(session, number) as job:
         known = KnownKeys(client, session)
         annotations = get_annotations()
@@ -222,6 +224,10 @@ def _graph_job(
         )
         job.name, job.steps = compiled.name, compiled.steps
         yield job, compiled, failed
+
+
+def _at_depth(client: Connection, options: Options | None) -> Options | None:
+    return replace(options or Options(), depth=client.depth) if client.depth else options
 
 
 def _survey(client: Connection) -> tuple[int, int]:

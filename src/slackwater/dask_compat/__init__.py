@@ -1,8 +1,9 @@
 """Every private name that Slackwater takes from Dask, and every change that it makes to Dask.
 
-Dask may rename these in any release, so its version is checked before any of them is imported.
+Dask may rename these in any release, so its version is checked as soon as it is imported.
 """
 
+from slackwater.dask_compat.imports import after_import
 from slackwater.dask_compat.version import check_version
 
-check_version()
+after_import("dask", check_version)

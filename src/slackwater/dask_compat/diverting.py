@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from functools import partial
+from operator import attrgetter
 from types import FunctionType
 from typing import Any
 
@@ -25,6 +26,34 @@ def divert_class(kind: Any, route: Callable[..., Any]) -> None:
         return object.__new__(cls) if other is None else other
 
     kind.__new__ = staticmethod(new)
+
+
+def divert_context(manager: Any, route: Callable[..., Any]) -> None:
+    """`divert` for a function made by `contextlib.contextmanager`. `route` is a generator."""
+    (cell,) = manager.__closure__
+    cell.cell_contents = partial(route, cell.cell_contents)
+
+
+class StandIn:
+    """`isinstance` also asks an object for its `__class__`, so these can pass for another class."""
+
+    __slots__ = ()
+    __class__ = property(attrgetter("_seen_as"))
+    _seen_as: type
+
+    def __init_subclass__(cls) -> None:
+        super().__init_subclass__()
+        cls._seen_as = cls
+
+
+def stand_in_for(kind: type, ours: type[StandIn]) -> None:
+    """Makes instances of `ours` pass for `kind`, but not for its bases, which Dask looks for."""
+
+    class WithoutBases(type):
+        def mro(cls) -> list[type]:
+            return [cls, kind, object]
+
+    ours._seen_as = WithoutBases(kind.__name__, (kind,), {"__module__": ours.__module__})
 
 
 def by_name(original: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[str, Any]:

@@ -2,14 +2,14 @@
 
 from __future__ import annotations
 
-import dask
+from typing import Any
 
 OLDEST = (2026, 8)
 NEWEST = (2027, 1)
 
 
-def check_version() -> None:
-    version: str = dask.__version__  # type: ignore[attr-defined]
+def check_version(dask: Any) -> None:
+    version: str = dask.__version__
     year, month, *_ = version.split(".")
     if not (year.isdigit() and month.isdigit() and OLDEST <= (int(year), int(month)) <= NEWEST):
         oldest, newest = (f"{year}.{month}" for year, month in (OLDEST, NEWEST))

@@ -14,7 +14,8 @@ from slackwater.graph.edges import Numbers
 from slackwater.graph.topology import Topology
 from slackwater.protocol.clients import Options
 
-SUPPORTED = ("priority", "retries", "workers", "allow_other_workers")
+SUPPORTED = ("priority", "retries", "workers", "allow_other_workers", "resources")
+MOST_OF_A_RESOURCE = 1e30
 
 
 def assign_options(
@@ -54,7 +55,20 @@ def assign_options(
     return choices, kinds
 
 
+def resource_amounts(given: Any) -> dict[str, float]:
+    if not isinstance(given, Mapping) or not all(
+        isinstance(name, str)
+        and isinstance(amount, Real)
+        and 0 <= float(amount) <= MOST_OF_A_RESOURCE
+        for name, amount in given.items()
+    ):
+        raise GraphError(f"resources must be amounts by name, like {{'GPU': 1}}, not {given!r}")
+    return {name: float(amount) for name, amount in sorted(given.items())}
+
+
 def _clean(name: str, value: Any) -> Any:
+    if name == "resources":
+        return resource_amounts(value)
     if name == "allow_other_workers":
         return bool(value)
     if name == "workers":

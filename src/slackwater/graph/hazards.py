@@ -217,10 +217,7 @@ def _zarr_chunks(target: Any, index: Any, region: Any) -> list[Hashable] | None:
 
 def _check_target(target: Any) -> None:
     if type(target).__module__.startswith("xarray.backends"):
-        raise GraphError(
-            "several processes can't write one netCDF file safely; use to_zarr, or load the "
-            "data with .compute() before to_netcdf"
-        )
+        return _check_netcdf(target)
     inspector = _StorageFinder(getattr(target, "shape", None))
     with suppress(Exception):  # an unpicklable target is reported when its task is encoded
         inspector.dump(target)
@@ -229,6 +226,15 @@ def _check_target(target: Any) -> None:
             f"this stores into a {type(target).__name__} that lives in one process's memory, so "
             "workers would write only to copies of it. Use target[...] = array.compute(), or "
             "store to a Zarr array on storage that the workers share"
+        )
+
+
+def _check_netcdf(target: Any) -> None:
+    """xarray takes the cluster's lock, and closes the file after each write, only if it is told."""
+    if not getattr(getattr(target, "datastore", None), "autoclose", False):
+        raise GraphError(
+            "this netCDF file was opened for one process, and several can't write it safely; "
+            "make the Client, as the default one, before calling to_netcdf"
         )
 
 

@@ -59,6 +59,20 @@ class Granted(Message):
     to_disk: bool = False
 
 
+class Access(Message):
+    """Answers NeedAccess: how the running task can submit work as its own user."""
+
+    scheduler: str
+    token: str
+    depth: int  # the task's; see Options.depth
+
+
+class Forget(Message):
+    """Between tasks: drop the values of these results, which stayed in this process."""
+
+    keys: list[int]
+
+
 class Shrink(Message):
     """Between tasks: drop every cache, give memory back, and answer with Idle."""
 
@@ -100,6 +114,17 @@ class NeedOutput(Message):
     size: int
 
 
+class NeedAccess(Message):
+    pass
+
+
+class Secede(Message):
+    """The running task gives up its slot or, without `waits`, takes it again."""
+
+    waits: bool
+    modules: list[str]  # imports that the processes of other such tasks could share
+
+
 class Result(Message):
     size: int
     checksum: int
@@ -107,6 +132,7 @@ class Result(Message):
     data: bytes | None = None  # a result of up to INLINE_BYTES, which is written nowhere else
     tainted: bool = False  # user code still refers to the arena, so the process must be replaced
     meaning: int = 0  # see Serialized.meaning
+    stays: bool = False  # see Done.stays
 
 
 class Raised(Message):
@@ -114,9 +140,9 @@ class Raised(Message):
     tainted: bool = False
 
 
-ToSlot = Execute | Granted | Shrink | Prepare | Fork | Import
-_Needs = InputsCopied | NeedInputs | NeedOutput
-FromSlot = Idle | _Needs | Result | Raised | Output | Unforkable | Importing
+ToSlot = Execute | Granted | Shrink | Prepare | Fork | Import | Access | Forget
+_Needs = InputsCopied | NeedInputs | NeedOutput | NeedAccess
+FromSlot = Idle | _Needs | Result | Raised | Output | Unforkable | Importing | Secede
 
 PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
 INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED

@@ -17,13 +17,16 @@ from slackwater.core.worker import events
 from slackwater.core.worker import slot_effects as effects
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
-from slackwater.protocol.base import Output
+from slackwater.net.tokens import task_token
+from slackwater.protocol.base import Output, session_of
 from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
 from slackwater.protocol.slots import (
     INTERRUPT_SIGNAL,
+    Access,
     Execute,
     FromSlot,
     Idle,
+    NeedAccess,
     NeedInputs,
     NeedOutput,
     Raised,
@@ -57,6 +60,8 @@ class SlotDriver:
         settings: WorkerSettings,
         step: Callable[[], None],
         congested: Callable[[], bool],
+        scheduler: str,
+        token: str,
     ) -> None:
         self._machine = machine
         self._arena = arena
@@ -64,6 +69,7 @@ class SlotDriver:
         self._settings = settings
         self._step = step
         self._congested = congested
+        self._scheduler, self._token = scheduler, token
         self._loop = asyncio.get_running_loop()
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
         self._watchdog = Watchdog(settings.memory_limit)
@@ -149,6 +155,11 @@ class SlotDriver:
         if isinstance(message, Output) and self._congested():
             return
         slot, process = self._machine.slots.at(index), self._processes[index]
+        if isinstance(message, NeedAccess):
+            assert slot.job is not None
+            token = task_token(self._token, session_of(slot.job.run.key))
+            process.tell(Access(self._scheduler, token, slot.job.run.depth))
+            return
         if isinstance(message, Result | Raised | Idle | NeedInputs | NeedOutput):
             self._report(events.SlotSaid(index, process.gate.lower(process.pid)))
         if isinstance(message, Result) and (output := slot.output) and output.offset >= 0:

@@ -87,7 +87,9 @@ class Worker:
         self._arena = arena = Arena(settings.memory_limit)
         self._spill = spill = SpillFile(settings, arena)
         self._machine = machine = WorkerMachine(settings, overhead=0, span=arena.span)
-        self._slots = SlotDriver(machine, arena, spill, settings, self._step, self._is_congested)
+        self._slots = SlotDriver(
+            machine, arena, spill, settings, self._step, self._is_congested, scheduler, token
+        )
         self._sections = sections = Sections(
             settings.memory_limit, arena, spill, machine.find, self._report, self._step
         )

@@ -28,6 +28,7 @@ from slackwater.serialization import (
 )
 from slackwater.system.linux import trim_heap
 from slackwater.system.pages import LEAST_HUGE
+from slackwater.task import staying
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.inputs import Inputs
@@ -67,6 +68,7 @@ class Execution:
         self._order = order
         self._placed = dict(enumerate(order.inputs or ()))
         self._carried: Any = None
+        self.stays = False  # the result is a stub, and its value is kept here
         self._name = ""
         self._doing = ""  # what to say went wrong, unless it is the task's own code
 
@@ -90,7 +92,13 @@ class Execution:
                 self._stage(list(dict.fromkeys(step.inputs)))
             self._carried = self._run_step(step, is_last=step is steps[-1])
         self._doing = "the task's result can't be pickled"
-        return serialize(self._carried)
+        try:
+            return serialize(self._carried)
+        except Exception as error:
+            if self._order.sets_up or any(map(_is_refusal, exception_chain(error))):
+                raise
+            self.stays = True
+            return staying.keep(self._order.key, self._carried, error)
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
         kit, placed = self._kit, self._placed

@@ -12,8 +12,8 @@ from typing import NoReturn
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.libraries import Import
-from slackwater.protocol.slots import Execute, Fork, Idle, Prepare, Raised, Result, Shrink
-from slackwater.task import forking
+from slackwater.protocol.slots import Execute, Forget, Fork, Idle, Prepare, Raised, Result, Shrink
+from slackwater.task import forking, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
 from slackwater.task.execution import Equipment, Execution
@@ -60,6 +60,8 @@ class Slot:
             elif isinstance(order, Import):
                 import_all(order)
                 self._shrink()
+            elif isinstance(order, Forget):
+                staying.forget(order.keys)
             del order
 
     def _shrink(self) -> None:
@@ -107,7 +109,10 @@ class Slot:
             self._setup.begin()
         if order.context is not None:
             self._setup.use(order.context)
-        outcome = Execution(kit, order).run()
+        execution = Execution(kit, order)
+        worker.begin_task(link, order.sets_up)
+        outcome = execution.run()
+        worker.end_task(link)
         self._prefaulter.in_task = False
         if order.sets_up and (unforkable := self._setup.finish(partial(self._repeatable, order))):
             link.send(unforkable)
@@ -124,7 +129,8 @@ class Slot:
             self._send_at_rest(Raised(outcome, tainted))
         else:
             size, checksum, data = outcome.size, outcome.checksum, outcome.data
-            self._send_at_rest(Result(size, checksum, seconds, data, tainted, outcome.meaning))
+            meaning, stays = outcome.meaning, execution.stays
+            self._send_at_rest(Result(size, checksum, seconds, data, tainted, meaning, stays))
         if self._imports.seconds > FREEZE_AFTER_IMPORT_SECONDS and not kit.inputs.has_kept:
             gc.collect()
             gc.freeze()  # so that later collections don't walk the libraries again

@@ -1,10 +1,18 @@
-"""What plugins, preloads and tasks are given to stand for the worker that they run on."""
+"""What user code in a task process can know of its worker, and can ask of it."""
 
 from __future__ import annotations
 
-from typing import Any
+import contextlib
+import os
+import sys
+from collections.abc import Callable
+from types import SimpleNamespace
+from typing import TYPE_CHECKING, Any
 
-from slackwater.protocol.slots import Identity
+from slackwater.protocol.slots import Access, Identity, NeedAccess, Secede
+
+if TYPE_CHECKING:
+    from slackwater.task.link import Link
 
 
 class Worker:
@@ -20,6 +28,9 @@ class Worker:
         self.address = self.worker_address = f"tcp://{identity.address}"
         self.nthreads = identity.slots
         self.memory_limit = identity.memory_limit
+        self.ip = identity.address.rpartition(":")[0].strip("[]")
+        self.state = SimpleNamespace(nthreads=identity.slots)
+        self.memory_manager = SimpleNamespace(memory_limit=identity.memory_limit)
 
     def __repr__(self) -> str:
         return f"<Worker {self.address!r}, name: {self.name}>"
@@ -38,7 +49,88 @@ class WorkerPlugin:
         """Runs when the plugin is unregistered or replaced."""
 
 
+class Task:
+    """The running task. Any of its threads may call these."""
+
+    __slots__ = ("_link", "_waiters", "access", "at_end", "has_seceded", "sets_up")
+
+    def __init__(self, link: Link, sets_up: bool) -> None:
+        self.sets_up = sets_up  # it has no slot to give up
+        self.access: Access | None = None
+        self.at_end: list[Callable[[], object]] = []
+        self.has_seceded = False  # by `secede`, and not only for one wait
+        self._link = link
+        self._waiters = 0
+
+    def ask_for_access(self) -> Access:
+        with self._link.lock:
+            if task is not self:
+                raise ValueError("the task that started this thread has ended")
+            if self.access is None:
+                self._link.send(NeedAccess())
+                answer = self._link.receive()
+                assert isinstance(answer, Access)
+                self.access = answer
+            return self.access
+
+    def count_waiters(self, change: int) -> None:
+        with self._link.lock:
+            was_waiting, self._waiters = self._waiters > 0, self._waiters + change
+            if was_waiting != (self._waiters > 0) and task is self and not self.sets_up:
+                modules = [name for name in _WORTH_SHARING if name in sys.modules]
+                self._link.send(Secede(not was_waiting, modules))
+
+
+class seceded(contextlib.AbstractContextManager[None]):
+    """Gives the task's slot to others within the block. Outside a task it does nothing."""
+
+    __slots__ = ("_task",)
+
+    def __init__(self, needed: bool = True) -> None:
+        self._task = task if needed else None
+
+    def __enter__(self) -> None:
+        if self._task is not None:
+            self._task.count_waiters(1)
+
+    def __exit__(self, *_: object) -> None:
+        if self._task is not None:
+            self._task.count_waiters(-1)
+
+
+_WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits imports these
 current: Worker | None = None  # set only in task processes
+task: Task | None = None
+
+
+def begin_task(link: Link, sets_up: bool) -> None:
+    global task
+    task = Task(link, sets_up)
+
+
+def end_task(link: Link) -> None:
+    global task
+    while task is not None and task.at_end:
+        with contextlib.suppress(Exception):  # its client has lost the scheduler
+            task.at_end.pop()()
+    with link.lock:
+        task = None
+
+
+def secede() -> None:
+    """Lets another task have this one's slot, until `rejoin`. Its memory still counts."""
+    if task is None:
+        raise ValueError("secede can only be called in a task")
+    if not task.has_seceded:
+        task.has_seceded = True
+        task.count_waiters(1)
+
+
+def rejoin() -> None:
+    """Takes a slot again at once. The worker starts no task while it has too many running."""
+    if task is not None and task.has_seceded:
+        task.has_seceded = False
+        task.count_waiters(-1)
 
 
 def get_worker() -> Worker:
@@ -46,3 +138,11 @@ def get_worker() -> Worker:
     if current is None:
         raise ValueError("No worker found")
     return current
+
+
+def _forget_task() -> None:
+    global task
+    task = None
+
+
+os.register_at_fork(after_in_child=_forget_task)  # a task's child process has no link

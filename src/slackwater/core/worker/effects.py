@@ -46,6 +46,7 @@ class Copy(Struct, gc=False, eq=False):
     assembled: bool = False  # from an exchange's blocks; never recorded, served or spilled
     index_digest: int = 0  # of a block's index, noted by the driver before it writes the block
     disk_damaged: bool = False  # only its bytes in memory are good
+    stays: bool = False  # see Done.stays
     recorded_by: int = 0  # an earlier scheduler, if the present one may not know of its work
 
 

@@ -57,7 +57,12 @@ class Enrolment:
         return taken
 
     def greeting(
-        self, link_up: Connected, running: list[int], health: link.Health, recent: list[Made]
+        self,
+        link_up: Connected,
+        running: list[int],
+        seceded: list[int],
+        health: link.Health,
+        recent: list[Made],
     ) -> Iterator[link.Inventory | link.Register]:
         inventory, settings = self._store.inventory(), self._settings
         page = list(islice(inventory, INVENTORY_PAGE))
@@ -78,6 +83,8 @@ class Enrolment:
             recent,
             self.stamps,
             self._recorders,
+            settings.resource_amounts,
+            seceded,
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:

@@ -31,6 +31,7 @@ class Job:
     ousted: int = 0  # times that it had to give way to other tasks
     restarts: int = 0  # times that the user's code was begun again for want of memory
     from_disk: bool = False  # its inputs don't fit both stored and unpickled
+    has_seceded: bool = False  # as far as the scheduler knows
     abandoned: bool = False  # the scheduler has stopped it
     stopped_at: float = 0.0
 

@@ -73,6 +73,6 @@ class Libraries:
 
     def _has_only_libraries(self, slot: Slot) -> bool:
         template = self._setup.template
-        if template is None or slot.origin is template:
+        if template is None or slot.origin is template or slot in self._slots.staying.keepers:
             return False
         return slot.held < MOST_KEPT * sum(each.held for each in self._parents.by_index.values())

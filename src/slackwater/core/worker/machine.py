@@ -138,8 +138,11 @@ class WorkerMachine:
             self.store.connected = True
             self.slots.connected(self.settings, self._connecting.address)
             running = [key for key, job in self.jobs.items() if not job.abandoned]
+            seceded = [key for key in running if self.jobs[key].has_seceded]
             recent = list(reversed(self._tasks.recent))
-            greeting = self._enrolment.greeting(self._connecting, running, self._measure(), recent)
+            greeting = self._enrolment.greeting(
+                self._connecting, running, seceded, self._measure(), recent
+            )
             self._connecting = None
         elif self._outbox and self.store.residence.written:
             self._report_residence()  # while the scheduler still knows whose results they are
@@ -199,6 +202,7 @@ class WorkerMachine:
         pausing = self._pausing
         if self.health.paused:
             pausing.update(bool(self.jobs), self.admission.blocked)
+        self._tasks.seceding.advance()
         self.admission.advance(pausing.queue_depth)
         if self._acquiring.pending:
             self._acquiring.advance(self.admission.blocked)

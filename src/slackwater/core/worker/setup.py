@@ -26,6 +26,7 @@ class SetUp:
     def __init__(self, parents: Parents, files: Files, changed: Callable[[], None]) -> None:
         self.identity = Identity()
         self.preloads: tuple[str, ...] = ()
+        self.imports: tuple[str, ...] = ()  # preloads that the worker chose itself
         self.template: Slot | None = None
         self.base: Slot | None = None
         self._parents = parents
@@ -89,4 +90,4 @@ class SetUp:
             self.template = self._parents.start(self.base) if self.base else None
 
     def _plugins(self) -> tuple[str, ...]:
-        return self.preloads + self._files.plugins
+        return self.preloads + self.imports + self._files.plugins

@@ -26,6 +26,7 @@ from slackwater.core.worker.slot_effects import (
     Spoilt,
     Tell,
 )
+from slackwater.core.worker.staying import Staying
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import session_of
@@ -49,6 +50,7 @@ class Phase(Enum):
 @dataclass(slots=True, eq=False)
 class Slot(Account):
     index: int
+    is_parent: bool = False
     phase: Phase = Phase.STARTING
     fresh_size: int = FRESH_PROCESS
     shrunk: bool = True
@@ -82,6 +84,10 @@ class Slots:
 
     def __init__(self, count: int, ledger: Ledger, store: Store, effects: list[Any]) -> None:
         self.all = [Slot(index, memory=ledger.for_process()) for index in range(count)]
+        self.count = count  # those of `all` past this are spares, for tasks that have seceded
+        self.seceded: list[Slot] = []
+        self.least_depth = 0  # of the tasks that may start
+        self.staying = Staying(store)
         self.files = Files(effects.append)
         self._parents = Parents(self, count)
         self.parents = self._parents.living  # they run no tasks, and fork those that do
@@ -98,12 +104,12 @@ class Slots:
         return self.all + self.parents if self.parents else self.all
 
     def at(self, index: int) -> Slot:
-        return self.all[index] if index < len(self.all) else self._parents.by_index[index]
+        return self.all[index] if index < self.count else self._parents.by_index[index]
 
     @property
     def share(self) -> int:
         """One slot's share of usable memory."""
-        return self._ledger.usable // len(self.all)
+        return self._ledger.usable // self.count
 
     @property
     def small_grant(self) -> int:
@@ -114,7 +120,24 @@ class Slots:
         """A process that can start this task now. Without one, later tasks may still go."""
         if job.run.sets_up:
             return self._setup.idle_base()
-        return None if self._catch_up() else self.idle()
+        if self._catch_up() or job.run.depth < self.least_depth:
+            return None
+        if self.staying.keepers and (keeper := self.staying.slot_for(job)):
+            return keeper if keeper.is_idle else None
+        return self.idle()
+
+    def add_spare(self) -> None:
+        spare = self._parents.start(self._setup.template, is_parent=False)
+        spare.started = self._store.now
+        self.all.append(spare)
+
+    def end_spare(self, spare: Slot) -> None:
+        self.all.remove(spare)
+        self.end(spare)
+
+    def share_imports(self, modules: list[str]) -> None:
+        """From now on, task processes are forked from one that has imported these."""
+        self._setup.imports = tuple(dict.fromkeys([*self._setup.imports, *modules]))
 
     def drop_unused_parent(self) -> bool:
         """Frees a live object that no running task uses. False if there is none."""
@@ -144,7 +167,7 @@ class Slots:
         if settings is None:
             return
         name = settings.name or address
-        self._setup.identity = process.Identity(name, address, len(self.all), settings.memory_limit)
+        self._setup.identity = process.Identity(name, address, self.count, settings.memory_limit)
         self._setup.preloads = tuple(filter(None, map(str.strip, settings.preload.split(","))))
 
     def tick(self, blocked: bool, paused: bool) -> None:
@@ -156,6 +179,8 @@ class Slots:
             if slot.phase is not Phase.IDLE:
                 continue
             slot.interrupted = None
+            if slot in self.staying.keepers and (freed := self.staying.take_freed(slot)):
+                self.tell(slot, process.Forget(freed))
             resting = not blocked and self._store.now - slot.started > REST_SECONDS
             if not slot.shrunk and (resting or paused):
                 self.shrink(slot)
@@ -163,14 +188,19 @@ class Slots:
                 self.respawn(slot)
 
     def idle(self) -> Slot | None:
+        if len(self.all) > self.count:
+            running = sum(slot.job is not None for slot in self.all) - len(self.seceded)
+            if running >= self.count:
+                return None
         for slot in self.all:
             if slot.phase is Phase.IDLE:
                 return slot
         return None
 
     def is_bloated(self, slot: Slot) -> bool:
-        most = min(BLOATED, self._ledger.usable // (8 * len(self.all)))
-        return slot.index < len(self.all) and slot.allowance - slot.fresh_size > most
+        most = min(BLOATED, self._ledger.usable // (8 * self.count))
+        is_replaceable = not (slot.is_parent or slot in self.staying.keepers)
+        return is_replaceable and slot.allowance - slot.fresh_size > most
 
     def allow(self, slot: Slot, allowance: int) -> None:
         """For a process that is starting or gone, which can't be asked to wait."""
@@ -189,16 +219,16 @@ class Slots:
 
     def respawn(self, slot: Slot) -> None:
         """Replaces a task process. A parent is given up instead."""
-        if slot.index < len(self.all):
+        if not slot.is_parent:
             self._start(slot, self._setup.template)
         else:
             self._setup.lost(slot)
             self._parents.end(slot)
 
-    def create(self, index: int, origin: Slot | None) -> Slot:
+    def create(self, index: int, origin: Slot | None, is_parent: bool) -> Slot:
         """Only for Parents, as are `end` and `release`."""
         fresh_size = FRESH_FORK if origin else FRESH_PROCESS
-        parent = Slot(index, fresh_size=fresh_size, memory=self._ledger.for_process())
+        parent = Slot(index, is_parent, fresh_size=fresh_size, memory=self._ledger.for_process())
         self._start(parent, origin)
         return parent
 
@@ -218,6 +248,9 @@ class Slots:
         self._effects.append(Respawn(slot.index, origin.index if origin else None))
 
     def _retire(self, slot: Slot) -> None:
+        self.staying.process_ended(slot)
+        if slot in self.seceded:
+            self.seceded.remove(slot)
         slot.retired = slot.retired or Retired([], [])
         slot.retired.pinned += slot.pinned
         slot.retired.outputs += filter(None, [slot.output])
@@ -272,12 +305,14 @@ class Slots:
         slot.shrunk = True
 
     def vacate(self, slot: Slot) -> None:
+        if slot in self.seceded:
+            self.seceded.remove(slot)
         self.unpin(slot)
         self.drop_output(slot)
         slot.phase, slot.job, slot.shrunk = Phase.IDLE, None, False
         if slot.outdated:
             self.respawn(slot)
-        elif slot.index >= len(self.all):
+        elif slot.is_parent:
             self._setup.rested(slot)
         self.libraries.rested(slot)
 

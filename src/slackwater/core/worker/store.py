@@ -278,6 +278,5 @@ class Store(Holdings):
                 self.number(copy)
                 if unclaimed:
                     self.rest(copy, used=False)
-                yield link.Held(
-                    copy.key, copy.number, copy.size, copy.checksum, copy.basis, not copy.ready
-                )
+                facts = copy.key, copy.number, copy.size, copy.checksum, copy.basis
+                yield link.Held(*facts, not copy.ready, copy.stays)

@@ -10,6 +10,7 @@ from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.seceding import Seceding
 from slackwater.core.worker.slots import Slot, Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
@@ -43,6 +44,7 @@ class Tasks:
         """`out_of_room` pauses the worker, for the reason given."""
         self.jobs: dict[int, Job] = {}
         self.admission = Admission(store, slots, self)
+        self.seceding = Seceding(store, slots, self.admission, self, outbox)
         self.recent: deque[link.Made] = deque(maxlen=RECENT_RESULTS)
         self._ledger = store.ledger
         self._store = store
@@ -82,6 +84,8 @@ class Tasks:
                 self._slots.libraries.importing(slot, message.module)
             case process.InputsCopied():
                 self._slots.unpin(slot)
+            case process.Secede():
+                self.seceding.said(slot, message)
 
     def tick(self, paused: bool) -> None:
         """Ends cancelled tasks that are slow to unwind, and keeps up with what long ones hold."""
@@ -95,6 +99,7 @@ class Tasks:
             elif now > slot.started + RECOUNT_SECONDS and slot.waiting_since is None:
                 long_running.append(slot)
         self.admission.reclaimer.recount(long_running, RECOUNT_SECONDS)
+        self.seceding.tick()
 
     def accept(self, run: link.Run) -> None:
         known, description = self.jobs.get(run.key), None
@@ -163,9 +168,16 @@ class Tasks:
         job.copies_inputs |= result.tainted
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
+        if result.stays and (result.tainted or slot.outdated):  # its process can't be kept
+            self._slots.respawn(slot)
+            self._retry(job)
+            return
         self._leave(slot, result.tainted)
         self._forget(job)
         self._store.add(copy)
+        if result.stays:
+            copy.stays = True
+            self._slots.staying.add(slot, copy)
         if run.overflow:
             self._store.write_ahead(copy, run.overflow)
         self.recent.append((run.key, copy.checksum, copy.basis))
@@ -182,6 +194,7 @@ class Tasks:
                 job.copies_inputs,
                 restarts=job.restarts,
                 meaning=result.meaning,
+                stays=result.stays,
             )
         )
 
@@ -205,17 +218,19 @@ class Tasks:
         self._slots.respawn(slot)
         if job is None:
             return
+        how = f"signal {-code}" if code < 0 else f"exit code {code}"
         if code == process.DISK_FAILED_EXIT and to_disk:
             self._store.disk_failed("a result could not be written")
             self.end(job, Cause.NO_ROOM)
         elif was_refused:
             self._fail(job, self._too_large("asked for one huge block of memory"))
+        elif job.run.once:
+            self._fail(job, Failure(Cause.CRASHED, f"ended its process with {how}"))
         elif job.crashes + 1 < MOST_CRASHES:
             job.crashes += 1
             job.from_disk = False  # an input may be damaged, which an ordinary load reports
             self._retry(job)
         else:
-            how = f"signal {-code}" if code < 0 else f"exit code {code}"
             text = f"ended its process {MOST_CRASHES} times, last with {how}"
             self._fail(job, Failure(Cause.CRASHED, text))
 
@@ -243,6 +258,13 @@ class Tasks:
             needs = f"needs {-(-(size + pinned) // MIB):,} MiB or more" if size else ""
             self.end(job, Cause.MEMORY, needs)
 
+    def crowd_out(self, job: Job, reason: str) -> None:
+        if job in self.admission.queue:
+            self.admission.queue.remove(job)
+        else:
+            self._slots.respawn(next(slot for slot in self._slots.all if slot.job is job))
+        self._fail(job, self._too_large(reason))
+
     def give_back(self, slot: Slot) -> None:
         job = slot.job
         assert job is not None
@@ -265,19 +287,23 @@ class Tasks:
         while place and not queue[place - 1].run.sets_up:
             ahead = queue[place - 1]
             other = ahead.run
-            if run.urgent > other.urgent:
+            haste, others_haste = (run.urgent, run.depth), (other.urgent, other.depth)
+            if haste > others_haste:
                 if ahead.overtaken >= MOST_OVERTAKEN:
                     break
                 ahead.overtaken += 1
             earlier = (other.priority, run.key) < (run.priority, other.key)
             sooner = earlier and session_of(other.key) == session_of(run.key)
-            if not (run.urgent > other.urgent or (sooner and run.urgent == other.urgent)):
+            if not (haste > others_haste or (sooner and haste == others_haste)):
                 break
             place -= 1
         queue.insert(place, job)
 
     def _start_again(self, slot: Slot, job: Job, reason: str) -> None:
         if slot.hunger is None or slot.hunger.stage is not Stage.LOADING:
+            if job.run.once:
+                self._slots.respawn(slot)
+                return self._fail(job, Failure(Cause.MEMORY, f"was stopped, because {reason}"))
             job.restarts += 1
             text = f"RuntimeWarning: a task was stopped and will start again, because {reason}"
             self._outbox.append(Output(job.run.key, "warning", text))

@@ -1,0 +1,51 @@
+"""The client that tasks share with earlier tasks of the same session in their process."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from threading import Lock
+
+from slackwater.client import coordination, defaults
+from slackwater.client.arguments import Timeout
+from slackwater.client.client import Client, default_client
+from slackwater.task import worker
+
+_lock = Lock()
+_client: Client | None = None
+
+
+def lend_client(task: worker.Task) -> Client:
+    """Makes a client of the task's user the default, until the task ends."""
+    global _client
+    with _lock:
+        if (current := defaults.current()) is not None:  # another of its threads came first
+            return current  # type: ignore[no-any-return]
+        access = task.ask_for_access()
+        if _client is not None and not _serves(_client, access.token):
+            _client.close()
+            _client = None
+        if _client is None:
+            _client = Client(access.scheduler, token=access.token, set_as_default=False)
+            _client.depth = access.depth + 1
+        defaults.add(_client)
+        task.at_end.append(_client.close if task.sets_up else partial(defaults.remove, _client))
+        task.at_end.append(coordination.release_abandoned)
+        return _client
+
+
+def _serves(client: Client, token: str) -> bool:
+    return (
+        client.link.token == token and client.link.pid == os.getpid() and client.status != "closed"
+    )
+
+
+@contextmanager
+def worker_client(timeout: Timeout = None, separate_thread: bool = True) -> Iterator[Client]:
+    """Gives a task a client of its own cluster, and gives up the task's slot meanwhile."""
+    worker.get_worker()
+    client = default_client()
+    with worker.seceded(separate_thread):
+        yield client

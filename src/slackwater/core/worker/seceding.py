@@ -1,0 +1,133 @@
+"""Lets a task that waits for other tasks give up its slot.
+
+It keeps its process and its memory, and a spare process takes its place. So each waiting task costs
+memory, and the deepest tasks go first, since their end lets the most waiting ones end.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+from typing import Protocol
+
+from slackwater.config.limits import MIB
+from slackwater.core.worker.admission import Admission
+from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.slots import FRESH_PROCESS, Phase, Slot, Slots
+from slackwater.core.worker.store import Store
+from slackwater.protocol.slots import Secede
+from slackwater.protocol.tasks import Seceded
+from slackwater.protocol.workers import FromWorker
+
+SPARE_SECONDS = 2.0  # for which an unneeded process is kept, in case another task secedes
+OUST_SECONDS = 3.0  # for which waiting tasks may hold up others before one of them gives way
+FAIL_SECONDS = 20.0  # and before a task fails, if none can give way
+
+
+class Endings(Protocol):
+    def oust(self, slot: Slot) -> None:
+        """It must give way to other tasks, and start again later."""
+
+    def crowd_out(self, job: Job, reason: str) -> None:
+        """Fails a task, whether it is queued or running."""
+
+
+class Seceding:
+    def __init__(
+        self,
+        store: Store,
+        slots: Slots,
+        admission: Admission,
+        endings: Endings,
+        outbox: list[FromWorker],
+    ) -> None:
+        self._store = store
+        self._slots = slots
+        self._admission = admission
+        self._endings = endings
+        self._outbox = outbox
+        self._lacks_room = False  # for a spare process
+        self._moved_at = 0.0  # when tasks here were last seen not to be held up
+
+    def said(self, slot: Slot, message: Secede) -> None:
+        slots, job = self._slots, slot.job
+        assert job is not None
+        if not message.waits:
+            slots.seceded.remove(slot)
+            return
+        if slots.seceded:
+            slots.share_imports(message.modules)
+        slots.seceded.append(slot)
+        slot.expected = slot.held
+        self._admission.reclaimer.recount([slot], older_than=0)
+        if not job.has_seceded:
+            job.has_seceded = True
+            self._outbox.append(Seceded(job.run.key))
+
+    def advance(self) -> None:
+        """Starts a spare process if a queued task is waiting for one."""
+        slots, ledger = self._slots, self._store.ledger
+        self._lacks_room, slots.least_depth = False, 0
+        if not slots.seceded:
+            return
+        crowded = sum(each.held for each in slots.seceded) > ledger.usable // 4
+        if crowded and self._store.now - max(each.started for each in slots.all) < OUST_SECONDS:
+            slots.least_depth = 1 + max(map(_depth, slots.seceded))
+        free = sum(each.job is None for each in slots.all)
+        queued = sum(job.run.depth >= slots.least_depth for job in self._admission.queue)
+        for _ in range(min(slots.count + len(slots.seceded) - len(slots.all), queued - free)):
+            if (short := FRESH_PROCESS - ledger.available) > 0:
+                self._admission.reclaimer.free(short, slots.seceded[0], (), self._moved_at)
+                self._lacks_room = True
+                return
+            slots.add_spare()
+
+    def tick(self) -> None:
+        slots, now = self._slots, self._store.now
+        for spare in slots.all[slots.count :]:
+            unneeded = len(slots.all) > slots.count + len(slots.seceded)
+            stale = self._admission.blocked or now - spare.started > SPARE_SECONDS
+            if (
+                unneeded
+                and stale
+                and spare.phase is Phase.IDLE
+                and spare not in slots.staying.keepers
+            ):
+                slots.end_spare(spare)
+        if (job := self._held_up()) is None:
+            self._moved_at = now
+        elif now - self._moved_at > OUST_SECONDS:
+            self._break_deadlock(job)
+
+    def _held_up(self) -> Job | None:
+        """A task that lacks memory which only the end of waiting tasks could free."""
+        slots, admission, store = self._slots, self._admission, self._store
+        if not (
+            slots.seceded and (self._lacks_room or admission.blocked or admission.holding_back)
+        ):
+            return None
+        running = [each for each in slots.all if each.job and each not in slots.seceded]
+        if store.leaving or store.in_flight or any(each.waiting_since is None for each in running):
+            return None
+        hungry = [each.job for each in slots.all if each.job and each.waiting_since is not None]
+        jobs = hungry or [
+            j for j in admission.queue if j.run.depth > min(map(_depth, slots.seceded))
+        ]
+        return max(jobs, key=lambda job: job.run.depth, default=None)
+
+    def _break_deadlock(self, job: Job) -> None:
+        """Of tasks at one depth, at most one is the job's ancestor. The oldest always stays."""
+        waiting = self._slots.seceded
+        depths = Counter(map(_depth, waiting))
+        if rivals := [each for each in waiting if depths[_depth(each)] > 1]:
+            self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
+        elif self._store.now - self._moved_at > FAIL_SECONDS:
+            held = sum(each.held for each in waiting) // MIB
+            self._endings.crowd_out(
+                job, f"is nested in {len(waiting)} waiting tasks that hold {held:,} MiB"
+            )
+            self._moved_at = self._store.now
+
+
+def _depth(slot: Slot) -> int:
+    assert slot.job is not None
+    return slot.job.run.depth

@@ -1,0 +1,47 @@
+"""Results that can't be pickled, such as sockets, stay in the process that made them.
+
+What is stored is a stub. The worker starts every task that takes one in that same process.
+"""
+
+from __future__ import annotations
+
+import os
+import pickle
+from collections.abc import Iterable
+from typing import Any
+
+from slackwater.serialization import Serialized, describe_exception, serialize
+
+REASON_CHARACTERS = 150  # so that a stub is tiny
+
+_kept: dict[int, tuple[bytes, Any]] = {}  # by key
+
+
+class _Stub:
+    def __init__(self, *arguments: object) -> None:
+        self._arguments = arguments
+
+    def __reduce__(self) -> Any:
+        return _find, self._arguments
+
+
+def keep(key: int, value: Any, error: Exception) -> Serialized:
+    """No two stubs are equal, as nothing can show that a value was made again the same."""
+    mark = os.urandom(8)
+    _kept[key] = mark, value
+    return serialize(_Stub(key, mark, describe_exception(error)[:REASON_CHARACTERS]))
+
+
+def forget(keys: Iterable[int]) -> None:
+    for key in keys:
+        _kept.pop(key, None)
+
+
+def _find(key: int, mark: bytes, reason: str) -> Any:
+    found, value = _kept.get(key, (b"", None))
+    if found != mark:
+        raise pickle.PicklingError(
+            f"the task's result can't be pickled ({reason}), so it stays in the process that "
+            "made it. Only tasks can use it, and not together with one from another process"
+        )
+    return value
