@@ -376,3 +376,9 @@ def test_as_completed_yields_a_cancelled_future_with_its_error(client):
     results = as_completed([future], with_results=True)
     future.cancel()
     assert [type(result) for _, result in results] == [CancelledError]
+
+
+def test_a_scheduler_file_has_all_that_a_client_needs(client, tmp_path):
+    client.write_scheduler_file(tmp_path / "scheduler.json")
+    with Client(scheduler_file=tmp_path / "scheduler.json", set_as_default=False) as other:
+        assert (other.address, other.submit(neg, 1).result()) == (client.address, -1)

@@ -11,7 +11,7 @@ import contextlib
 import inspect
 import threading
 from collections.abc import Callable, Iterable
-from concurrent.futures import FIRST_COMPLETED, wait
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from concurrent.futures import Future as Reply
 from contextvars import ContextVar, copy_context
 from functools import partial, wraps
@@ -23,6 +23,7 @@ T = TypeVar("T")
 
 _syncing: ContextVar[object] = ContextVar("syncing", default=None)
 _claimed: ContextVar[Reply[bool] | None] = ContextVar("claimed", default=None)
+_brief_calls = ThreadPoolExecutor(16, "slackwater-fetch")
 
 
 class MaybeAsynchronous:
@@ -114,6 +115,11 @@ async def in_thread(call: Callable[[], T]) -> T:
         raise
     claimed.set_result(True)
     return result
+
+
+async def in_turn(call: Callable[[], T]) -> T:
+    """For calls that wait only for the network, of which there may be thousands at once."""
+    return await outcome(_brief_calls.submit(call))
 
 
 def unless_abandoned(reply: Reply[T], timeout: float | None) -> T:

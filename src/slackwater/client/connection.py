@@ -20,6 +20,7 @@ from slackwater.client.link import Link
 from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.config.versions import versions
 from slackwater.dask_compat.result_order import keep_collections_in_order
+from slackwater.net import scheduler_file as files
 from slackwater.net.addresses import normal_addresses, parse_address
 from slackwater.observe.access import link_with_key
 from slackwater.protocol.base import Cause, Failure
@@ -28,7 +29,7 @@ from slackwater.protocol.clients import Cancel
 CONNECT_SECONDS = 30.0
 _CLIENT_ARGUMENTS = (
     *("connection_limit", "deserializers", "direct_to_workers", "extensions"),
-    *("heartbeat_interval", "scheduler_file", "security", "serializers"),
+    *("heartbeat_interval", "security", "serializers"),
 )
 
 
@@ -47,6 +48,7 @@ class Connection(MaybeAsynchronous):
         set_as_default: bool = True,
         name: str | None = None,
         token: str | None = None,
+        scheduler_file: str | os.PathLike[str] | None = None,
         asynchronous: bool = False,
         loop: object = None,
         **kwargs: Any,
@@ -60,6 +62,9 @@ class Connection(MaybeAsynchronous):
         refuse("Client", kwargs, _CLIENT_ARGUMENTS)
         limit = seconds(timeout)
         self.timeout = float("inf") if limit is None else limit
+        if address is None and scheduler_file is not None:
+            address, found = files.read(scheduler_file, self.timeout)
+            token = token or found
         if address is None:
             address = os.environ.get("SLACKWATER_ADDRESS", "").strip() or None
         if address is not None and kwargs:
@@ -140,6 +145,10 @@ class Connection(MaybeAsynchronous):
         host, _ = parse_address(self.link.leader)
         welcome = self.link.welcome
         return link_with_key(host, welcome.dashboard_port, welcome.dashboard_key)
+
+    def write_scheduler_file(self, scheduler_file: str | os.PathLike[str]) -> None:
+        """For `Client(scheduler_file=...)`. It has this client's token, so only you can read it."""
+        files.write(scheduler_file, self.address, self.link.token)
 
     def ask(self, verb: str, /, **arguments: Any) -> Any:
         """Puts a question or an operator's order to the scheduler, after all earlier work."""

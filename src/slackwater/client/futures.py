@@ -18,7 +18,7 @@ from dask.base import is_dask_collection
 from dask.task_spec import DataNode, Task
 
 from slackwater.client.arguments import Timeout, seconds
-from slackwater.client.asynchronous import outcome
+from slackwater.client.asynchronous import in_turn, outcome
 from slackwater.client.errors import as_exception
 from slackwater.client.holds import Lease
 from slackwater.client.results import collect
@@ -120,7 +120,7 @@ class Future(Handle, StandIn, Generic[T]):
 
     async def _awaited_result(self, timeout: Timeout = None) -> T:
         await ends([self], seconds(timeout))
-        return await asyncio.to_thread(self._result, timeout)
+        return await in_turn(partial(self._result, timeout))
 
     def _exception(self) -> BaseException | None:
         failure = self.lease.hold.failure

@@ -163,11 +163,14 @@ class Holds:
         self.end(ids, failure)
 
     def cancel_all(self, reason: CancelledError) -> None:
-        """Even the keys that had failed, so that an equal call runs again."""
+        """Even the keys that had failed, so that an equal call runs again. None is held after."""
         with self._lock:
             ids = list(self._by_id)
         self.revive(ids)
         self.end(ids, reason)
+        with self._lock:
+            for id in ids:
+                self._by_id.pop(id, None)
 
     def watch(self, hold: Hold, watcher: Watcher) -> None:
         """Calls `watcher` once, when the key has ended. It must be quick, and must not raise."""

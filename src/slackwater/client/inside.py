@@ -11,6 +11,8 @@ from threading import Lock
 from slackwater.client import coordination, defaults
 from slackwater.client.arguments import Timeout
 from slackwater.client.client import Client, default_client
+from slackwater.client.session import UNNUMBERED, pieces
+from slackwater.protocol.clients import Cancel
 from slackwater.task import worker
 
 _lock = Lock()
@@ -32,8 +34,20 @@ def lend_client(task: worker.Task) -> Client:
             _client.depth = access.depth + 1
         defaults.add(_client)
         task.at_end.append(_client.close if task.sets_up else partial(defaults.remove, _client))
+        task.cancel_children = partial(_cancel_from, _client, _client.session.next_id)
         task.at_end.append(coordination.release_abandoned)
         return _client
+
+
+def _cancel_from(client: Client, first_id: int) -> None:
+    """Only releasing them would let those that have started run on, and their own children."""
+    session = client.link.session
+    own = range(first_id, session.next_id)
+    leases = [session.holds.with_id(id) for id in session.holds.keys_by_id() if id in own]
+    for piece in pieces(
+        [each.hold.id for each in leases if each and each.hold.status == "pending"]
+    ):
+        session.commit(Cancel(UNNUMBERED, piece))
 
 
 def _serves(client: Client, token: str) -> bool:

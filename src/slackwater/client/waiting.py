@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -12,7 +11,7 @@ from typing import Any, NamedTuple, Self
 
 from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
-from slackwater.client.asynchronous import in_thread
+from slackwater.client.asynchronous import in_thread, in_turn
 from slackwater.client.futures import Future, futures_of, once_ended
 from slackwater.client.futures import await_ends as await_ends
 from slackwater.client.results import Deadline
@@ -124,9 +123,8 @@ class as_completed:
         while not (futures := self._take(block=False, most=1)):
             if not await in_thread(self._await_ready):
                 raise StopAsyncIteration
-        return (
-            await asyncio.to_thread(self._present, futures[0]) if self.with_results else futures[0]
-        )
+        future = futures[0]
+        return await in_turn(partial(self._present, future)) if self.with_results else future
 
     def next_batch(self, block: bool = True) -> list[Any]:
         """All that are ready. With `block`, waits for one, and raises StopIteration at the end."""

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
 from slackwater.protocol.slots import Access, Identity, NeedAccess, Secede
+from slackwater.task.stopping import TaskCancelled
 
 if TYPE_CHECKING:
     from slackwater.task.link import Link
@@ -52,12 +53,21 @@ class WorkerPlugin:
 class Task:
     """The running task. Any of its threads may call these."""
 
-    __slots__ = ("_link", "_waiters", "access", "at_end", "has_seceded", "sets_up")
+    __slots__ = (
+        "_link",
+        "_waiters",
+        "access",
+        "at_end",
+        "cancel_children",
+        "has_seceded",
+        "sets_up",
+    )
 
     def __init__(self, link: Link, sets_up: bool) -> None:
         self.sets_up = sets_up  # it has no slot to give up
         self.access: Access | None = None
         self.at_end: list[Callable[[], object]] = []
+        self.cancel_children: Callable[[], object] | None = None
         self.has_seceded = False  # by `secede`, and not only for one wait
         self._link = link
         self._waiters = 0
@@ -93,8 +103,10 @@ class seceded(contextlib.AbstractContextManager[None]):
         if self._task is not None:
             self._task.count_waiters(1)
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, kind: object, *_: object) -> None:
         if self._task is not None:
+            if kind is TaskCancelled and self._task.cancel_children is not None:
+                self._task.cancel_children()
             self._task.count_waiters(-1)
 
 

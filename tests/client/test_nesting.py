@@ -1,0 +1,133 @@
+"""Tasks that start tasks, on a cluster whose every slot they fill."""
+
+import os
+import pickle
+import socket
+import time
+from concurrent.futures import CancelledError
+from operator import itemgetter, neg
+
+import dask
+import pytest
+
+from slackwater import ClusterError, Event, Queue, get_client, get_worker, secede, worker_client
+
+
+def test_deep_and_wide_nesting_ends(client):
+    def fib(n):
+        with worker_client() as inner:
+            return n if n < 2 else sum(inner.gather(inner.map(fib, [n - 1, n - 2], pure=False)))
+
+    def chain(n):  # which never says that it will wait
+        return n and 1 + get_client().submit(chain, n - 1).result()
+
+    assert client.gather(client.map(fib, [7, *[2] * 30], pure=False)) == [13, *[1] * 30]
+    assert client.submit(chain, 12).result() == 12
+
+
+def test_a_seceded_task_leaves_its_slot_to_others(client):
+    def meet(ready, go):
+        secede()
+        ready.put(get_worker().name)
+        return go.wait(60)
+
+    ready, go = Queue(client=client), Event(client=client)
+    waiting = [client.submit(meet, ready, go, pure=False) for _ in range(5)]
+    assert len(ready.get(timeout=60, batch=5)) == 5
+    go.set()
+    assert all(client.gather(waiting))
+
+
+def test_a_child_s_error_reaches_the_user_and_cancelling_reaches_the_child(client, tmp_path):
+    with pytest.raises(ZeroDivisionError):
+        client.submit(lambda: get_client().submit(divmod, 1, 0).result()).result()
+
+    def child(started, stopped):
+        try:
+            started.set()
+            time.sleep(60)
+        finally:
+            stopped.set()
+
+    events = Event(client=client), Event(client=client)
+    parent = client.submit(lambda: get_client().submit(child, *events).result())
+    assert events[0].wait(30)
+    parent.cancel()
+    assert events[1].wait(30)
+
+
+def test_a_task_s_collections_go_to_the_cluster_only_if_it_asks(client):
+    def where(**options):
+        return dask.delayed(os.getpid)().compute(**options) == os.getpid()
+
+    assert not client.submit(where, scheduler="distributed").result()
+    assert all(client.gather([client.submit(where, workers=each) for each in client.nthreads()]))
+
+
+def test_a_socket_stays_in_its_process_until_it_is_released(client):
+    def listen():
+        server = socket.create_server(("127.0.0.1", 0))
+        return server, server.getsockname()[1]
+
+    pair = client.submit(listen, pure=False)
+    server, port = client.submit(itemgetter(0), pair), client.submit(itemgetter(1), pair).result()
+    asked = [client.submit(lambda s, _: s.getsockname()[1], server, n) for n in range(8)]
+    assert client.gather(asked) == [port] * 8
+    with pytest.raises(pickle.PicklingError, match="socket"):
+        server.result()
+    del pair, server, asked
+    with pytest.raises(ConnectionError):
+        for _ in range(100):
+            socket.create_connection(("127.0.0.1", port)).close()
+            time.sleep(0.1)
+
+
+def test_a_result_that_stayed_in_a_dead_process_is_made_again(client, tmp_path):
+    def use(file):
+        if not (tmp_path / "crashed").exists():
+            (tmp_path / "crashed").touch()
+            os._exit(1)
+        return file.read()
+
+    (tmp_path / "text").write_text("whole")
+    opened = client.submit(open, tmp_path / "text", "rb", buffering=0)
+    assert client.submit(use, opened).result(60) == b"whole"
+
+
+def test_ranks_run_at_once_and_fail_together(client, tmp_path):
+    def rank(number, crash):
+        with open(tmp_path / f"{number}-{crash}", "a") as runs:
+            runs.write("x")
+        while len(list(tmp_path.glob(f"*-{crash}"))) < 2:
+            time.sleep(0.01)
+        if crash:
+            time.sleep(60) if number else os._exit(3)
+        return get_worker().address
+
+    workers = list(client.nthreads())
+    assert client.gather(client.map_together(rank, [0, 1], workers=workers, crash=False)) == workers
+    for future in client.map_together(rank, [0, 1], crash=True):
+        assert isinstance(future.exception(30), ClusterError)
+    assert {path.read_text() for path in tmp_path.iterdir()} == {"x"}
+
+
+def test_retry_runs_a_failed_task_and_its_dependents_again(client, tmp_path):
+    read = client.submit((tmp_path / "late").read_text)
+    length = client.submit(len, read)
+    assert isinstance(length.exception(), FileNotFoundError)
+    (tmp_path / "late").write_text("abc")
+    read.retry()
+    assert (length.result(), read.status) == (3, "finished")
+
+
+def test_restart_ends_only_the_caller_s_work(cluster, client):
+    others = client.submit(neg, 1)
+    with type(client)(cluster, set_as_default=False) as mine:
+        futures = [mine.submit(neg, 2), mine.submit(divmod, 1, 0), mine.submit(time.sleep, 60)]
+        futures[1].exception()
+        mine.restart()
+        assert [future.status for future in futures] == ["cancelled"] * 3
+        with pytest.raises(CancelledError):
+            mine.submit(neg, futures[0]).result(30)
+        assert mine.submit(neg, 2).result(30) == -2
+    assert others.result() == -1

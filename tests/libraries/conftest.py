@@ -1,0 +1,15 @@
+import pytest
+
+from slackwater import Client, LocalCluster
+
+
+@pytest.fixture(scope="package")
+def roomy_cluster():
+    with LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="1GiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def default(roomy_cluster):
+    with Client(roomy_cluster) as client:
+        yield client

@@ -1,0 +1,110 @@
+"""XGBoost and LightGBM, through their own Dask interfaces."""
+
+import asyncio
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import dask.array as da
+import dask.dataframe as dd
+import lightgbm
+import numpy as np
+import pytest
+import xgboost
+from sklearn.datasets import make_classification
+from xgboost import dask as dxgb
+
+from slackwater import Client, ClusterError, LocalCluster
+
+X, Y = make_classification(4_000, 8, random_state=0)
+
+
+def spread(client):
+    """The data, with a half on each worker."""
+    halves = list(zip(client.nthreads(), np.split(X, 2), np.split(Y, 2), strict=True))
+
+    def on(worker, part):
+        future = client.submit(np.array, part, workers=worker, allow_other_workers=True)
+        return da.from_delayed(future, part.shape, part.dtype)
+
+    return [da.concatenate([on(half[0], half[at]) for half in halves]) for at in (1, 2)]
+
+
+def accuracy(predicted):
+    return ((np.asarray(predicted) > 0.5) == Y).mean()
+
+
+def test_xgboost_trains_and_predicts_as_well_as_in_one_process(default):
+    x, y = spread(default)
+    matrix, options = dxgb.DaskDMatrix(default, x, y), {"objective": "binary:logistic"}
+    assert len(matrix.worker_map) == 2
+    trained = dxgb.train(default, options, matrix, 10, evals=[(matrix, "all")], verbose_eval=False)
+    alone = xgboost.train(options | {"nthread": 1}, xgboost.DMatrix(X, Y), 10)
+    expected = trained["booster"].inplace_predict(X)
+    assert accuracy(expected) == pytest.approx(accuracy(alone.inplace_predict(X)), abs=0.01)
+    assert len(trained["history"]["all"]["logloss"]) == 10
+    scattered = default.scatter(trained["booster"])
+    for model, data in [(trained, matrix), (scattered, x)]:
+        assert dxgb.predict(default, model, data).compute() == pytest.approx(expected)
+
+
+def test_xgboost_estimators_take_frames_and_an_asynchronous_client(default):
+    x, y = spread(default)
+    frame, labels = dd.from_dask_array(x, columns=list("abcdefgh")), dd.from_dask_array(y)
+    model = dxgb.DaskXGBClassifier(n_estimators=10).fit(frame, labels)
+    assert accuracy(model.predict(frame).compute()) > 0.9
+
+    async def train():
+        async with Client(default.cluster, asynchronous=True) as client:
+            model = await dxgb.DaskXGBClassifier(n_estimators=10)
+            model.client = client
+            await model.fit(x, y)
+            return await client.compute(await model.predict(x))
+
+    assert accuracy(asyncio.run(train())) > 0.9
+
+
+def test_lightgbm_trainings_that_start_at_once_are_as_good_as_in_one_process(default):
+    x, y = spread(default)
+    options = {"n_estimators": 10, "verbose": -1}
+    alone = lightgbm.LGBMClassifier(n_jobs=1, **options).fit(X, Y)
+    with ThreadPoolExecutor() as pool:
+        fits = pool.map(lambda _: lightgbm.DaskLGBMClassifier(**options).fit(x, y), range(2))
+    for model in fits:
+        assert accuracy(model.predict(x).compute()) == pytest.approx(alone.score(X, Y), abs=0.01)
+
+
+def train_xgboost(client, x, y, objective):
+    def loss(predicted, matrix):
+        return objective(matrix.get_label(), predicted)
+
+    dxgb.train(client, {}, dxgb.DaskDMatrix(client, x, y), 10, obj=loss)
+
+
+def train_lightgbm(client, x, y, objective):
+    lightgbm.DaskLGBMRegressor(n_estimators=10, objective=objective, verbose=-1).fit(x, y)
+
+
+@pytest.mark.parametrize("train", [train_xgboost, train_lightgbm])
+def test_a_worker_that_dies_in_training_gives_an_error_and_frees_the_others(train):
+    with (
+        LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="1GiB") as cluster,
+        Client(cluster) as client,
+    ):
+        name, victim = min(cluster.workers.items())
+        pid, rounds = victim.pid, []
+
+        def objective(labels, predicted):
+            from distributed import get_worker
+
+            rounds.append(None)
+            if len(rounds) == 3 and get_worker().name == name:
+                os.killpg(pid, signal.SIGKILL)
+            return predicted - labels, np.ones_like(labels)
+
+        errors = (ClusterError, xgboost.core.XGBoostError, lightgbm.basic.LightGBMError)
+        with pytest.raises(errors):
+            train(client, *spread(client), objective)
+        client.wait_for_workers(2)
+        after = [client.submit(abs, -1, workers=each, pure=False) for each in client.nthreads()]
+        assert client.gather(after) == [1, 1]
