@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Iterable, Sequence
 
-from slackwater.observe.findings import findings, used_share
+from slackwater.observe.findings import problems, remarks, used_share
 from slackwater.observe.text import (
     count_text,
     printable,
@@ -52,7 +52,7 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
     if status.standbys and status.standbys.in_step:
         _say(f"Standbys in step: {', '.join(status.standbys.in_step)}")
     _say(f"Dashboard: {dashboard_link}")
-    for finding in findings(status):
+    for finding in problems(status) + remarks(status):
         _say(f"! {finding}")
     _show_workers(status.workers, every_worker)
     _table(

@@ -1,9 +1,11 @@
-"""Shows the user what their tasks printed and warned of."""
+"""Shows the user what their tasks printed, logged and warned of."""
 
 from __future__ import annotations
 
 import builtins
 import contextlib
+import json
+import logging
 import queue
 import sys
 import threading
@@ -46,7 +48,7 @@ class Printer:
 
     def _run(self) -> None:
         while (output := self._queue.get()) is not None:
-            with contextlib.suppress(OSError, ValueError):  # the stream is closed
+            with contextlib.suppress(Exception):  # the stream is closed, or a log filter is broken
                 self._write(output)
             self._queue.task_done()
         self._queue.task_done()
@@ -54,6 +56,9 @@ class Printer:
     def _write(self, output: Output) -> None:
         if output.stream == "warning":
             self._warn(output.text)
+        elif output.stream == "log":
+            record = logging.makeLogRecord(json.loads(output.text))
+            logging.getLogger(record.name).handle(record)
         elif stream := sys.stdout if output.stream == "stdout" else sys.stderr:
             stream.write(output.text)
             stream.flush()

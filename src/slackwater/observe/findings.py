@@ -1,4 +1,4 @@
-"""Says in a few sentences what is slowing a cluster down."""
+"""Says in a few sentences what is wrong with a cluster, and what is slowing it down."""
 
 from __future__ import annotations
 
@@ -15,15 +15,23 @@ def used_share(worker: WorkerView) -> float:
     return (worker.overhead + worker.task_memory + worker.in_memory) / max(worker.memory_limit, 1)
 
 
-def findings(status: Status) -> list[str]:
+def problems(status: Status) -> list[str]:
     """The most pressing first. Empty when all is well."""
-    totals, found = status.totals, []
+    found = []
     if status.recovering:
         found.append("The scheduler has restarted, and is waiting for its workers to return.")
     elif not status.workers:
         found.append("No worker is connected.")
-    found += _storage(status) + _standbys(status)
-    found += _silences(status) + _pauses(status.workers)
+    found += _silences(status) + _storage(status) + _standbys(status)
+    if status.totals.policy_errors:
+        failures = count_text(status.totals.policy_errors, "time")
+        found.append(f"Policies have failed {failures}; see the scheduler's log.")
+    return found
+
+
+def remarks(status: Status) -> list[str]:
+    """What a healthy cluster does when memory is short."""
+    totals, found = status.totals, _pauses(status.workers)
     if spilling := [worker for worker in status.workers if worker.on_disk]:
         on_disk = size_text(sum(worker.on_disk for worker in spilling))
         found.append(f"{on_disk} is on the disks of {count_text(len(spilling), 'worker')}.")
@@ -34,9 +42,6 @@ def findings(status: Status) -> list[str]:
             f"{size_text(totals.bytes_refetched)} of the {size_text(totals.bytes_copied)} copied "
             "so far went to workers that had dropped it: hot results may not fit together."
         )
-    if totals.policy_errors:
-        failures = count_text(totals.policy_errors, "time")
-        found.append(f"Policies have failed {failures}; see the scheduler's log.")
     return found
 
 

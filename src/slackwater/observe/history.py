@@ -7,7 +7,7 @@ from itertools import chain, takewhile
 
 import msgspec
 
-from slackwater.protocol.views import Status
+from slackwater.protocol.views import Status, Totals
 
 COARSE_SECONDS = 10.0
 DETAILED_SECONDS = 300.0
@@ -18,10 +18,13 @@ class Sample(msgspec.Struct, gc=False):
     time: float
     finished: int
     copied: int
-    refetched: int
+    exchanged: int
     spilled: int
     read_back: int
-    paused_seconds: float
+    running: float  # these are slot-seconds
+    for_memory: float
+    for_disk: float
+    for_copies: float
 
 
 class History:
@@ -30,20 +33,9 @@ class History:
         self._detailed: deque[Sample] = deque()
 
     def record(self, status: Status) -> None:
-        totals = status.totals
         if not self._detailed and status.started < status.time:
-            self._detailed.append(Sample(status.started, 0, 0, 0, 0, 0, 0.0))
-        self._detailed.append(
-            Sample(
-                status.time,
-                totals.tasks_finished,
-                totals.bytes_copied,
-                totals.bytes_refetched,
-                totals.bytes_spilled,
-                totals.bytes_read_back,
-                totals.paused_seconds,
-            )
-        )
+            self._detailed.append(_sample(status.started, Totals()))
+        self._detailed.append(_sample(status.time, status.totals))
         while status.time - self._detailed[0].time > DETAILED_SECONDS:
             aged = self._detailed.popleft()
             if not self._coarse or aged.time - self._coarse[-1].time >= COARSE_SECONDS:
@@ -52,3 +44,11 @@ class History:
     def since(self, time: float) -> list[Sample]:
         newest_first = chain(reversed(self._detailed), reversed(self._coarse))
         return list(takewhile(lambda sample: sample.time > time, newest_first))[::-1]
+
+
+def _sample(time: float, totals: Totals) -> Sample:
+    return Sample(
+        *(time, totals.tasks_finished, totals.bytes_copied, totals.bytes_exchanged),
+        *(totals.bytes_spilled, totals.bytes_read_back, totals.slot_seconds_running),
+        *(totals.slot_seconds_memory, totals.slot_seconds_disk, totals.slot_seconds_copies),
+    )

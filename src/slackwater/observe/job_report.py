@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from itertools import zip_longest
 from typing import Any
 
 import msgspec
@@ -43,6 +44,11 @@ class JobReport(dict[str, Any]):
     def __repr__(self) -> str:
         return _text(msgspec.convert(dict(self), Report))
 
+    def _repr_html_(self) -> str:
+        from slackwater.observe.markup import fragment  # Jinja is slow to import
+
+        return fragment(msgspec.convert(dict(self), Report))
+
 
 def figures(report: Report) -> dict[str, str]:
     def total(field: str) -> int:
@@ -63,6 +69,25 @@ def slot_shares(report: Report) -> dict[str, float]:
     time = msgspec.structs.asdict(report.slot_time)
     total = sum(time.values())
     return {use: time[use] / total for use in USES if time[use] > 0.005 * total}
+
+
+def layers(report: Report) -> list[list[float]]:
+    """The slots in each step, for each of USES."""
+    return [[getattr(step, use) for step in report.timeline] for use in USES]
+
+
+def most_slots(report: Report) -> float:
+    """The cluster's size. Late reports can pile more than that into one step."""
+    sums = sorted(filter(None, map(sum, zip(*layers(report), strict=True))))
+    return max(sums[len(sums) * 3 // 4] if sums else 0.0, 1.0)
+
+
+def widest(group: GroupReport) -> float:
+    return max(map(sum, zip_longest(group.running, group.waiting, fillvalue=0.0)), default=0) or 1
+
+
+def longest_wait(group: GroupReport) -> str:
+    return max(("memory", "disk", "copies"), key=lambda use: getattr(group.slot_time, use))
 
 
 def shown_groups(report: Report) -> list[GroupReport]:

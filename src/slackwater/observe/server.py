@@ -18,26 +18,30 @@ from aiohttp.typedefs import Handler
 
 from slackwater.config.settings import SchedulerSettings
 from slackwater.observe import metrics
+from slackwater.observe import markup, metrics
 from slackwater.observe.access import dashboard_key
-from slackwater.observe.findings import findings
+from slackwater.observe.findings import problems, remarks
 from slackwater.observe.gate import Gate
 from slackwater.observe.history import COARSE_SECONDS, History
 from slackwater.observe.keepsakes import Keepsakes
+from slackwater.observe.profiles import Profile
 from slackwater.protocol.views import Status
 
 log = logging.getLogger(__name__)
 
 Ask = Callable[[str, dict[str, Any]], Any]
 
-SNAPSHOT_SECONDS = 1.0
+SNAPSHOT_SECONDS = 0.9  # a little under the page's interval
+ASK_AGAIN_SECONDS = 0.05
+PATIENCE_SECONDS = 12.0
 # These hold nothing about the cluster. The page asks for that with the key from its link.
 ASSETS = {
     "/": ("index.html", "text/html"),
-    "/style.css": ("style.css", "text/css"),
+    **{f"/{name}.css": (f"{name}.css", "text/css") for name in ("style", "report")},
     "/icon.svg": ("icon.svg", "image/svg+xml"),
     **{
         f"/{name}.js": (f"{name}.js", "text/javascript")
-        for name in ("page", "charts", "map", "text")
+        for name in ("page", "overview", "results", "tables", "charts", "map", "text")
     },
 }
 HEADERS = {
@@ -53,6 +57,7 @@ class Snapshot:
 
     def __init__(self, status: Status) -> None:
         self.status = status
+        self.job_pages: dict[str, str] = {}
         self.taken_at = time.monotonic()
 
     @cached_property
@@ -60,8 +65,8 @@ class Snapshot:
         return msgspec.json.encode(self.status)
 
     @cached_property
-    def findings(self) -> list[str]:
-        return findings(self.status)
+    def findings(self) -> dict[str, list[str]]:
+        return {"problems": problems(self.status), "remarks": remarks(self.status)}
 
     @cached_property
     def metrics(self) -> bytes:
@@ -80,6 +85,9 @@ class Pages:
         application.router.add_get("/health", self._health)
         application.router.add_get("/api/status", self._status)
         application.router.add_get("/api/overview", self._overview)
+        application.router.add_get("/api/job", self._job)
+        application.router.add_get("/api/profile", self._profile)
+        application.router.add_get("/api/explain", self._explain)
         application.router.add_get("/metrics", self._metrics)
         for path in ASSETS:
             application.router.add_get(path, self._asset)
@@ -127,10 +135,38 @@ class Pages:
         snapshot = self._current()
         overview = {
             "status": msgspec.Raw(snapshot.json),
-            "findings": snapshot.findings,
+            **snapshot.findings,
             "history": self._history.since(since),
         }
         return web.Response(body=msgspec.json.encode(overview), content_type="application/json")
+
+    async def _job(self, request: web.Request) -> web.Response:
+        job, pages = request.query.get("job", ""), self._current().job_pages
+        if job not in pages:
+            pages[job] = markup.part(await self._answer("report", job=job))
+        return web.Response(text=pages[job], content_type="text/html")
+
+    async def _profile(self, request: web.Request) -> web.Response:
+        found = await self._answer("probe", what="profile", job=request.query.get("job", ""))
+        samples = [sample for each in found.values() for sample in each]
+        # The files that stacks name are the user's choice, so none is read here.
+        page = await asyncio.to_thread(lambda: markup.part(None, Profile(samples, source=False)))
+        return web.Response(text=page, content_type="text/html")
+
+    async def _explain(self, request: web.Request) -> web.Response:
+        found = await self._answer("explain", name=request.query.get("name", ""), partial=True)
+        return web.Response(body=msgspec.json.encode(found), content_type="application/json")
+
+    async def _answer(self, verb: str, **arguments: Any) -> Any:
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while time.monotonic() < deadline:
+            try:
+                return self._ask(verb, arguments)
+            except TimeoutError:
+                await asyncio.sleep(ASK_AGAIN_SECONDS)
+            except ValueError as error:
+                raise web.HTTPNotFound(text=f"The scheduler says that {error}.\n") from None
+        raise web.HTTPServiceUnavailable(text="The scheduler is busy. Try again.\n")
 
     async def _metrics(self, request: web.Request) -> web.Response:
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
@@ -157,6 +193,8 @@ class Dashboard:
 
 async def serve_dashboard(settings: SchedulerSettings, token: str, ask: Ask) -> Dashboard:
     """Raises OSError if the port can't be had. `ask` answers a verb at once."""
+async def serve_dashboard(host: str, port: int, token: str, ask: Ask) -> Dashboard:
+    """Raises OSError if the port can't be had. `ask` is `Questions.inspect`."""
     pages = Pages(token, ask)
     http_log = log.getChild("http")
     http_log.addFilter(_is_our_fault)

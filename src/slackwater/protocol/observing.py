@@ -2,9 +2,14 @@
 
 from __future__ import annotations
 
+import signal
 from typing import Literal
 
 from slackwater.protocol.base import Message, Record
+
+STACKS_SIGNAL = signal.SIGRTMIN + 5  # a task process writes its threads' stacks
+STACKS_FILE = "slackwater-stacks"  # to the memory file of this name
+WORKER_LOGGER = "distributed.worker"  # what tasks log here is kept for `get_worker_logs`, as in Dask
 
 
 class GroupTime(Record):

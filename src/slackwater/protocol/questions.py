@@ -47,6 +47,9 @@ class Probe(Question):
     what: Literal["stacks", "profile", "logs"]
     workers: list[str] | None = None
     group: str | None = None  # a profile of the tasks whose keys start with this name
+    job: str | None = None  # a profile of this job's tasks
+    keys: list[Key] | None = None  # the stacks of these tasks, and of those that they wait for
+    names: list[str] = []  # and then of these too
     own: bool = False  # a profile of this client's tasks
     seconds_ago: tuple[float, float] | None = None  # a profile of that stretch of time
 

@@ -2,20 +2,21 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from itertools import count
-from typing import Any
 from weakref import WeakValueDictionary
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.orders import Order
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Session, Worker
+from slackwater.core.state.records import Session, Task, Worker
 from slackwater.protocol import questions
 from slackwater.protocol.observing import Probe, Probed
 
 PATIENCE_SECONDS = 3.0  # after which a worker is left out of the answer
 MOST_BYTES = 16 * MIB  # from all workers together
 MOST_BYTES_EACH = MIB
+MOST_FOLLOWED = 20_000
 
 
 class _Answers(dict[Worker, list[tuple[float, int, str]]]):
@@ -40,11 +41,12 @@ class Probes:
         deadline = cluster.now + PATIENCE_SECONDS
         while cluster.now < deadline and any(w.alive and w not in answers for w in workers):
             yield
-        found: dict[str, list[Any]] = {w.address: entries for w, entries in answers.items()}
-        if question.what == "stacks":
-            for address, entries in found.items():
-                tasks = ((cluster.tasks.get(key), text) for _, key, text in entries)
-                found[address] = [(task.key, task.name, text) for task, text in tasks if task]
+        if question.what != "stacks":
+            return {worker.address: entries for worker, entries in answers.items()}
+        is_wanted, found = self._stacks_wanted(question), {}
+        for worker, entries in answers.items():
+            tasks = ((cluster.tasks.get(key), text) for _, key, text in entries)
+            found[worker.address] = [(t.key, t.name, text) for t, text in tasks if t and is_wanted(t)]
         return found
 
     def answered(self, worker: Worker, answer: Probed) -> None:
@@ -52,12 +54,26 @@ class Probes:
             answers[worker] = answer.entries
 
     def _groups(self, question: questions.Probe, asker: Session) -> list[int] | None:
-        if question.group is None and not question.own:
+        if question.group is None and question.job is None and not question.own:
             return None
-        jobs = (asker.jobs if question.own else self._cluster.jobs).values()
+        jobs = list((asker.jobs if question.own else self._cluster.jobs).values())
         return [
             group.number
             for job in jobs
+            if question.job in (None, job.id)
             for name, group in job.groups.items()
             if question.group in (None, name, *name.split("+"))
         ]
+
+    def _stacks_wanted(self, question: questions.Probe) -> Callable[[Task], bool]:
+        """Past MOST_FOLLOWED tasks, the whole jobs of the rest stand for what they wait for."""
+        if question.keys is None:
+            return lambda _: True
+        unfollowed = [each.task for each in map(self._cluster.result, question.keys) if each]
+        tasks = set(unfollowed)
+        while unfollowed and len(tasks) < MOST_FOLLOWED:
+            awaited = {dep.task for dep in unfollowed.pop().deps if dep.task.active} - tasks
+            tasks |= awaited
+            unfollowed += awaited
+        jobs, names = {task.group.job for task in unfollowed}, set(question.names)
+        return lambda task: task in tasks or task.group.job in jobs or task.name in names

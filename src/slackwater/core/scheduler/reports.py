@@ -108,7 +108,11 @@ class Reports:
         }
 
     def jobs_of(self, session: Session, since: float) -> list[str]:
-        return [job.id for job in session.jobs.values() if is_running(job) or job.ended >= since]
+        """Those that failed come first, and then the longest."""
+        now = self._cluster.now
+        jobs = [job for job in session.jobs.values() if is_running(job) or job.ended >= since]
+        jobs.sort(key=lambda job: (job.error is None, -job_view(job, now).seconds))
+        return [job.id for job in jobs]
 
     def recipe(self, key: int, origin: bool) -> tuple[bytes, list[tuple[str, int]]]:
         """A task's payload, and its inputs' names and keys."""

@@ -1,23 +1,31 @@
 // Rates over time, from samples of the scheduler's counters.
 
+import { update } from "./tables.js";
 import { clock, count, element, palette, pen, size } from "./text.js";
 
 const MOST_POINTS = 150;
 const SHORTEST_SPAN = 30;
+const SHORTEST_GAP = 1.9; // workers report twice a second, so shorter steps would flicker
 const perSecond = (bytes) => `${size(bytes)}/s`;
 
 // Each series is [field of a sample, label, colour]. The axis reaches at least `least`.
 const CHARTS = [
-  { title: "Finishing", format: count, least: 1, series: [["finished", "tasks/s", "tasks"]] },
   {
-    title: "Copying", format: perSecond, least: 2 ** 20,
-    series: [["copied", "all", "results"], ["refetched", "after a drop", "paused"]],
+    title: "Slots", format: count, least: 1,
+    series: [
+      ["running", "running", "running"], ["for_memory", "for memory", "memory"],
+      ["for_disk", "for disk", "disk"], ["for_copies", "for copies", "copies"],
+    ],
+  },
+  { title: "Finishing", format: count, least: 1, series: [["finished", "tasks/s", "results"]] },
+  {
+    title: "Moving", format: perSecond, least: 2 ** 20,
+    series: [["copied", "copied", "copies"], ["exchanged", "exchanged", "results"]],
   },
   {
     title: "Spilling", format: perSecond, least: 2 ** 20,
     series: [["spilled", "written", "disk"], ["read_back", "read", "retiring"]],
   },
-  { title: "Pausing", format: count, least: 1, series: [["paused_seconds", "workers", "paused"]] },
 ];
 
 export class Charts {
@@ -33,7 +41,7 @@ export class Charts {
   draw(history, longest) {
     const end = history.at(-1)?.time ?? 0;
     const span = Math.max(SHORTEST_SPAN, Math.min(longest, end - (history[0]?.time ?? 0)));
-    const samples = thinned(history, end - span, span / MOST_POINTS);
+    const samples = thinned(history, end - span, Math.max(span / MOST_POINTS, SHORTEST_GAP));
     for (const panel of this.panels) drawPanel(panel, samples, end, span);
   }
 }
@@ -58,8 +66,9 @@ function rates(samples, field) {
 
 function drawPanel({ canvas, legend, series, format, least }, samples, end, span) {
   const lines = series.map(([field, label, colour]) => ({ label, colour, steps: rates(samples, field) }));
-  legend.replaceChildren(
-    ...lines.map(({ label, colour, steps }) =>
+  update(
+    legend,
+    lines.map(({ label, colour, steps }) =>
       element("li", { className: colour }, `${label}: ${format(steps.at(-1)?.rate ?? 0)}`),
     ),
   );
@@ -70,7 +79,7 @@ function drawPanel({ canvas, legend, series, format, least }, samples, end, span
   const x = (time) => width * (1 - (end - time) / span);
   const y = (rate) => bottom - ((bottom - top) * rate) / highest;
 
-  context.fillStyle = colours.line;
+  context.fillStyle = colours.free;
   for (const level of [0, highest / 2, highest]) context.fillRect(0, y(level), width, 1);
   context.fillStyle = colours.faint;
   context.fillText(format(highest), 0, top - 4);

@@ -1,5 +1,6 @@
 // The memory map: a tile for each worker, filled from the bottom as a share of its cap.
 
+import { update } from "./tables.js";
 import { count, palette, pen, size } from "./text.js";
 
 const AREA_HEIGHT = 300;
@@ -10,18 +11,41 @@ const LABEL_HEIGHT = 15;
 const natural = new Intl.Collator("en", { numeric: true }).compare;
 export const used = (worker) => worker.overhead + worker.task_memory + worker.in_memory;
 const load = (worker) => (used(worker) + worker.on_disk) / worker.memory_limit;
+const CONCERN = { silent: 4, lost: 3, paused: 2, retiring: 1, running: 0 };
+export const byConcern = (a, b) => CONCERN[b.state] - CONCERN[a.state] || load(b) - load(a);
 const ORDERS = {
   machine: (a, b) => natural(a.host, b.host) || natural(a.name, b.name),
-  fullest: (a, b) => Boolean(b.paused) - Boolean(a.paused) || load(b) - load(a),
+  fullest: byConcern,
 };
 
 export class MemoryMap {
   constructor(canvas, caption) {
-    Object.assign(this, { canvas, caption, workers: [], pointer: null });
-    canvas.onpointermove = canvas.onpointerdown = (event) => {
-      this.pointer = [event.offsetX, event.offsetY];
-      this.describe();
+    Object.assign(this, { canvas, caption, workers: [], chosen: null });
+    canvas.onpointermove = canvas.onpointerdown = ({ offsetX, offsetY }) => {
+      const column = Math.floor(offsetX / this.step);
+      if (column < this.columns) this.choose(Math.floor(offsetY / this.rowHeight) * this.columns + column);
     };
+    canvas.onfocus = () => this.choose(Math.max(this.place, 0));
+    canvas.onkeydown = (event) => {
+      const { place, columns } = this;
+      const places = {
+        ArrowLeft: place - 1, ArrowRight: place + 1, ArrowUp: place - columns, ArrowDown: place + columns,
+        Home: 0, End: this.workers.length - 1,
+      };
+      if (!(event.key in places)) return;
+      event.preventDefault();
+      this.choose(places[event.key]);
+    };
+  }
+
+  get place() {
+    return this.workers.findIndex((worker) => worker.name === this.chosen);
+  }
+
+  choose(place) {
+    if (!this.workers[place] || place === this.place) return;
+    this.chosen = this.workers[place].name;
+    this.paint();
   }
 
   draw(workers, order) {
@@ -33,7 +57,10 @@ export class MemoryMap {
     this.columns = Math.floor(width / this.step);
     this.rowHeight = this.step + (this.step >= 56 ? LABEL_HEIGHT : 0);
     this.canvas.style.height = `${Math.ceil(workers.length / this.columns) * this.rowHeight}px`;
+    this.paint();
+  }
 
+  paint() {
     const context = pen(this.canvas);
     const colours = palette();
     const side = this.step - Math.ceil(this.step / 14);
@@ -41,24 +68,29 @@ export class MemoryMap {
       const x = (index % this.columns) * this.step;
       const y = Math.floor(index / this.columns) * this.rowHeight;
       drawTile(context, colours, worker, x, y, side);
+      if (worker.name === this.chosen) outline(context, colours.ink, x, y, side, 2);
       if (this.rowHeight > this.step) drawLabel(context, colours, worker.name, x, y + side, side);
     });
     this.describe();
   }
 
   describe() {
-    const [column, row] = (this.pointer ?? [Infinity, 0]).map((offset, axis) =>
-      Math.floor(offset / (axis ? this.rowHeight : this.step)),
-    );
-    const worker = column < this.columns && this.workers[row * this.columns + column];
-    this.caption.textContent = worker
-      ? `${worker.name} at ${worker.address}: ${size(used(worker))} of ` +
-        `${size(worker.memory_limit)} (results ${size(worker.in_memory)}, ` +
-        `tasks ${size(worker.task_memory)}, overhead ${size(worker.overhead)}), ` +
-        `${size(worker.on_disk)} on disk, ${count(worker.tasks)} tasks, ${worker.state}` +
-        (worker.paused && `: ${worker.paused}`)
-      : "A tile is a worker, and its height is the worker's cap. Point at one for details.";
+    const worker = this.workers[this.place];
+    const memory = () =>
+      `${size(used(worker))} of ${size(worker.memory_limit)} (results ${size(worker.in_memory)}, ` +
+      `tasks ${size(worker.task_memory)}, overhead ${size(worker.overhead)}), ` +
+      `${size(worker.on_disk)} on disk, ${count(worker.tasks)} tasks, `;
+    const text = worker
+      ? `${worker.name} at ${worker.address}: ${worker.state === "lost" ? "" : memory()}` +
+        `${worker.state}${worker.why && `: ${worker.why}`}`
+      : "A tile is a worker, and its height is the worker's cap. Point at one, or use the arrow keys.";
+    update(this.caption, [new Text(text)]);
   }
+}
+
+function outline(context, colour, x, y, side, width) {
+  Object.assign(context, { strokeStyle: colour, lineWidth: width });
+  context.strokeRect(x + width / 2, y + width / 2, side - width, side - width);
 }
 
 function drawTile(context, colours, worker, x, y, side) {
@@ -68,6 +100,10 @@ function drawTile(context, colours, worker, x, y, side) {
     context.fillRect(left, bottom - height, width, height);
     return bottom - height;
   };
+  if (worker.state === "silent" || worker.state === "lost") {
+    fill(colours.ink, x, side, y + side, worker.memory_limit);
+    return;
+  }
   // A paused worker's whole tile changes colour, to stand out among thousands.
   const alarm = worker.paused ? colours.paused : worker.state === "retiring" && colours.retiring;
   fill(colours.free, x, side, y + side, worker.memory_limit);
@@ -79,10 +115,7 @@ function drawTile(context, colours, worker, x, y, side) {
     const visible = Math.max(worker.on_disk, worker.memory_limit / side);
     fill(colours.disk, x + side - strip, strip, y + side, visible);
   }
-  if (alarm) {
-    context.strokeStyle = alarm;
-    context.strokeRect(x + 0.5, y + 0.5, side - 1, side - 1);
-  }
+  if (alarm) outline(context, alarm, x, y, side, 1);
 }
 
 function drawLabel(context, colours, name, x, y, width) {

@@ -8,12 +8,14 @@ export function size(bytes) {
 }
 
 export function duration(seconds) {
+  if (seconds < 1) return `${Math.round(1000 * Math.max(seconds, 0))} ms`;
   if (seconds < 120) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
 export const count = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });
 export const clock = (time) => new Date(time * 1000).toLocaleTimeString("en-GB");
+export const byId = (id) => document.getElementById(id);
 export const sum = (items, measure) => items.reduce((total, item) => total + measure(item), 0);
 
 // `append` makes text nodes of strings, so users' text is never read as markup.
@@ -24,9 +26,14 @@ export function element(tag, properties, ...children) {
 }
 
 export function palette() {
-  const style = getComputedStyle(document.documentElement);
-  const names = "ink faint line free results tasks overhead disk paused retiring".split(" ");
-  return Object.fromEntries(names.map((name) => [name, style.getPropertyValue(`--${name}`)]));
+  const style = getComputedStyle(document.body);
+  const colour = (name) => style.getPropertyValue(`--${name}`);
+  const [blue, teal, amber, red, violet, grey] = "blue teal amber red violet grey".split(" ").map(colour);
+  return {
+    ink: colour("ink"), free: colour("free"), faint: grey, overhead: grey,
+    results: blue, running: blue, tasks: teal, copies: teal, disk: amber,
+    paused: red, memory: red, retiring: violet,
+  };
 }
 
 // Clears a canvas, and returns a context that draws in CSS pixels.

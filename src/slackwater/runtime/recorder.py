@@ -1,0 +1,166 @@
+"""Keeps a worker's recent log and profile in bounded memory, and answers probes."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import json
+import logging
+import os
+import time
+from array import array
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+
+from slackwater.config.limits import KIB, MIB
+from slackwater.protocol.base import Cause, Output
+from slackwater.protocol.observing import STACKS_FILE, STACKS_SIGNAL, Probe, Probed, Sampled
+from slackwater.protocol.slots import Raised
+from slackwater.protocol.tasks import Run
+from slackwater.runtime.serving import Errands
+
+LOG_BYTES = 128 * KIB
+LONGEST_LINE = 8 * KIB
+PROFILE_SHARE = 1_024  # the profile takes this fraction of the cap, up to MOST_PROFILE_BYTES
+MOST_PROFILE_BYTES = 4 * MIB
+ENTRY_BYTES = 200  # of bookkeeping, for a line or a stack
+MERGED_SECONDS = 0.25  # samples of one stack that are this close are kept as one
+DUMP_SECONDS = 0.05  # between looks at whether every process has written its stacks
+DUMP_LOOKS = 20
+_LEVELS = {"stdout": logging.INFO, "stderr": logging.WARNING, "warning": logging.WARNING}
+
+Entry = tuple[float, int, str]
+
+
+class Recorder(logging.Handler):
+    def __init__(self, cap: int, running: Callable[[], list[tuple[int, int]]]) -> None:
+        """`running` gives the key and the process id of each task that has a slot."""
+        super().__init__(logging.INFO)
+        self._running = running
+        self._errands = Errands()
+        self._dumping = asyncio.Lock()
+        self._log: deque[Entry] = deque()
+        self._log_bytes = self._profile_bytes = 0
+        self._most_profile_bytes = min(cap // PROFILE_SHARE, MOST_PROFILE_BYTES)
+        # By group and stack, least recently seen first: a time, its seconds, a time, ...
+        self._profile: dict[tuple[int, str], array[float]] = {}
+        logging.getLogger("slackwater").addHandler(self)
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self._note(record.levelno, self.format(record))
+
+    def heard(self, message: object, run: Run | None) -> bool:
+        """Takes what a task process said. True if it is meant for nobody else."""
+        match message:
+            case Sampled(seconds):
+                for stack, each in seconds.items():
+                    self._sampled(run.group if run else 0, stack, each)
+                return True
+            case Output(stream="log" | "worker-log" as stream):
+                record = json.loads(message.text)
+                text = "\n".join(filter(None, [record["msg"], record["exc_text"]]))
+                self._note(record["levelno"], f"{record['name']}: {text}")
+                return stream == "worker-log"
+            case Output():
+                self._note(_LEVELS[message.stream], message.text.rstrip("\n"))
+            case Raised(failure) if failure.cause is not Cause.CANCELLED:
+                self._note(logging.ERROR, f"{failure.task} failed: {failure.traceback or failure.text}")
+        return False
+
+    def probe(self, probe: Probe, reply: Callable[[Probed], None]) -> None:
+        self._errands.start(self._answer(probe, reply))
+
+    async def _answer(self, probe: Probe, reply: Callable[[Probed], None]) -> None:
+        entries: Iterable[Entry]
+        if probe.what == "stacks":
+            async with self._dumping:
+                entries = await self._stacks()
+        elif probe.what == "profile":
+            entries = sorted(self._profiled(probe), reverse=True)
+        else:
+            with self.lock or contextlib.nullcontext():
+                entries = list(reversed(self._log))
+        reply(Probed(probe.number, list(_within(probe.most_bytes, entries))))
+
+    def _note(self, level: int, text: str) -> None:
+        text = text[:LONGEST_LINE].encode(errors="backslashreplace").decode()
+        with self.lock or contextlib.nullcontext():  # the worker's threads log too
+            self._log.append((time.time(), level, text))
+            self._log_bytes += len(text) + ENTRY_BYTES
+            while self._log_bytes > LOG_BYTES:
+                self._log_bytes -= len(self._log.popleft()[2]) + ENTRY_BYTES
+
+    def _sampled(self, group: int, stack: str, seconds: float) -> None:
+        now, samples = time.monotonic(), self._profile.pop((group, stack), array("d"))
+        self._profile_bytes -= _size(stack, samples) if samples else 0
+        if samples and now - samples[-2] < MERGED_SECONDS:
+            samples[-1] += seconds
+        else:
+            samples.extend((now, seconds))
+        if len(samples) * samples.itemsize > self._most_profile_bytes // 32:
+            samples = _coarser(samples)
+        self._profile[group, stack] = samples
+        self._profile_bytes += _size(stack, samples)
+        while self._profile_bytes > self._most_profile_bytes:
+            oldest = next(iter(self._profile))
+            self._profile_bytes -= _size(oldest[1], self._profile.pop(oldest))
+
+    def _profiled(self, probe: Probe) -> Iterator[Entry]:
+        now, groups = time.monotonic(), None if probe.groups is None else set(probe.groups)
+        start, stop = probe.seconds_ago or (float("inf"), 0.0)
+        for (group, stack), samples in self._profile.items():
+            if groups is None or group in groups:
+                pairs = zip(samples[::2], samples[1::2], strict=True)
+                if seconds := sum(each for at, each in pairs if stop <= now - at <= start):
+                    yield seconds, group, stack
+
+    async def _stacks(self) -> list[Entry]:
+        """A process that has not opened its file has no handler yet, and is not signalled."""
+        files = {task: path for task in self._running() if (path := _stacks_file(task[1]))}
+        for (_, pid), path in files.items():
+            with contextlib.suppress(OSError):
+                os.truncate(path, 0)
+                os.kill(pid, STACKS_SIGNAL)
+        dumps: dict[tuple[int, int], str] = {}
+        for _ in range(DUMP_LOOKS if files else 0):
+            await asyncio.sleep(DUMP_SECONDS)
+            before, running = dumps, set(self._running())
+            dumps = {task: _read(path) for task, path in files.items() if task in running}
+            if dumps == before and all(dumps.values()):
+                break
+        return [(0.0, key, text) for (key, _), text in dumps.items()]
+
+
+def _size(stack: str, samples: array[float]) -> int:
+    return ENTRY_BYTES + len(stack) + len(samples) * samples.itemsize
+
+
+def _coarser(samples: array[float]) -> array[float]:
+    """Merges the older half of the samples in pairs."""
+    older, merged = len(samples) // 8 * 4, array("d")
+    for at in range(0, older, 4):
+        merged.extend((samples[at], samples[at + 1] + samples[at + 3]))
+    return merged + samples[older:]
+
+
+def _within(most_bytes: int, entries: Iterable[Entry]) -> Iterator[Entry]:
+    for number, tag, text in entries:
+        yield number, tag, text[:most_bytes]
+        if (most_bytes := most_bytes - len(text)) <= 0:
+            return
+
+
+def _stacks_file(pid: int) -> Path | None:
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(OSError):  # it has just been closed
+                if STACKS_FILE in os.readlink(path):
+                    return path
+    return None
+
+
+def _read(path: Path) -> str:
+    with contextlib.suppress(OSError):
+        return path.read_text(errors="replace")
+    return ""

@@ -1,0 +1,167 @@
+"""Lets a user see what their task is doing: its stacks, a profile, and its log records."""
+
+from __future__ import annotations
+
+import _thread
+import faulthandler
+import fcntl
+import json
+import logging
+import os
+import sys
+import time
+from collections import defaultdict
+from types import FrameType
+
+from slackwater.config.limits import KIB
+from slackwater.protocol.base import Output
+from slackwater.protocol.observing import STACKS_FILE, STACKS_SIGNAL, WORKER_LOGGER, Sampled
+from slackwater.system.linux import memfd_create
+from slackwater.task.link import Link
+
+# A short job needs frequent samples, and a long one has plenty without them.
+FIRST_INTERVAL, LAST_INTERVAL, SLOWING = 0.01, 0.1, 1.02
+SEND_SECONDS = 1.0
+IDLE_SECONDS = 2.0  # without a task, after which the sampler sleeps until the next
+DEEPEST = 60  # frames; the middle of a deeper stack is left out
+MOST_LOGGED = 256 * KIB  # by one task
+_PLAIN = (str, int, float, bool, type(None))
+
+
+class Witness:
+    """Its thread starts with a process's first task, so a parent of task processes has none."""
+
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._pid = 0
+        self._stacks = -1
+        self._forwarders: list[_Forwarder] = []
+        self._worker_log = _Forwarder(link, WORKER_LOGGER, logging.INFO, "worker-log")
+
+    def begin_task(self, logs: dict[str, int] | None) -> None:
+        """Frames from its caller's outwards are left out of samples."""
+        if self._pid != os.getpid():
+            self._start()
+        self._worker_log.sent = 0
+        if logs:
+            self._forwarders = [_Forwarder(self._link, *each, "log") for each in logs.items()]
+        self._sampler.begin(sys._getframe(1))
+
+    def end_task(self) -> None:
+        self._sampler.end()
+        while self._forwarders:
+            self._forwarders.pop().detach()
+
+    def _start(self) -> None:
+        """A signal's handler in C answers even while a task keeps the interpreter's lock."""
+        inherited, self._pid = self._stacks, os.getpid()
+        self._stacks = memfd_create(STACKS_FILE)
+        fcntl.fcntl(self._stacks, fcntl.F_SETFL, os.O_APPEND)
+        faulthandler.register(STACKS_SIGNAL, self._stacks, all_threads=True)
+        if inherited >= 0:
+            os.close(inherited)
+        self._sampler = _Sampler(self._link)
+
+
+class _Sampler:
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._thread = _thread.get_ident()
+        self._base: FrameType | None = None  # set while a task runs
+        self._began = 0.0
+        self._seconds: dict[str, float] = defaultdict(float)
+        self._looking = _thread.allocate_lock()  # a frame in hand keeps a task's inputs alive
+        self._alarm = _thread.allocate_lock()
+        self._alarm.acquire()
+        self._asleep = True
+        _thread.start_new_thread(self._run, ())  # unknown to `threading`, and so to user code
+
+    def begin(self, base: FrameType) -> None:
+        with self._looking:
+            self._base, self._began = base, time.monotonic()
+            if self._asleep:
+                self._asleep = False
+                self._alarm.release()
+
+    def end(self) -> None:
+        with self._looking:
+            self._base = None
+            self._send()
+
+    def _run(self) -> None:
+        while self._alarm.acquire():
+            interval, looked = FIRST_INTERVAL, time.monotonic()
+            sent = looked
+            while not self._asleep:
+                time.sleep(interval)
+                with self._looking:
+                    now = time.monotonic()
+                    if self._base is None:
+                        self._asleep = asleep = now - self._began > IDLE_SECONDS
+                        if asleep:
+                            break
+                    else:
+                        self._seconds[self._stack()] += now - looked
+                        interval = min(interval * SLOWING, LAST_INTERVAL)
+                        if now - max(sent, self._began) > SEND_SECONDS or interval < 0.02:
+                            sent = now
+                            self._send()
+                looked = now
+
+    def _stack(self) -> str:
+        lines, frame = [], sys._current_frames().get(self._thread)
+        while frame is not None and frame is not self._base:
+            code = frame.f_code
+            lines.append(f"{code.co_name}\t{code.co_filename}\t{frame.f_lineno or 0}")
+            frame = frame.f_back
+        del lines[DEEPEST // 2 : -DEEPEST // 2]
+        return _sendable("\n".join(reversed(lines)))
+
+    def _send(self) -> None:
+        if self._seconds:
+            self._link.send(Sampled(self._seconds))
+            self._seconds.clear()
+
+
+class _Forwarder(logging.Handler):
+    """Sends one logger's records to the worker, until it is detached."""
+
+    def __init__(self, link: Link, name: str, level: int, stream: str) -> None:
+        super().__init__(level)
+        self.sent = 0
+        self._link = link
+        self._stream = stream
+        self._logger = logger = logging.getLogger(name)
+        self._former_level = logger.level
+        logger.addHandler(self)
+        if logging.NOTSET < level < logger.getEffectiveLevel():
+            logger.setLevel(level)
+
+    def detach(self) -> None:
+        self._logger.removeHandler(self)
+        if self.level and self._logger.level == self.level:
+            self._logger.setLevel(self._former_level)
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if self.sent > MOST_LOGGED or self._stream in getattr(record, "_sent_as", ()):
+            return
+        record._sent_as = (*getattr(record, "_sent_as", ()), self._stream)
+        try:
+            self.format(record)  # which fills in `message` and `exc_text`
+        except Exception:
+            return self.handleError(record)
+        fields = {name: each for name, each in vars(record).items() if isinstance(each, _PLAIN)}
+        text = json.dumps(fields | {"msg": fields.pop("message"), "args": None})
+        self.sent += len(text)
+        with self._link.lock:
+            if (task := self._link.task) is None:
+                return
+            if self.sent <= MOST_LOGGED:
+                self._link.send(Output(task, self._stream, text))
+            elif self._stream == "log":
+                notice = f"[log records past {MOST_LOGGED // KIB} KiB are not shown]\n"
+                self._link.send(Output(task, "stderr", notice))
+
+
+def _sendable(text: str) -> str:
+    return text.encode(errors="backslashreplace").decode()
