@@ -14,7 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from slackwater.config.limits import GIB
 from slackwater.observe import gate, metrics, server
 from slackwater.observe.access import dashboard_key, dashboard_link, scheme_for
-from slackwater.observe.findings import findings
+from slackwater.observe.findings import problems, remarks
 from slackwater.observe.history import History
 from slackwater.protocol.views import Totals
 from tests.observe.snapshots import AWKWARD, TOKEN, make_status, serving
@@ -139,8 +139,8 @@ def test_history_starts_with_the_scheduler():
 
 
 def test_findings_name_the_cause_and_are_empty_when_all_is_well():
-    assert findings(make_status(1)) == []
-    assert findings(make_status(0)) == ["No worker is connected."]
-    said = "\n".join(findings(make_status(200)))
+    assert problems(make_status(1)) == remarks(make_status(1)) == []
+    assert problems(make_status(0)) == ["No worker is connected."]
+    said = "\n".join(remarks(make_status(200)))
     assert "2 workers paused (rack2-18, rack4-35): its disk is full" in said
     assert "nightly keeps the most: 9.0 GiB" in said

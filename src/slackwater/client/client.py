@@ -31,6 +31,7 @@ from slackwater.client.arguments import (
 from slackwater.client.asynchronous import in_thread, make_awaitable
 from slackwater.client.connection import CONNECT_SECONDS
 from slackwater.client.datasets import Sharing
+from slackwater.client.debugging import Debugging
 from slackwater.client.executor import ClientExecutor
 from slackwater.client.futures import Future, await_ends, futures_of, usable
 from slackwater.client.gangs import Gangs, new_gang
@@ -58,10 +59,12 @@ WAITING_METHODS = (
     *("register_worker_callbacks", "register_worker_plugin", "retire_workers", "run", "scatter"),
     *("shutdown", "unpublish_dataset", "unregister_worker_plugin", "upload_file"),
     *("restart", "retry", "run_on_scheduler", "wait_for_workers", "who_has"),
+    *("call_stack", "get_worker_logs", "processing", "profile", "report"),
+    *("recreate_error_locally", "recreate_task_locally"),
 )
 
 
-class Client(SettingUp, Sharing, RunningOnScheduler, StandIn):
+class Client(SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn):
     """A connection to a cluster, with dask.distributed's methods. Threads may share it."""
 
     runs_exchanges = True  # so graphs that are built while it is Dask's scheduler declare them

@@ -166,8 +166,8 @@ SENTENCES: dict[str, Callable[[Report], str]] = {
     "recomputing": _recomputing,
     "turn": lambda _: "waiting for its turn while other jobs had the slots.",
     "dispatch": lambda _: (
-        "ready tasks that had not reached a slot: they were tied to busy or silent workers, "
-        "or the scheduler or a task process was not ready for them."
+        "ready tasks that had not reached a slot: they were tied to busy or silent workers or "
+        "to resources, or the scheduler or a task process was not ready for them."
     ),
     "client": lambda _: "waiting for its client to prepare and submit tasks.",
     "blocked": lambda _: "waiting, with no task ready, for the results of another job.",

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 from typing import Any
 
 from slackwater.observe.text import printable, seconds_text
+from slackwater.protocol.observing import PLUMBING
 
 SMALLEST_SHOWN = 0.01  # of the whole
-_PLUMBING = re.compile(r"/(slackwater|dask)/(program|task/\w+|_task_spec)\.py$")
 _DUMPED_FRAME = re.compile(r'  File "(.*)", line (\d+|\?+) in (.*)')
 _ESCAPE = re.compile(r"\\(?:x([0-9a-f]{2})|u([0-9a-f]{4})|U([0-9a-f]{8}))")
 
@@ -40,7 +40,9 @@ def dumped_stack(dump: str) -> list[Frame]:
         Frame(name, filename, int(line) if line.isdigit() else 0)
         for filename, line, name in reversed(_DUMPED_FRAME.findall(thread))
     ]
-    ours = [at for at, frame in enumerate(frames) if frame.filename.endswith("slackwater/task/slot.py")]
+    ours = [
+        at for at, frame in enumerate(frames) if frame.filename.endswith("slackwater/task/slot.py")
+    ]
     return _users_part(frames[ours[-1] :] if ours else frames)
 
 
@@ -97,7 +99,7 @@ def _sampled_frames(stack: str) -> Iterator[Frame]:
 
 def _users_part(frames: list[Frame]) -> list[Frame]:
     """Leaves out the calls that lead to every task, unless that is all there is."""
-    first = next((at for at, each in enumerate(frames) if not _PLUMBING.search(each.filename)), -1)
+    first = next((at for at, each in enumerate(frames) if not PLUMBING.search(each.filename)), -1)
     return frames[first:]
 
 

@@ -17,7 +17,6 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from slackwater.config.settings import SchedulerSettings
-from slackwater.observe import metrics
 from slackwater.observe import markup, metrics
 from slackwater.observe.access import dashboard_key
 from slackwater.observe.findings import problems, remarks
@@ -192,8 +191,6 @@ class Dashboard:
 
 
 async def serve_dashboard(settings: SchedulerSettings, token: str, ask: Ask) -> Dashboard:
-    """Raises OSError if the port can't be had. `ask` answers a verb at once."""
-async def serve_dashboard(host: str, port: int, token: str, ask: Ask) -> Dashboard:
     """Raises OSError if the port can't be had. `ask` is `Questions.inspect`."""
     pages = Pages(token, ask)
     http_log = log.getChild("http")

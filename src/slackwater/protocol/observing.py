@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 import signal
 from typing import Literal
 
@@ -9,7 +10,10 @@ from slackwater.protocol.base import Message, Record
 
 STACKS_SIGNAL = signal.SIGRTMIN + 5  # a task process writes its threads' stacks
 STACKS_FILE = "slackwater-stacks"  # to the memory file of this name
-WORKER_LOGGER = "distributed.worker"  # what tasks log here is kept for `get_worker_logs`, as in Dask
+PLUMBING = re.compile(r"/(slackwater/(program|task/\w+)|dask/_task_spec)\.py$")  # in every stack
+WORKER_LOGGER = (
+    "distributed.worker"  # what tasks log here is kept for `get_worker_logs`, as in Dask
+)
 
 
 class GroupTime(Record):

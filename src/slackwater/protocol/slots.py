@@ -9,6 +9,7 @@ import signal
 
 from slackwater.protocol.base import Failure, Message, Output, Record
 from slackwater.protocol.libraries import Import, Importing
+from slackwater.protocol.observing import Sampled
 
 
 class Placed(Record):
@@ -49,6 +50,7 @@ class Execute(Message):
     output_size: int  # 0 if there is none
     context: Context | None = None  # unless it is the last task's
     sets_up: bool = False  # task processes will be forked from this one afterwards
+    logs: dict[str, int] | None = None  # as in Options
 
 
 class Granted(Message):
@@ -142,7 +144,7 @@ class Raised(Message):
 
 ToSlot = Execute | Granted | Shrink | Prepare | Fork | Import | Access | Forget
 _Needs = InputsCopied | NeedInputs | NeedOutput | NeedAccess
-FromSlot = Idle | _Needs | Result | Raised | Output | Unforkable | Importing | Secede
+FromSlot = Idle | _Needs | Result | Raised | Output | Sampled | Unforkable | Importing | Secede
 
 PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
 INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED

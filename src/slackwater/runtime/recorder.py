@@ -46,9 +46,10 @@ class Recorder(logging.Handler):
         # By group and stack, least recently seen first: a time, its seconds, a time, ...
         self._profile: dict[tuple[int, str], array[float]] = {}
         logging.getLogger("slackwater").addHandler(self)
+        self.note(logging.INFO, f"the worker started as process {os.getpid()}")
 
     def emit(self, record: logging.LogRecord) -> None:
-        self._note(record.levelno, self.format(record))
+        self.note(record.levelno, self.format(record))
 
     def heard(self, message: object, run: Run | None) -> bool:
         """Takes what a task process said. True if it is meant for nobody else."""
@@ -60,12 +61,14 @@ class Recorder(logging.Handler):
             case Output(stream="log" | "worker-log" as stream):
                 record = json.loads(message.text)
                 text = "\n".join(filter(None, [record["msg"], record["exc_text"]]))
-                self._note(record["levelno"], f"{record['name']}: {text}")
+                self.note(record["levelno"], f"{record['name']}: {text}")
                 return stream == "worker-log"
             case Output():
-                self._note(_LEVELS[message.stream], message.text.rstrip("\n"))
+                self.note(_LEVELS[message.stream], message.text.rstrip("\n"))
             case Raised(failure) if failure.cause is not Cause.CANCELLED:
-                self._note(logging.ERROR, f"{failure.task} failed: {failure.traceback or failure.text}")
+                self.note(
+                    logging.ERROR, f"{failure.task} failed: {failure.traceback or failure.text}"
+                )
         return False
 
     def probe(self, probe: Probe, reply: Callable[[Probed], None]) -> None:
@@ -83,7 +86,7 @@ class Recorder(logging.Handler):
                 entries = list(reversed(self._log))
         reply(Probed(probe.number, list(_within(probe.most_bytes, entries))))
 
-    def _note(self, level: int, text: str) -> None:
+    def note(self, level: int, text: str) -> None:
         text = text[:LONGEST_LINE].encode(errors="backslashreplace").decode()
         with self.lock or contextlib.nullcontext():  # the worker's threads log too
             self._log.append((time.time(), level, text))

@@ -38,6 +38,7 @@ from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.gate import Gate
 from slackwater.runtime.processes import Command, TaskProcess, reap_orphans
+from slackwater.runtime.recorder import Recorder
 from slackwater.runtime.spill import SpillFile
 from slackwater.runtime.watchdog import Watchdog
 from slackwater.task.environment import task_environment
@@ -75,6 +76,7 @@ class SlotDriver:
         self._watchdog = Watchdog(settings.memory_limit)
         self._processes: dict[int, TaskProcess] = {}
         self._lives: set[TaskProcess] = set()  # those too that were killed and are not yet gone
+        self.recorder = Recorder(settings.memory_limit, self._running)
         self._closed = self._has_forked = False
         self._measured_heap = 0
         shutil.rmtree(self._files, ignore_errors=True)
@@ -122,6 +124,10 @@ class SlotDriver:
             case effects.Uninstall():
                 shutil.rmtree(self._files / effect.folder, ignore_errors=True)
 
+    def _running(self) -> list[tuple[int, int]]:
+        slots = [(slot.job, self._processes.get(slot.index)) for slot in self._machine.slots.all]
+        return [(job.run.key, each.pid) for job, each in slots if job and each and each.is_up]
+
     def _report(self, event: Any) -> None:
         self._machine.handle(event, time.monotonic())
 
@@ -140,6 +146,7 @@ class SlotDriver:
         else:
             if isinstance(message, Execute):
                 process.gate.begin_task(message.allowance)
+                message.logs = slot.job.run.logs if slot.job else None
             if slot.output is not None and slot.output.offset >= 0:
                 self._arena.claim(slot.output.offset, slot.output.size)
             elif slot.output is not None:
@@ -160,6 +167,8 @@ class SlotDriver:
             token = task_token(self._token, session_of(slot.job.run.key))
             process.tell(Access(self._scheduler, token, slot.job.run.depth))
             return
+        if self.recorder.heard(message, slot.job.run if slot.job else None):
+            return
         if isinstance(message, Result | Raised | Idle | NeedInputs | NeedOutput):
             self._report(events.SlotSaid(index, process.gate.lower(process.pid)))
         if isinstance(message, Result) and (output := slot.output) and output.offset >= 0:
@@ -174,6 +183,7 @@ class SlotDriver:
     def _slot_died(self, index: int, code: int) -> None:
         if not (self._processes[index].has_spoken or self._has_forked) and code >= 0:
             raise StartError(f"a task process could not start (exit code {code})")
+        self.recorder.note(logging.WARNING, f"a task process ended with code {code}")
         self._report(events.SlotDied(index, code, self._processes[index].gate.was_refused))
         self._step()
 

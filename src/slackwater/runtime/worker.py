@@ -33,6 +33,7 @@ from slackwater.net.interfaces import outward_host
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Rejected
 from slackwater.protocol.exchanges import MeasureSections
+from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.tasks import Erred
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
@@ -176,8 +177,14 @@ class Worker:
                 if message.final:
                     raise StartError(f"the scheduler refused this worker: {message.reason}")
                 log.warning("the scheduler put this worker off: %s", message.reason)
+            elif isinstance(message, Probe):
+                self._slots.recorder.probe(message, self._answer_probe)
             self._machine.handle(message, now)
         self._step()
+
+    def _answer_probe(self, answer: Probed) -> None:
+        self._unsent.append(answer)
+        self._send()
 
     async def _keep_time(self) -> None:
         while True:

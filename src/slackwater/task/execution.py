@@ -34,6 +34,7 @@ from slackwater.task.filling import fill
 from slackwater.task.inputs import Inputs
 from slackwater.task.link import Link
 from slackwater.task.outputs import SpillFile, write_to_arena
+from slackwater.task.witness import traceback_text
 
 WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
 
@@ -138,7 +139,8 @@ class Execution:
             packed = pack_exception(error.with_traceback(traceback))
         except Exception:
             packed = b""
-        return Failure(Cause.MEMORY if refused else Cause.RAISED, text, packed, self._name)
+        cause = Cause.MEMORY if refused else Cause.RAISED
+        return Failure(cause, text, packed, self._name, traceback_text(error))
 
     def _store(self, result: Serialized) -> Stored:
         kit, size, meaning = self._kit, result.size, result.meaning

@@ -25,6 +25,7 @@ from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
 from slackwater.task.setup import SetUp
 from slackwater.task.stopping import Stopper, leave_stopping_to_the_worker
+from slackwater.task.witness import Witness
 
 FREEZE_AFTER_IMPORT_SECONDS = 0.02
 
@@ -38,6 +39,7 @@ class Slot:
         self._stopper = Stopper()
         self._link = Link(link)
         self._console = Console(self._link)
+        self._witness = Witness(self._link)
         spill_file = SpillFile(spill_path)
         inputs, allowance = Inputs(ArenaMap(arena, arena_bytes), spill_file), Allowance(gate)
         self._kit = Equipment(self._link, allowance, inputs, arena, spill_file)
@@ -111,7 +113,9 @@ class Slot:
             self._setup.use(order.context)
         execution = Execution(kit, order)
         worker.begin_task(link, order.sets_up)
+        self._witness.begin_task(order.logs, watch=not order.sets_up)
         outcome = execution.run()
+        self._witness.end_task()
         worker.end_task(link)
         self._prefaulter.in_task = False
         if order.sets_up and (unforkable := self._setup.finish(partial(self._repeatable, order))):

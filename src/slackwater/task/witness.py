@@ -5,17 +5,25 @@ from __future__ import annotations
 import _thread
 import faulthandler
 import fcntl
-import json
 import logging
 import os
 import sys
 import time
+import traceback
 from collections import defaultdict
 from types import FrameType
 
+import msgspec
+
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import Output
-from slackwater.protocol.observing import STACKS_FILE, STACKS_SIGNAL, WORKER_LOGGER, Sampled
+from slackwater.protocol.observing import (
+    PLUMBING,
+    STACKS_FILE,
+    STACKS_SIGNAL,
+    WORKER_LOGGER,
+    Sampled,
+)
 from slackwater.system.linux import memfd_create
 from slackwater.task.link import Link
 
@@ -25,30 +33,35 @@ SEND_SECONDS = 1.0
 IDLE_SECONDS = 2.0  # without a task, after which the sampler sleeps until the next
 DEEPEST = 60  # frames; the middle of a deeper stack is left out
 MOST_LOGGED = 256 * KIB  # by one task
+LONGEST_TRACEBACK = 6_000  # characters
 _PLAIN = (str, int, float, bool, type(None))
 
 
 class Witness:
-    """Its thread starts with a process's first task, so a parent of task processes has none."""
+    """Its thread starts with the first task that is watched, which set-up is not."""
 
     def __init__(self, link: Link) -> None:
         self._link = link
         self._pid = 0
         self._stacks = -1
+        self._watching = False
         self._forwarders: list[_Forwarder] = []
         self._worker_log = _Forwarder(link, WORKER_LOGGER, logging.INFO, "worker-log")
 
-    def begin_task(self, logs: dict[str, int] | None) -> None:
+    def begin_task(self, logs: dict[str, int] | None, watch: bool) -> None:
         """Frames from its caller's outwards are left out of samples."""
-        if self._pid != os.getpid():
-            self._start()
         self._worker_log.sent = 0
         if logs:
             self._forwarders = [_Forwarder(self._link, *each, "log") for each in logs.items()]
-        self._sampler.begin(sys._getframe(1))
+        if watch:
+            if self._pid != os.getpid():
+                self._start()
+            self._sampler.begin(sys._getframe(1))
+        self._watching = watch
 
     def end_task(self) -> None:
-        self._sampler.end()
+        if self._watching:
+            self._sampler.end()
         while self._forwarders:
             self._forwarders.pop().detach()
 
@@ -150,8 +163,10 @@ class _Forwarder(logging.Handler):
             self.format(record)  # which fills in `message` and `exc_text`
         except Exception:
             return self.handleError(record)
-        fields = {name: each for name, each in vars(record).items() if isinstance(each, _PLAIN)}
-        text = json.dumps(fields | {"msg": fields.pop("message"), "args": None})
+        fields = {name: each for name, each in vars(record).items() if type(each) in _PLAIN}
+        fields |= {"msg": fields.pop("message"), "args": None}
+        sendable = {n: _sendable(each) if type(each) is str else each for n, each in fields.items()}
+        text = msgspec.json.encode(sendable).decode()
         self.sent += len(text)
         with self._link.lock:
             if (task := self._link.task) is None:
@@ -161,6 +176,19 @@ class _Forwarder(logging.Handler):
             elif self._stream == "log":
                 notice = f"[log records past {MOST_LOGGED // KIB} KiB are not shown]\n"
                 self._link.send(Output(task, "stderr", notice))
+
+
+def traceback_text(error: BaseException) -> str:
+    """For people who can't open the exception itself. It begins at the user's first frame."""
+    frames = error.__traceback__
+    while frames and frames.tb_next and PLUMBING.search(frames.tb_frame.f_code.co_filename):
+        frames = frames.tb_next
+    try:
+        text = _sendable("".join(traceback.format_exception(type(error), error, frames)))
+    except Exception:
+        return ""
+    half = LONGEST_TRACEBACK // 2
+    return text if len(text) <= LONGEST_TRACEBACK else f"{text[:half]}\n...\n{text[-half:]}"
 
 
 def _sendable(text: str) -> str:

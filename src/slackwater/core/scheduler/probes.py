@@ -46,7 +46,9 @@ class Probes:
         is_wanted, found = self._stacks_wanted(question), {}
         for worker, entries in answers.items():
             tasks = ((cluster.tasks.get(key), text) for _, key, text in entries)
-            found[worker.address] = [(t.key, t.name, text) for t, text in tasks if t and is_wanted(t)]
+            found[worker.address] = [
+                (t.key, t.name, text) for t, text in tasks if t and is_wanted(t)
+            ]
         return found
 
     def answered(self, worker: Worker, answer: Probed) -> None:
