@@ -99,8 +99,10 @@ def _sampled_frames(stack: str) -> Iterator[Frame]:
 
 def _users_part(frames: list[Frame]) -> list[Frame]:
     """Leaves out the calls that lead to every task, unless that is all there is."""
-    first = next((at for at, each in enumerate(frames) if not PLUMBING.search(each.filename)), -1)
-    return frames[first:]
+    for at, frame in enumerate(frames):
+        if not PLUMBING.search(frame.filename):
+            return frames[at:]
+    return frames[-2:]
 
 
 def _node(identifier: str, frame: Frame, line: str) -> dict[str, Any]:

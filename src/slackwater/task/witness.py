@@ -125,7 +125,10 @@ class _Sampler:
         lines, frame = [], sys._current_frames().get(self._thread)
         while frame is not None and frame is not self._base:
             code = frame.f_code
-            lines.append(f"{code.co_name}\t{code.co_filename}\t{frame.f_lineno or 0}")
+            if code.co_name == "_find_and_load":  # the insides of an import are long and dull
+                lines = ["import\t<importlib>\t0"]
+            else:
+                lines.append(f"{code.co_name}\t{code.co_filename}\t{frame.f_lineno or 0}")
             frame = frame.f_back
         del lines[DEEPEST // 2 : -DEEPEST // 2]
         return _sendable("\n".join(reversed(lines)))

@@ -7,6 +7,7 @@ rest follows from looking, on each tick, at how many tasks every job could be ru
 from __future__ import annotations
 
 import math
+import re
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from heapq import nlargest
@@ -32,6 +33,15 @@ FIRST_SAVE_SECONDS = 0.5  # by when most small jobs are gone
 DRAWN_GROUPS = 40  # those with the most slot time have a timeline in the report
 MOST_ERROR_CHARS = 500
 REPORTED = ("running", "memory", "disk", "copies")  # by workers
+SUMMED = (
+    *("tasks", "seconds", "recomputed", "restarts"),
+    *("bytes_copied", "bytes_spilled", "bytes_exchanged"),
+)
+
+
+def plain_name(group: str) -> str:
+    """Without the numbers that tell apart a graph's layers of one name."""
+    return re.sub(r" #\d+", "", group)
 
 
 def is_running(job: Job) -> bool:
@@ -148,8 +158,7 @@ class Accounts:
         view.error = job.error
         series = account.series
         series.reach(view.seconds)
-        drawn = set(nlargest(DRAWN_GROUPS, job.groups.values(), key=_slot_seconds))
-        groups = [_drawn(g, series) if g in drawn else g.report for g in job.groups.values()]
+        groups = _by_name(job, series)
         # What workers have yet to report must not pass for time in which nothing ran.
         finished = sum(max(each.seconds - each.slot_time.running, 0.0) for each in groups)
         unreported = account.wanted * HEARTBEAT_SECONDS if view.state == "running" else 0.0
@@ -200,10 +209,9 @@ class Accounts:
             self._count(spent := self._unbooked.pop(number))
             if (group := self._cluster.groups.get(number)) is None:
                 continue
-            job, time = group.job, group.report.slot_time
+            job = group.job
             self._charge(job, spent)
-            for name in REPORTED:
-                setattr(time, name, getattr(time, name) + getattr(spent, name))
+            _add(group.report.slot_time, spent, REPORTED)
             series, span = self._accounts[job].series, _span(spent, job)
             series.add((number, "running"), spent.running, *span)
             series.add((number, "waiting"), spent.memory + spent.disk + spent.copies, *span)
@@ -265,21 +273,32 @@ def _span(spent: GroupTime, job: Job) -> tuple[float, float]:
     return min(spent.began, last) - job.started, min(spent.ended, last) - job.started
 
 
-def _slot_seconds(group: Group) -> float:
-    return sum(astuple(group.report.slot_time))
-
-
 def _averages(amounts: tuple[float, ...] | list[float], step: float) -> list[float]:
     return [round(amount / step, 3) for amount in amounts]
 
 
-def _drawn(group: Group, series: Timelines) -> GroupReport:
-    running, waiting = (series.get((group.number, name)) for name in ("running", "waiting"))
-    return replace(
-        group.report,
-        running=_averages(running, series.step),
-        waiting=_averages(waiting, series.step),
-    )
+def _by_name(job: Job, series: Timelines) -> list[GroupReport]:
+    """Adds up the groups of layers that have one name. Only the costliest get timelines."""
+    layers: dict[str, list[Group]] = {}
+    for name, group in job.groups.items():
+        layers.setdefault(plain_name(name), []).append(group)
+    reports = {name: GroupReport(name) for name in layers}
+    for name, report in reports.items():
+        for group in layers[name]:
+            _add(report, group.report, SUMMED)
+            _add(report.slot_time, group.report.slot_time, REPORTED)
+            report.peak_bytes = max(report.peak_bytes, group.report.peak_bytes)
+    for report in nlargest(DRAWN_GROUPS, reports.values(), lambda r: sum(astuple(r.slot_time))):
+        for use in ("running", "waiting"):
+            parts = (series.get((group.number, use)) for group in layers[report.name])
+            amounts = list(map(sum, zip_longest(*parts, fillvalue=0.0)))
+            setattr(report, use, _averages(amounts, series.step))
+    return list(reports.values())
+
+
+def _add(total: object, part: object, fields: tuple[str, ...]) -> None:
+    for name in fields:
+        setattr(total, name, getattr(total, name) + getattr(part, name))
 
 
 def _steps(series: Timelines, finished: float, unreported: float, least: int) -> list[SlotTime]:

@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.orders import Order
+from slackwater.core.scheduler.accounts import plain_name
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Session, Task, Worker
 from slackwater.protocol import questions
@@ -64,7 +65,7 @@ class Probes:
             for job in jobs
             if question.job in (None, job.id)
             for name, group in job.groups.items()
-            if question.group in (None, name, *name.split("+"))
+            if question.group in (None, plain_name(name), *plain_name(name).split("+"))
         ]
 
     def _stacks_wanted(self, question: questions.Probe) -> Callable[[Task], bool]:

@@ -2,14 +2,14 @@
 
 import { Charts } from "./charts.js";
 import { MemoryMap, byConcern, used } from "./map.js";
-import { link, pill, tableParts, update } from "./tables.js";
+import { keyLink, keyText, link, pill, tableParts, update } from "./tables.js";
 import { byId, clock, count, duration, element, size, sum } from "./text.js";
 
 const FEW_JOBS = { running: 8, failed: 3, holding: 3, latest: 3 };
-const FEW_WORKERS = 5;
+const FEW_WORKERS = 6;
 const MOST_FOUND = 50;
 const FEW_ROWS = 6;
-const MOST_DECISIONS = 12;
+const MOST_DECISIONS = 8;
 
 const map = new MemoryMap(byId("map"), byId("pointed"));
 const charts = new Charts(byId("charts"));
@@ -34,7 +34,7 @@ export function drawOverview(status, samples) {
     ["time", (decision) => clock(decision.time), "id"],
     ["action", (decision) => decision.action, "id"],
     ["worker", (decision) => decision.worker],
-    ["result", (decision) => (decision.name ? link("result", decision.name) : [])],
+    ["result", (decision) => (decision.name ? keyLink(decision.name) : [])],
     ["reason", (decision) => decision.reason, "long"],
   ]);
 }
@@ -82,7 +82,7 @@ function drawJobs(jobs) {
   button.hidden = !everyJob && shown.length === jobs.length;
   button.textContent = everyJob ? "Show fewer" : `Show ${jobs.length - shown.length} more`;
   const error = ({ error }) =>
-    error ? [element("span", { className: "error" }, `${error.task}: ${error.text}`)] : [];
+    error ? [element("span", { className: "error" }, `${keyText(error.task)}: ${error.text}`)] : [];
   const bar = (job) =>
     element("progress", { className: job.state, max: job.tasks || 1, value: job.finished, ariaLabel: "Tasks finished" });
   drawTable("jobs", shown, (job) => job.id, [
@@ -116,7 +116,7 @@ function drawWorkers({ workers, lost, time }) {
   const live = (show) => (worker) => (worker.state === "lost" ? [] : show(worker));
   drawTable("workers", found.sort(byConcern).slice(0, wanted ? MOST_FOUND : FEW_WORKERS), (worker) => worker.name, [
     [wanted ? "found" : "most in trouble, then fullest", (worker) => worker.name, "name"],
-    ["state", (worker) => [pill(worker.state), " ", worker.why], "long"],
+    ["state", (worker) => [pill(worker.state), " ", worker.why]],
     ["tasks", live((worker) => count(worker.tasks)), "number"],
     ["memory", live((worker) => `${size(used(worker))} of ${size(worker.memory_limit)}`), "number"],
     ["results", live((worker) => size(worker.in_memory)), "number"],
@@ -127,7 +127,7 @@ function drawWorkers({ workers, lost, time }) {
 
 function drawResults(id, results) {
   drawTable(id, results.slice(0, FEW_ROWS), (result) => `${result.user} ${result.name}`, [
-    ["key", (result) => [link("result", result.name), element("span", { className: "note" }, ` ${result.user}`)], "name"],
+    ["key", (result) => [keyLink(result.name), element("span", { className: "note" }, ` ${result.user}`)], "name"],
     ["size", (result) => size(result.size), "number"],
     ["copies", (result) => count(result.copies), "number"],
     ["waiters", (result) => count(result.waiters), "number"],

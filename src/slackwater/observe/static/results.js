@@ -1,6 +1,6 @@
 // What `slackwater explain` says of a result.
 
-import { link, pill, tableParts } from "./tables.js";
+import { keyLink, link, pill, tableParts } from "./tables.js";
 import { clock, count, element, size } from "./text.js";
 
 const MOST_HOLDERS = 40;
@@ -25,7 +25,7 @@ function describe(result) {
         ],
     [
       `Awaited by ${result.waiter_count ? `${count(result.waiter_count)}: ` : "no task"}`,
-      ...result.waiters.flatMap((waiter, index) => [index ? ", " : "", link("result", waiter)]),
+      ...result.waiters.flatMap((waiter, index) => [index ? ", " : "", keyLink(waiter)]),
       more(result.waiters.length, result.waiter_count),
     ],
   ];

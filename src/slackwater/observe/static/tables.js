@@ -51,7 +51,7 @@ export function tableParts(rows, columns, keyOf) {
   const heading = ([title, , className = ""]) => element("th", { className }, title);
   const cell = (row, [title, show, className = ""]) => {
     const made = element("td", { className }, ...[show(row)].flat());
-    if (className === "number" || className === "id") made.dataset.label = title;
+    if (title === "worker" || className === "number" || className === "id") made.dataset.label = title;
     return made;
   };
   const line = (row) => {
@@ -69,4 +69,7 @@ export function link(view, name, text = name) {
   return element("a", { href: `#${new URLSearchParams({ [view]: name })}` }, text);
 }
 
+// A key's token is cut short, and its index never is.
+export const keyText = (key) => key.replace(/([0-9a-f]{6})[0-9a-f]{26}/g, "$1…");
+export const keyLink = (key) => Object.assign(link("result", key, keyText(key)), { title: key });
 export const pill = (state) => element("span", { className: `state ${state}` }, state);
