@@ -1,7 +1,31 @@
-# Prometheus alerts for the three failures that the memory manager exists to prevent.
+# Prometheus alerts for a cluster that is in danger, and for what the memory manager exists to prevent.
 groups:
   - name: slackwater
     rules:
+      - alert: SlackwaterWorkersSilent
+        expr: slackwater_workers{state="silent"} > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Workers are frozen, or the scheduler is cut off from them.
+          action: "`slackwater status` and `slackwater_worker_absent` name them."
+
+      - alert: SlackwaterStateFolder
+        expr: slackwater_state_failing > 0 or slackwater_state_full > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The scheduler's state folder is nearly full, or can't be written.
+          action: "`slackwater status` names the user who has the most there."
+
+      - alert: SlackwaterUnprotected
+        expr: slackwater_unprotected > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No standby scheduler could take over now.
+          action: "`slackwater status` says whether one is behind or missing."
+
       - alert: SlackwaterStaleHolders
         expr: increase(slackwater_drops_unconfirmed_total[5m]) > 0
         for: 10m

@@ -47,6 +47,11 @@ def test_data_needs_the_key(port, path):
     assert get(port, path)[0] == 200
 
 
+@pytest.mark.parametrize("path", ["/api/job", "/api/profile", "/api/explain"])
+def test_a_job_and_a_result_need_it_too(port, path):
+    assert get(port, path, None)[0] == 401
+
+
 def test_health_and_assets_are_open_and_say_nothing(port):
     assert get(port, "/health", None) == (200, "ok\n")
     for path in server.ASSETS:

@@ -77,6 +77,12 @@ def _plain_gauges(status: Status) -> list[tuple[str, str, float]]:
         ("longest_stall_seconds", "The scheduler's longest stall", status.longest_stall),
         ("state_free_bytes", "Free on the state folder's disk", status.storage.free),
         ("state_failing", "1 while the state folder can't be written", bool(status.storage.error)),
+        ("state_full", "1 while the state folder's disk is nearly full", status.storage.full),
+        (
+            "unprotected",
+            "1 while a cluster that runs with standbys has none in step",
+            bool(standbys and not standbys.in_step),
+        ),
         ("standbys", "Standbys that could take over now", len(standbys.in_step) if standbys else 0),
     ]
 

@@ -1,0 +1,57 @@
+"""Tasks, in a module that workers can import."""
+
+import logging
+import re
+import time
+from pathlib import Path
+
+import numpy as np
+
+
+def nap(value, seconds=0.1):
+    time.sleep(seconds)
+    return value
+
+
+def invert(number):
+    return 1 / number
+
+
+def block(seed, mib):
+    return np.full(mib << 17, float(seed))
+
+
+def hog(seed, mib):
+    return nap(float(block(seed, mib)[-1]), 0.4)
+
+
+def grow(seed, mib):
+    return len([nap(block(seed, mib // 10), 0.08) for _ in range(10)])
+
+
+def hold(folder, name):
+    """Runs until the file "go" appears."""
+    Path(folder, str(name)).touch()
+    while not Path(folder, "go").exists():
+        time.sleep(0.01)
+    return name
+
+
+def keep_the_lock(folder):
+    """The match would take years, and never lets another thread run."""
+    Path(folder, "matching").touch()
+    return re.match("(a+)+$", "a" * 60 + "b")
+
+
+def spin(seconds):
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        sum(range(1000))
+
+
+def talk(word):
+    logger = logging.getLogger("kitchen.oven")
+    logger.debug("too quiet")
+    logger.info("said %s", word, extra={"shelf": 2})
+    logging.getLogger("distributed.worker").info("noted %s", word)
+    return logging.getLogger("kitchen").level, len(logging.getLogger("kitchen").handlers)
