@@ -8,7 +8,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Workers are frozen, or the scheduler is cut off from them.
-          action: "`slackwater status` and `slackwater_worker_absent` name them."
+          action: "`slackwater status` names them."
 
       - alert: SlackwaterStateFolder
         expr: slackwater_state_failing > 0 or slackwater_state_full > 0

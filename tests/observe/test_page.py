@@ -114,7 +114,8 @@ def test_a_phone_shows_every_figure_and_a_jobs_page_has_its_timeline(ana, visit)
     wait(futures)
     page = visit(ana.dashboard_link, width=390)
     clipped = """[...document.querySelectorAll("td, dd, progress")].filter((each) =>
-        each.getBoundingClientRect().right > innerWidth || each.scrollWidth > each.clientWidth + 1)"""
+        each.getBoundingClientRect().right > innerWidth ||
+        each.scrollWidth > each.clientWidth + 1)"""
     expect(job_row(page, ana)).to_contain_text("12 of 12")
     assert page.evaluate(f"{clipped}.length") == 0
     job_row(page, ana).get_by_role("link").click()
