@@ -11,7 +11,7 @@ import pytest
 
 from slackwater import wait
 from slackwater.cli import main
-from slackwater.core.scheduler.timelines import MOST_STEPS, Timelines
+from slackwater.core.scheduler.accounts.timelines import MOST_STEPS, Timelines
 from slackwater.observe.causes import main_cause
 from slackwater.protocol.views import GroupReport, JobView, Report, SlotTime
 from tests.deploy.processes import eventually
@@ -141,7 +141,7 @@ def test_timelines_keep_every_amount_in_bounded_room():
     rng, series, total = random.Random(1), Timelines(), 0.0
     for _ in range(2000):
         began, amount = rng.expovariate(1e-3), rng.random()
-        series.add("x", amount, began, began + rng.choice([0, 0.01, 500]))
+        series.add((0, "x"), amount, began, began + rng.choice([0, 0.01, 500]))
         total += amount
-    assert len(series.get("x")) <= MOST_STEPS
-    assert sum(series.get("x")) == pytest.approx(total, rel=1e-4)
+    assert len(series.get((0, "x"))) <= MOST_STEPS
+    assert sum(series.get((0, "x"))) == pytest.approx(total, rel=1e-4)

@@ -1,6 +1,7 @@
 """What operators see: the answers to the `status`, `explain` and `report` questions.
 
-Times are seconds since the Unix epoch, and sizes are bytes.
+Times are seconds since the Unix epoch, and sizes are bytes. GroupReport and JobError are also
+stored in state folders, so a field may only be added to them, with a default.
 """
 
 from __future__ import annotations
@@ -202,8 +203,6 @@ class GroupReport(Struct):
 
 
 class Report(Struct):
-    """Also stored in state folders, so a field may only be added, with a default."""
-
     job: JobView
     peak_bytes: int
     groups: list[GroupReport]  # in the order in which they were submitted

@@ -17,7 +17,7 @@ from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Refused, Submit
 from slackwater.protocol.coordination import Item, Process
 from slackwater.protocol.stamps import Stamps
-from slackwater.protocol.views import Report
+from slackwater.protocol.views import GroupReport, JobError
 
 Row = tuple[int, int, bytes | None]
 
@@ -107,6 +107,26 @@ class StoredFolder(Struct, array_like=True):
     stamps: Stamps = field(default_factory=Stamps)
 
 
+class StoredAccount(Struct, array_like=True):
+    """What a job's report needs, beyond what its batches tell."""
+
+    job: str
+    started: float
+    until: float  # its end or, if it was running, when this was written
+    running: bool
+    received: int
+    finished: int
+    outcome: str
+    failed: int
+    error: JobError | None
+    peak: int
+    groups: dict[int, GroupReport]  # by number
+    blocked: float
+    unserved: float
+    step: float
+    series: list[tuple[tuple[int, str], bytes]]  # of 32-bit floats
+
+
 class Head(Struct, array_like=True, frozen=True, order=True):
     """How far a journal has come. Of two in one cluster, the greater holds all that counts."""
 
@@ -127,7 +147,7 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.HEAD: Decoder(Head),
     Shelf.ITEM: Decoder(StoredItem),
     Shelf.RECEIPT: Decoder(StoredReceipt),
-    Shelf.JOB: Decoder(Report),
+    Shelf.JOB: Decoder(StoredAccount),
 }
 
 

@@ -3,28 +3,32 @@
 from __future__ import annotations
 
 from array import array
-from collections.abc import Hashable, Iterable
+from collections.abc import Iterable
 from itertools import repeat, zip_longest
 
 FIRST_STEP_SECONDS = 0.025
 MOST_STEPS = 160
 
+Name = tuple[int, str]
+
 
 class Timelines:
     """Named series that share their steps. Times are seconds since the start."""
 
-    def __init__(self, step: float = FIRST_STEP_SECONDS) -> None:
+    def __init__(
+        self, step: float = FIRST_STEP_SECONDS, packed: Iterable[tuple[Name, bytes]] = ()
+    ) -> None:
         self.step = step
-        self._series: dict[Hashable, array[float]] = {}
+        self._series: dict[Name, array[float]] = {name: array("f", each) for name, each in packed}
 
-    def get(self, name: Hashable) -> list[float]:
+    def packed(self) -> list[tuple[Name, bytes]]:
+        return [(name, series.tobytes()) for name, series in self._series.items()]
+
+    def get(self, name: Name) -> list[float]:
         """The amount in each step, up to the last that has any."""
         return list(self._series.get(name, ()))
 
-    def put(self, name: Hashable, amounts: Iterable[float]) -> None:
-        self._series[name] = array("f", amounts)
-
-    def add(self, name: Hashable, amount: float, began: float, ended: float) -> None:
+    def add(self, name: Name, amount: float, began: float, ended: float) -> None:
         """Spreads an amount evenly over a stretch of time."""
         if not amount:
             return
@@ -46,4 +50,5 @@ class Timelines:
         while time >= MOST_STEPS * self.step:
             self.step *= 2
             for name, series in self._series.items():
-                self.put(name, map(sum, zip_longest(series[::2], series[1::2], fillvalue=0.0)))
+                pairs = zip_longest(series[::2], series[1::2], fillvalue=0.0)
+                self._series[name] = array("f", map(sum, pairs))

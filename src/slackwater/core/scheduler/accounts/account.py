@@ -1,0 +1,103 @@
+"""One job's slot time, over time."""
+
+from __future__ import annotations
+
+import math
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from slackwater.core.scheduler.accounts.jobs import is_running
+from slackwater.core.scheduler.accounts.timelines import Timelines
+from slackwater.core.state.records import Group, Job
+from slackwater.core.state.stored import StoredAccount
+from slackwater.protocol.observing import GroupTime
+
+REPORTED = ("running", "memory", "disk", "copies")  # by workers
+WHOLE_JOB = 0  # in a group number's place
+
+
+class Levels(NamedTuple):
+    """Counts of slots, as the scheduler sees them at one moment."""
+
+    slots: int  # that the cluster has
+    wanted: int  # that the job has tasks ready for
+    held_back: int  # those of them for which memory is lacking
+    contested: int  # the most of them that other jobs can have taken
+    streaming: int  # that it has no tasks for, while more are still to be submitted
+
+
+class Account:
+    """Its series are slot-seconds: REPORTED and Levels for the whole job, and "running" and
+    "waiting" for each group."""
+
+    def __init__(self, job: Job) -> None:
+        self.job = job
+        self.series = Timelines()
+        self.levels: Levels | None = None  # None while the job is not running
+        self.blocked = self.unserved = 0.0  # as in Report
+        self.changed = True  # since it was saved
+        self.saved: float | None = None  # when
+        self._since = job.started  # up to when its levels are in its series
+
+    def set_levels(self, levels: Levels | None, since: float) -> None:
+        """Most looks find no change, and then cost nothing."""
+        if levels != self.levels:
+            self.catch_up(since)
+            self.levels, self.changed = levels, True
+
+    def catch_up(self, now: float) -> None:
+        began, ended = self._span(self._since, now)
+        self._since = max(self._since, now)
+        if (levels := self.levels) is None or ended <= began:
+            return
+        for name, count in zip(Levels._fields, levels, strict=True):
+            self.series.add((WHOLE_JOB, name), count * (ended - began), began, ended)
+        if not levels.slots:
+            self.unserved += ended - began
+        elif not (levels.wanted or levels.streaming):
+            self.blocked += ended - began
+
+    def charge(self, spent: GroupTime, share: float = 1.0) -> None:
+        span, add = self._span(spent.began, spent.ended), self.series.add
+        for name in REPORTED:
+            add((WHOLE_JOB, name), share * getattr(spent, name), *span)
+        if spent.group:
+            add((spent.group, "running"), spent.running, *span)
+            add((spent.group, "waiting"), spent.memory + spent.disk + spent.copies, *span)
+        self.changed = True
+
+    def stored(self, now: float) -> StoredAccount:
+        job = self.job
+        self.catch_up(now)
+        return StoredAccount(
+            *(job.id, job.started, now if is_running(job) else job.ended, is_running(job)),
+            *(job.received, job.finished, job.outcome, job.failed, job.error, job.peak),
+            {group.number: replace(group.report) for group in job.groups.values()},
+            *(self.blocked, self.unserved, self.series.step, self.series.packed()),
+        )
+
+    def restore(self, stored: StoredAccount, restarted: float) -> None:
+        job = self.job
+        job.started, job.peak = stored.started, max(job.peak, stored.peak)
+        job.outcome, job.error = job.outcome or stored.outcome, stored.error or job.error
+        job.failed = max(job.failed, stored.failed)
+        # The journal drops batches that are over, so it alone would count too few.
+        dropped = max(stored.received - job.received, stored.finished - job.finished, 0)
+        job.received, job.finished = job.received + dropped, job.finished + dropped
+        for number, report in stored.groups.items():
+            group = job.groups.setdefault(report.name, Group(job, job.session, report, number))
+            group.report = report
+        self.series = Timelines(stored.step, stored.series)
+        self.blocked, self.unserved = stored.blocked, stored.unserved
+        self._since, self.saved = restarted, stored.until
+        if stored.running:
+            self.unserved += max(restarted - stored.until, 0.0)
+        else:
+            job.ended = stored.until
+
+    def _span(self, began: float, ended: float) -> tuple[float, float]:
+        """In seconds since the job started. Its timeline ends when it does."""
+        job = self.job
+        last = math.inf if is_running(job) else job.ended
+        return max(min(began, last) - job.started, 0.0), min(ended, last) - job.started

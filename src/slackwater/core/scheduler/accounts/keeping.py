@@ -1,0 +1,186 @@
+"""Brings every job's account up to date, saves it, and in the end forgets the job."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Callable
+from itertools import islice, takewhile
+
+from msgspec.structs import replace
+
+from slackwater.core.scheduler.accounts.account import REPORTED, Account, Levels
+from slackwater.core.scheduler.accounts.jobs import is_running
+from slackwater.core.scheduler.accounts.reading import add_up, report_of
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.history import History, Shelf
+from slackwater.core.state.records import Job, Session
+from slackwater.core.state.stored import StoredAccount
+from slackwater.protocol.base import COUNTER_BITS
+from slackwater.protocol.observing import GroupTime, Spent
+from slackwater.protocol.views import Report
+
+REMEMBERED_JOBS = 1_000  # with no tasks left, and as many again that failed
+LOST_SECONDS = 3_600.0  # for which a lost worker is shown
+# Between looks, for each of these: about 200 times what it adds to the cost of one.
+SECONDS_A_JOB, SECONDS_A_RUNNING_JOB, SECONDS_A_WORKER = 2e-5, 4e-4, 2e-5
+FIRST_SAVE_SECONDS = 0.5  # by when most small jobs are gone
+SAVE_SECONDS, SAVE_SHARE = 5.0, 0.05  # between saves: the longer of these, the latter of its age
+SAVES_AT_ONCE = 50
+STREAM_SECONDS = 30.0  # after a restart, for a client to go on sending a job
+
+
+class Accounts:
+    def __init__(
+        self,
+        cluster: Cluster,
+        history: History,
+        held_back: Callable[[Job], int],
+        paced_slots: Callable[[], Counter[Session]] = Counter,
+    ) -> None:
+        """`held_back` counts a job's tasks that wait for the cluster to have room, and
+        `paced_slots` the slots that are left empty until a session's results have been used."""
+        self._cluster = cluster
+        self._history = history
+        self._held_back = held_back
+        self._paced_slots = paced_slots
+        self._accounts: dict[Job, Account] = {}
+        self._running: list[Account] = []  # at the last look
+        self._unbooked: dict[int, GroupTime] = {}  # all workers' since then, by group
+        self._read_back: dict[int, StoredAccount] = {}
+        self._looked = self._next_look = self._next_sweep = 0.0
+
+    def spent(self, spent: Spent) -> None:
+        now = self._cluster.now
+        for each in spent.groups:
+            began, ended = now - each.began, now - each.ended
+            if (total := self._unbooked.get(each.group)) is None:
+                self._unbooked[each.group] = replace(each, began=began, ended=ended)
+                continue
+            total.began, total.ended = min(total.began, began), max(total.ended, ended)
+            total.running += each.running
+            total.memory += each.memory
+            total.disk += each.disk
+            total.copies += each.copies
+
+    def tick(self) -> None:
+        if self._read_back:
+            self._restore()
+        if self._cluster.now >= self._next_look:
+            self._look()
+
+    def cycle(self) -> None:
+        cluster = self._cluster
+        long_ago = cluster.now - LOST_SECONDS
+        for worker in list(takewhile(lambda each: each.time < long_ago, cluster.lost.values())):
+            del cluster.lost[worker.name]
+        if cluster.recovering or self._read_back or cluster.now < self._next_sweep:
+            return
+        self._next_sweep = cluster.now + 5 * SECONDS_A_JOB * len(cluster.jobs)
+        self._save_some()
+        if len(cluster.jobs) > REMEMBERED_JOBS:
+            over = [job for job in cluster.jobs.values() if not job.live]
+            for failed in (False, True):
+                for job in [job for job in over if bool(job.error) == failed][:-REMEMBERED_JOBS]:
+                    self._forget(job)
+
+    def read_back(self, name: int, stored: StoredAccount | None) -> None:
+        """Takes a row of the journal. It counts once this scheduler leads."""
+        if stored is None:
+            self._read_back.pop(name, None)
+        else:
+            self._read_back[name] = stored
+
+    def report(self, job: Job) -> Report:
+        self._book()
+        return report_of(self._account(job), self._cluster.now)
+
+    def _account(self, job: Job) -> Account:
+        return self._accounts.get(job) or self._accounts.setdefault(job, Account(job))
+
+    def _look(self) -> None:
+        """What it finds is taken to have held since the last look."""
+        cluster = self._cluster
+        now, slots, since = cluster.now, cluster.slots, self._looked or cluster.started
+        running = [job for job in cluster.jobs.values() if job.live and is_running(job)]
+        wants = {job: min(job.runnable + self._held_back(job), slots) for job in running}
+        demand, paced = sum(wants.values()), self._paced_slots()
+        for account in self._running:
+            if account.job not in wants:
+                account.set_levels(None, now)
+        self._running = list(map(self._account, running))
+        for account, (job, wanted) in zip(self._running, wants.items(), strict=True):
+            held_back = wanted - min(job.runnable, slots) + paced.get(job.session, 0)
+            contested = max(min(wanted, demand - slots), 0)
+            streaming = slots - wanted if job.received < job.declared else 0
+            account.set_levels(Levels(slots, wanted, held_back, contested, streaming), since)
+            if not job.active and job.started <= cluster.started < now - STREAM_SECONDS:
+                # What it lacks had come and gone since its account was last saved.
+                job.finished, job.received = (
+                    job.finished + job.declared - job.received,
+                    job.declared,
+                )
+        if (paused := self._unbooked.pop(0, None)) is not None:
+            self._count(paused)
+            for job, wanted in wants.items():
+                self._accounts[job].charge(paused, wanted / max(demand, slots, 1))
+        self._book()
+        self._looked = now
+        self._next_look = now + SECONDS_A_RUNNING_JOB * len(running)
+        self._next_look += SECONDS_A_JOB * len(cluster.jobs) + SECONDS_A_WORKER * len(
+            cluster.workers
+        )
+
+    def _book(self) -> None:
+        for number in [number for number in self._unbooked if number]:
+            self._count(spent := self._unbooked.pop(number))
+            if (group := self._cluster.groups.get(number)) is not None:
+                self._account(group.job).charge(spent)
+                add_up(group.report.slot_time, spent, REPORTED)
+
+    def _count(self, spent: GroupTime) -> None:
+        totals = self._cluster.totals
+        totals.slot_seconds_running += spent.running
+        totals.slot_seconds_memory += spent.memory
+        totals.slot_seconds_disk += spent.disk
+        totals.slot_seconds_copies += spent.copies
+
+    def _save_some(self) -> None:
+        """A job's account is in the journal only while its tasks are."""
+        now, due = self._cluster.now, []
+        for job, account in self._accounts.items():
+            if not job.live:
+                if account.saved is not None:
+                    account.saved = None
+                    self._history.replace(Shelf.JOB, _row_name(job), None)
+            elif (account.changed or account.levels) and now >= _next_save(account):
+                due.append(account)
+        for account in islice(sorted(due, key=_next_save), SAVES_AT_ONCE):
+            self._history.replace(Shelf.JOB, _row_name(account.job), account.stored(now))
+            account.changed, account.saved = False, now
+
+    def _restore(self) -> None:
+        cluster, rows, self._read_back = self._cluster, self._read_back, {}
+        for name, stored in rows.items():
+            if (job := cluster.jobs.get(stored.job)) is None:
+                self._history.replace(Shelf.JOB, name, None)
+            else:
+                self._account(job).restore(stored, cluster.started)
+
+    def _forget(self, job: Job) -> None:
+        del self._cluster.jobs[job.id], job.session.jobs[job.number]
+        self._accounts.pop(job, None)
+        for group in job.groups.values():
+            self._cluster.groups.pop(group.number, None)
+
+
+def _row_name(job: Job) -> int:
+    return job.session.number << COUNTER_BITS | job.number % (1 << COUNTER_BITS)
+
+
+def _next_save(account: Account) -> float:
+    job, saved = account.job, account.saved
+    if saved is None:
+        return job.started + FIRST_SAVE_SECONDS
+    if account.levels is None:
+        return saved
+    return saved + max(SAVE_SECONDS, SAVE_SHARE * (saved - job.started))

@@ -1,0 +1,99 @@
+"""Turns a job's account into its report."""
+
+from __future__ import annotations
+
+import math
+from heapq import nlargest
+from itertools import zip_longest
+
+from msgspec.structs import astuple
+
+from slackwater.config.limits import HEARTBEAT_SECONDS
+from slackwater.core.scheduler.accounts.account import REPORTED, WHOLE_JOB, Account, Levels
+from slackwater.core.scheduler.accounts.jobs import job_view, plain_name
+from slackwater.core.scheduler.accounts.timelines import Timelines
+from slackwater.core.state.records import Group, Job
+from slackwater.protocol.views import GroupReport, Report, SlotTime
+
+DRAWN_GROUPS = 40  # those with the most slot time have a timeline in the report
+SUMMED = (
+    *("tasks", "seconds", "recomputed", "restarts"),
+    *("bytes_copied", "bytes_spilled", "bytes_exchanged"),
+)
+
+
+def report_of(account: Account, now: float) -> Report:
+    job, series, view = account.job, account.series, job_view(account.job, now)
+    view.error = job.error
+    account.catch_up(now)
+    series.reach(view.seconds)
+    groups = _by_name(job, series)
+    # What workers have yet to report must not pass for time in which nothing ran.
+    finished = sum(max(each.seconds - each.slot_time.running, 0.0) for each in groups)
+    wanted = account.levels.wanted if account.levels and view.state == "running" else 0
+    length = math.ceil(view.seconds / series.step)
+    steps = _steps(series, finished, wanted * HEARTBEAT_SECONDS, length)
+    total = SlotTime(*map(sum, zip(*map(astuple, steps), strict=True)))
+    timeline = [SlotTime(*_averages(astuple(each), series.step)) for each in steps]
+    return Report(
+        view, job.peak, groups, total, series.step, timeline, account.blocked, account.unserved
+    )
+
+
+def _averages(amounts: tuple[float, ...] | list[float], step: float) -> list[float]:
+    return [round(amount / step, 3) for amount in amounts]
+
+
+def _by_name(job: Job, series: Timelines) -> list[GroupReport]:
+    """Adds up the groups of layers that have one name. Only the costliest get timelines."""
+    layers: dict[str, list[Group]] = {}
+    for name, group in job.groups.items():
+        layers.setdefault(plain_name(name), []).append(group)
+    reports = {name: GroupReport(name) for name in layers}
+    for name, report in reports.items():
+        for group in layers[name]:
+            add_up(report, group.report, SUMMED)
+            add_up(report.slot_time, group.report.slot_time, REPORTED)
+            report.peak_bytes = max(report.peak_bytes, group.report.peak_bytes)
+    for report in nlargest(DRAWN_GROUPS, reports.values(), lambda r: sum(astuple(r.slot_time))):
+        for use in ("running", "waiting"):
+            parts = (series.get((group.number, use)) for group in layers[report.name])
+            amounts = list(map(sum, zip_longest(*parts, fillvalue=0.0)))
+            setattr(report, use, _averages(amounts, series.step))
+    return list(reports.values())
+
+
+def add_up(total: object, part: object, fields: tuple[str, ...]) -> None:
+    for name in fields:
+        setattr(total, name, getattr(total, name) + getattr(part, name))
+
+
+def _steps(series: Timelines, finished: float, unreported: float, least: int) -> list[SlotTime]:
+    """Shares out the slot time that a job wanted, and that no worker has reported.
+
+    Of that, `finished` seconds are known to have run tasks, and `unreported` may have.
+    """
+    names = [(WHOLE_JOB, name) for name in (*REPORTED, *Levels._fields)]
+    rows = list(zip_longest(*map(series.get, names), [0.0] * max(least, 1), fillvalue=0.0))
+    gaps = [row[5] - sum(row[:4]) for row in rows]
+    # The two sources are a little out of step, so a gap in one step may be made up in the next.
+    missing = max(sum(gaps), 0.0)
+    scale = missing / (sum(gap for gap in gaps if gap > 0) or 1.0)
+    ran = min(finished / missing, 1.0) if missing else 0.0
+    steps = []
+    for row, gap in zip(rows[::-1], gaps[::-1], strict=True):
+        slots, _, held_back, contested, streaming, _ = row[4:]
+        step, gap = SlotTime(*row[:4]), max(gap, 0.0) * scale
+        step.running, gap = step.running + gap * ran, gap * (1 - ran)
+        held_back = min(gap, held_back)
+        step.memory += held_back
+        step.turn = min(gap - held_back, contested)
+        step.dispatch = gap - held_back - step.turn
+        awaited = min(step.dispatch, unreported)
+        step.running, step.dispatch = step.running + awaited, step.dispatch - awaited
+        unreported -= awaited
+        spare = max(slots - sum(astuple(step)), 0.0)
+        step.client = min(spare, streaming)
+        step.idle = spare - step.client
+        steps.append(step)
+    return steps[::-1]
