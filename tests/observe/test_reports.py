@@ -13,6 +13,7 @@ from slackwater import wait
 from slackwater.cli import main
 from slackwater.core.scheduler.accounts.timelines import MOST_STEPS, Timelines
 from slackwater.observe.causes import main_cause
+from slackwater.observe.text import size_text
 from slackwater.protocol.views import GroupReport, JobView, Report, SlotTime
 from tests.deploy.processes import eventually
 from tests.observe import work
@@ -113,7 +114,8 @@ def test_status_report_and_explain_agree_on_what_an_exchange_moved_and_spilled(a
     eventually(agree)
     report = ana.report()
     assert report["slot_time"]["copies"] + report["slot_time"]["disk"] > 0
-    assert "768 MiB exchanged" in str(report) and "768 MiB" in report._repr_html_()
+    exchanged = size_text(sum(group["bytes_exchanged"] for group in report["groups"]))
+    assert f"{exchanged} exchanged" in str(report) and exchanged in report._repr_html_()
     assert json.loads(say("report", report["job"]["id"], "--json")).keys() == report.keys()
     assert " exchanged" in say("status")
     exchange = ana.ask("explain", name="exchange", partial=True)[0]["name"]

@@ -71,10 +71,21 @@ class Account:
         job = self.job
         self.catch_up(now)
         return StoredAccount(
-            *(job.id, job.started, now if is_running(job) else job.ended, is_running(job)),
-            *(job.received, job.finished, job.outcome, job.failed, job.error, job.peak),
-            {group.number: replace(group.report) for group in job.groups.values()},
-            *(self.blocked, self.unserved, self.series.step, self.series.packed()),
+            job=job.id,
+            started=job.started,
+            until=now if is_running(job) else job.ended,
+            running=is_running(job),
+            received=job.received,
+            finished=job.finished,
+            outcome=job.outcome,
+            failed=job.failed,
+            error=job.error,
+            peak=job.peak,
+            groups={group.number: replace(group.report) for group in job.groups.values()},
+            blocked=self.blocked,
+            unserved=self.unserved,
+            step=self.series.step,
+            series=self.series.packed(),
         )
 
     def restore(self, stored: StoredAccount, restarted: float) -> None:
