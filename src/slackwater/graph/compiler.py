@@ -217,7 +217,7 @@ class Compiled:
             scope.take(first + before)
         options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
         if self._teams and (
-            team := next(filter(None, map(self._teams.get, scope.positions)), None)
+            team := next(filter(None, map(self._teams.get, [*scope.positions, first + place])), 0)
         ):
             options = replace(options or Options(), team=team)
         encoder.add_task(first + place, group, steps, scope, self._uses[place], options)

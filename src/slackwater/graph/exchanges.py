@@ -28,6 +28,7 @@ MOST_PEERS = 64  # that one output is fetched from, since each needs a link of i
 FEW = 32  # with no more sources or outputs than this, a second hop can't make fewer pieces
 REGROUPED = 2  # sources' worth of bytes in a block of the second hop
 MOST_STRETCH = 6  # of the best number of teams, to give each machine one
+LONGEST_RUN = 12  # neighbouring sources for one worker, so that a regrouping asks few workers
 MOST_INLINED = 4  # tasks between a section and a task that takes two exchanges' outputs
 
 
@@ -94,9 +95,13 @@ class Plan:
         meeting = topology.nodes[number]
         count, *sources = meeting.args
         teams = count_teams(len(sources), count, survey)
+        workers = max(survey()[0], 1) if teams else 1
+        run = -(-len(sources) // (workers * -(-len(sources) // (workers * LONGEST_RUN))))
         for source, reference in enumerate(sources):
             key = topology.keys[topology.target[topology.index[reference.key]]]
             graph[key] = Task(key, steps.divide, graph[key], source, count, teams)
+            if teams:
+                self.teams[key] = source // run % workers, workers
         if not teams:
             return
         name, index = meeting.key

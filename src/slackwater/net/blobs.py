@@ -3,8 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import TypeVar
+from collections.abc import AsyncIterator, Callable
 
 import xxhash
 from msgspec.msgpack import Decoder
@@ -13,8 +12,6 @@ from slackwater.config.limits import KIB, MIB, STALL_SECONDS
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.transfers import ABSENT, BUSY, Blob
-
-T = TypeVar("T")
 
 REQUEST_BYTES = 64 * KIB
 _PIECE_BYTES = 2 * MIB
@@ -56,32 +53,32 @@ async def send_slowly(
     """Sends a result from a source that may be slow, without ever looking dead.
 
     A source that yields nothing at all is reported as absent. If `size` is a function, it is
-    called once the first piece has come.
+    called once the first piece has come. A source that fails must do so before its last piece.
     """
-    held = bytearray()
-    started = False
+    loop, held, left = asyncio.get_running_loop(), bytearray(), None
 
-    async def patiently(step: Awaitable[T]) -> T:
-        future = asyncio.ensure_future(step)
-        try:
-            while not (await asyncio.wait([future], timeout=1))[0]:
-                if not started:
-                    channel.send(Blob(BUSY))
+    def show_life() -> None:
+        nonlocal timer
+        if left is None:
+            channel.send(Blob(BUSY))
+        elif held:
+            channel.write(bytes([held.pop(0)]))
+        timer = loop.call_later(1, show_life)
+
+    timer = loop.call_later(1, show_life)
+    try:
+        async for piece in pieces:
+            timer.cancel()
+            with channel.corked():
+                if left is None:
+                    channel.send(Blob(left := size() if callable(size) else size))
                 elif held:
-                    channel.write(bytes([held.pop(0)]))
-        finally:
-            if future.cancel():  # the caller can't close a generator that is still running
-                await asyncio.wait([future])
-        return future.result()
-
-    while (piece := await patiently(anext(pieces, None))) is not None:
-        if not started:
-            channel.send(Blob(size() if callable(size) else size))
-            started = True
-        channel.write(bytes(held))
-        await channel.send_bytes(piece[:-_HELD_BACK])
-        held[:] = piece[-_HELD_BACK:]
-    if started:
-        channel.write(bytes(held))
-    else:
+                    channel.write(bytes(held))
+                left -= len(piece)
+                held[:] = piece[-_HELD_BACK:] if left else b""
+                await channel.send_bytes(piece[: len(piece) - len(held)])
+            timer = loop.call_later(1, show_life)
+    finally:
+        timer.cancel()
+    if left is None:
         channel.send(Blob(ABSENT))

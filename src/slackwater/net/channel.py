@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import fcntl
 import logging
 import os
@@ -113,6 +114,18 @@ class Channel(asyncio.BufferedProtocol):
         except BaseException:
             self.abort()
             raise
+
+    @contextlib.contextmanager
+    def corked(self) -> Iterator[None]:
+        """What is written meanwhile leaves in full packets, which cost both ends less."""
+        self._raise_if_closed()
+        link = self._transport.get_extra_info("socket")
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        try:
+            yield
+        finally:
+            if not self.closed:
+                link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
     def _send_piece(self, data: memoryview, start: int) -> int:
         # uvloop holds a view until a turn of the loop after an abort, so it only gets copies.

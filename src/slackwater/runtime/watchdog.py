@@ -14,6 +14,7 @@ from slackwater.system.linux import trim_heap, use_one_heap
 
 TRIM_BYTES = 4 * MIB  # of unexplained growth, after which the worker gives free heap back
 TRIM_SECONDS = 1.0
+RETRIM_SECONDS = 5.0
 MEMBERSHIP_SECONDS = 5.0  # between looks at who else is in the worker's cgroup
 
 
@@ -21,7 +22,7 @@ class Watchdog:
     def __init__(self, cap: int, proc: Path = cgroups.PROC) -> None:
         use_one_heap()
         self.slack = max(8 * MIB, cap // 64)  # for what is seen only at the next look or tick
-        self._least = anonymous_memory(os.getpid())
+        self._least = self._trimmed = anonymous_memory(os.getpid())
         self._next_trim = self._next_membership = 0.0
         self._cgroup = cgroups.memory_folder(proc)
         self._companions: list[int] | None = None  # None unless the cgroup is this node's alone
@@ -30,11 +31,14 @@ class Watchdog:
     def overhead(self, heap: int) -> int:
         """The worker process beyond the ledger's `heap`, what nothing explains, and slack."""
         held = anonymous_memory(os.getpid()) - heap
-        if held > self._least + TRIM_BYTES and time.monotonic() > self._next_trim:
+        self._trimmed = max(min(self._trimmed, held), self._least)
+        # What the last trim could not free is in use, so it is tried again only seldom.
+        due = self._next_trim + (held < self._trimmed + TRIM_BYTES) * RETRIM_SECONDS
+        if held > self._least + TRIM_BYTES and time.monotonic() > due:
             gc.collect()  # it also empties Python's free lists, which pin whole arenas
             trim_heap()
             self._next_trim = time.monotonic() + TRIM_SECONDS
-            held = anonymous_memory(os.getpid()) - heap
+            held = self._trimmed = anonymous_memory(os.getpid()) - heap
         # The counters are not read at one instant, so only what two looks agree on is believed.
         return max(held, self._least) + min(self._unexplained) + self.slack
 

@@ -7,6 +7,7 @@ that is made from them changes.
 from __future__ import annotations
 
 from collections.abc import Hashable
+from itertools import pairwise
 from operator import getitem
 from typing import Any
 
@@ -113,15 +114,28 @@ def _stages(shuffle: Any) -> tuple[int, int]:
     return count_stages(sources, max_branch)
 
 
-def _is_direct(shuffle: Any) -> bool:
-    """Unless its categories are known, an output has those of all that its rows met on the way."""
+def _has_unknown_categories(meta: Any) -> bool:
+    """An output then has the categories of all that its rows met on the way."""
     from dask.dataframe.utils import UNKNOWN_CATEGORIES
 
-    meta = shuffle.frame._meta
     dtypes = [*meta.dtypes, *getattr(meta.index, "dtypes", [meta.index.dtype])]
     categories = (dtype.categories for dtype in dtypes if dtype.name == "category")
-    unknown = any(len(each) == 0 or UNKNOWN_CATEGORIES in each for each in categories)
-    return not unknown or _stages(shuffle)[0] == 1
+    return any(len(each) == 0 or UNKNOWN_CATEGORIES in each for each in categories)
+
+
+def _is_direct(shuffle: Any) -> bool:
+    return not _has_unknown_categories(shuffle.frame._meta) or _stages(shuffle)[0] == 1
+
+
+def _parts_of_sources(frame: Any) -> list[list[Any]]:
+    """Before a shuffle to fewer partitions, Dask joins neighbours, only to cut them up again.
+
+    They are cut as they come instead, so that they need neither be stored nor fit together.
+    """
+    if type(frame).__name__ != "RepartitionToFewer" or _has_unknown_categories(frame._meta):
+        return [[key] for key in frame.__dask_keys__()]
+    keys = frame.frame.__dask_keys__()
+    return [keys[start:end] for start, end in pairwise(frame._partitions_boundaries)]
 
 
 def _ignores_index(shuffle: Any) -> bool:
@@ -144,7 +158,8 @@ def _direct(shuffle: Any, is_bare: bool) -> Layer:
     only = wanted if len(set(wanted)) < count else None
     cuts = [
         Task(None, frames.cut, TaskRef(key), by, meta, index, source // together, only)
-        for source, key in enumerate(shuffle.frame.__dask_keys__())
+        for source, keys in enumerate(_parts_of_sources(shuffle.frame))
+        for key in keys
     ]
     joins: dict[int, tuple[Any, ...]] = {}
     repeated: Layer = {}

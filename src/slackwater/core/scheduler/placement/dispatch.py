@@ -176,7 +176,7 @@ class Placement:
                 self._parked.append(task)
                 return
             elif options.team is not None:
-                worker = self._teams.least_loaded(options.team)
+                worker = self._locality.home(task) or self._teams.least_loaded(options.team)
         worker = worker or self._locality.home(task)
         urgent = (options is not None and options.urgent) or self._shares.is_owed_a_turn(share)
         if urgent and worker is None and not self._idle.workers:

@@ -100,6 +100,9 @@ class Stealing:
         return False
 
     def _may_move(self, task: Task, victim: Worker, thief: Worker) -> bool:
+        job = task.group.job
+        if job.received < job.declared and task.options is not None and task.options.team:
+            return False  # the thief's own part may be yet to arrive
         options = task.options
         if task.reserves:
             return False
