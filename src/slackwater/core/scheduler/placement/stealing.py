@@ -93,6 +93,8 @@ class Stealing:
                 return True
         for task in reversed(unstarted):
             wait -= task.group.seconds / victim.slots
+            if victim.open and any(dep.task.sections for dep in task.deps):
+                continue  # its inputs are being gathered there already
             if task.key not in self._recalled and self._pays(task, victim, thief, wait, 0):
                 self._recalled[task.key] = victim, thief
                 self._cluster.tell(victim, Recall([task.key]))
