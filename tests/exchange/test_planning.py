@@ -46,7 +46,7 @@ def test_one_hop_is_a_task_for_each_source_and_output_and_one_more():
 def test_edges_grow_with_sources_plus_outputs():
     tasks = specs(*exchange("x", 3_000, 3_000), cluster=(1_000, 14))
     assert sum(len(task.deps) for task in tasks) < 2 * 6_000
-    assert {task.options.team[1] for task in tasks if task.options} == {42}
+    assert {task.options.team[1] for task in tasks if task.options} == {42, 1_000}
 
 
 def test_both_sides_of_a_merge_are_joined_where_it_runs():

@@ -88,7 +88,7 @@ def open_piece(runs: list[Rows]) -> Any:
 def _cut(frame: Any, labels: Any, by: str | None, meta: Any, index: int, piece: int) -> Rows:
     frame, meta = _with_pieces(frame, index, piece), _with_pieces(meta, index, 0)
     try:
-        if not _is_plain(frame):
+        if not _is_plain(frame) or (index == KEPT and _keeps_frequency(frame.index, labels)):
             raise _NotFlat
         arrays = [column.array for name, column in frame.items() if by is None or name != by]
         if index != DROPPED:
@@ -121,6 +121,13 @@ def _numbered(pieces: Any) -> Any:
 def _is_plain(frame: Any) -> bool:
     plain = type(frame) is pd.DataFrame and frame.flags.allows_duplicate_labels
     return plain and not frame.attrs and not isinstance(frame.columns, pd.MultiIndex)
+
+
+def _keeps_frequency(index: Any, labels: Any) -> bool:
+    """Times keep their `freq` if they are still evenly spaced once sorted by output."""
+    if not isinstance(index, pd.DatetimeIndex | pd.TimedeltaIndex) or index.freq is None:
+        return False
+    return index.take(np.argsort(labels, kind="stable")).freq is not None
 
 
 def _is_like(frame: Any, meta: Any, index: int) -> bool:
@@ -281,7 +288,9 @@ def _rebuild(run: Rows, form: Form, by: str | None, output: int) -> Any:
 def _cut_by_pandas(frame: Any, labels: Any) -> Rows:
     order = np.argsort(labels, kind="stable")
     outputs, starts = np.unique(labels[order], return_index=True)
-    pieces = (frame.take(order[start:end]) for start, end in pairwise([*starts, len(order)]))
+    index = frame.index.take(order)  # as a whole, which decides whether it has a `freq`
+    ends = pairwise([*starts, len(order)])
+    pieces = (frame.take(order[start:end]).set_axis(index[start:end]) for start, end in ends)
     rows = chunks(outputs.tolist(), (serialize(piece).tobytes() for piece in pieces))
     rows.layout = PICKLED
     return rows

@@ -6,16 +6,20 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 
-import dask
+from dask.base import get_scheduler
 
 _declaring = ContextVar("declaring", default=False)
 
 
 def is_on() -> bool:
     """True within `declaring`, and while Dask's scheduler is one that `runs_exchanges`."""
-    scheduler = dask.config.get("scheduler", None)
-    client = getattr(scheduler, "__self__", scheduler)
-    return _declaring.get() or getattr(client, "runs_exchanges", False) is True
+    if _declaring.get():
+        return True
+    try:
+        get = get_scheduler()
+    except RuntimeError:  # a cluster is asked for, and there is no client yet
+        return False
+    return getattr(getattr(get, "__self__", None), "runs_exchanges", False) is True
 
 
 @contextmanager
