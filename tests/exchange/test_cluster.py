@@ -1,8 +1,10 @@
+import time
+
 import numpy as np
 import pytest
 from dask.task_spec import Task, TaskRef
 
-from slackwater import Client, LocalCluster, TaskMemoryError
+from slackwater import Client, ClusterFull, LocalCluster, TaskMemoryError
 from slackwater.exchange.declaring import declare
 from slackwater.exchange.rows import chunks, chunks_of
 from slackwater.graph import exchanges
@@ -67,3 +69,22 @@ def test_an_output_that_fits_nowhere_is_called_skew(small):
     graph = declare("x", cuts, {at: (("x", at), len) for at in range(9)}, 9)
     with pytest.raises(TaskMemoryError, match=r"96 MiB.*skew"):
         small.get(graph, [("x", at) for at in range(9)])
+
+
+def slow_cut(source):
+    time.sleep(0.05)
+    return chunks(range(4), [bytes(1 << 20)] * 4)
+
+
+@pytest.mark.parametrize("teams", [0, 2])
+def test_an_exchange_that_the_disks_cannot_hold_fails_before_they_fill(monkeypatch, teams):
+    monkeypatch.setattr(exchanges, "count_teams", lambda *_: teams)
+    cuts = [Task(None, slow_cut, source) for source in range(2_000)]
+    graph = declare("x", cuts, {at: (("x", at), len) for at in range(4)}, 4)
+    cluster = LocalCluster(
+        n_workers=1, threads_per_worker=1, memory_limit="160MiB", spill_limit="300MiB"
+    )
+    with cluster, Client(cluster, set_as_default=False) as client:
+        with pytest.raises(ClusterFull, match=r"exchange of about 8,0\d\d MiB"):
+            client.get(graph, [("x", at) for at in range(4)])
+        assert client.submit(abs, -1).result() == 1

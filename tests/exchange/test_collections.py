@@ -202,3 +202,11 @@ def test_an_exchange_survives_being_passed_to_a_delayed_call():
     for build in (FRAMES["merge"], lambda: da.ones((9, 9), chunks=(1, 9)).rechunk((9, 1))):
         (count,), graph = parts(lambda build=build: dask.delayed(len)(build()), True)
         assert meetings(graph) and count == len(build().compute(scheduler="sync"))
+
+
+@pytest.mark.parametrize(
+    "keys", [[0, 0, 0, 1, 1, 1], [0, 1, 0, 1, 0, 1], [3] * 6, [5, 4, 3, 2, 1, 0]]
+)
+def test_times_keep_their_frequency_where_dask_keeps_it(keys):
+    frame = pd.DataFrame({"k": keys}, index=pd.date_range("2010-01-01", periods=6))
+    check(lambda: dd.from_pandas(frame, npartitions=3).shuffle("k"), same_frame)

@@ -46,7 +46,7 @@ def test_one_hop_is_a_task_for_each_source_and_output_and_one_more():
 def test_edges_grow_with_sources_plus_outputs():
     tasks = specs(*exchange("x", 3_000, 3_000), cluster=(1_000, 14))
     assert sum(len(task.deps) for task in tasks) < 2 * 6_000
-    assert {task.options.team[1] for task in tasks if task.options} == {42, 1_000}
+    assert {task.options.team[1] for task in tasks if task.sections and task.options} == {42}
 
 
 def test_both_sides_of_a_merge_are_joined_where_it_runs():
@@ -68,3 +68,17 @@ def test_both_sides_of_a_merge_are_joined_where_it_runs():
 )
 def test_hops(sources, outputs, cluster, teams):
     assert exchanges.count_teams(sources, outputs, lambda: cluster) == teams
+
+
+def test_a_worker_that_regroups_always_asks_the_same_makers():
+    tasks = specs(*exchange("x", 6_000, 6_000), cluster=(200, 4))
+    by_key = {task.key + at: task for task in tasks for at in range(len(task.sections) or 1)}
+    asked = {}
+    for task in tasks:
+        if task.name.startswith("('regroup"):
+            makers = {by_key[block].options.team for block in by_key[task.deps[0]].deps}
+            asked.setdefault(task.options.team, set()).update(makers)
+    teams = exchanges.count_teams(6_000, 6_000, lambda: (200, 4))
+    for makers in asked.values():
+        assert sum(200 / parts for _, parts in makers) <= 1.5 * teams
+    assert len(asked) >= 150

@@ -233,7 +233,8 @@ class Compiled:
         following = self._last_nodes[place + 1 : place + 1 + self._uses[place]]
         sections = [nodes[number].args[1] for number in following]
         key, name = self._first_key + place + 1, name_of(meeting.key)
-        encoder.add_exchange(key, name, group_of(meeting.key), scope, sections)
+        team = self._teams.get(self._first_key + place)
+        encoder.add_exchange(key, name, group_of(meeting.key), scope, sections, team)
         return len(sections)
 
     @staticmethod

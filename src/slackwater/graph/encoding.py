@@ -160,12 +160,19 @@ class Encoder:
         self._bytes += len(payload) + KEY_BYTES * len(deps)
 
     def add_exchange(
-        self, key: int, name: str, group: str, blocks: Scope, sections: list[int]
+        self,
+        key: int,
+        name: str,
+        group: str,
+        blocks: Scope,
+        sections: list[int],
+        team: tuple[int, int] | None,
     ) -> None:
         """Its results have the keys from `key` on, one for each section."""
         index, deps = self._groups.setdefault(group, len(self._groups)), list(blocks.positions)
-        steps = 1 + len(sections)
-        self.batch.tasks.append(TaskSpec(key, name, index, deps, b"", 1, steps, sections=sections))
+        steps, options = 1 + len(sections), team and Options(team=team)
+        spec = TaskSpec(key, name, index, deps, b"", 1, steps, options, sections=sections)
+        self.batch.tasks.append(spec)
         self._bytes += KEY_BYTES * (len(deps) + len(sections))
 
     def add_literal(

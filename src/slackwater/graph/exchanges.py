@@ -28,7 +28,7 @@ MOST_PEERS = 64  # that one output is fetched from, since each needs a link of i
 FEW = 32  # with no more sources or outputs than this, a second hop can't make fewer pieces
 REGROUPED = 2  # sources' worth of bytes in a block of the second hop
 MOST_STRETCH = 6  # of the best number of teams, to give each machine one
-LONGEST_RUN = 12  # neighbouring sources for one worker, so that a regrouping asks few workers
+LONGEST_RUN = 12  # of a group's sources on one worker: more saves requests, but takes memory
 MOST_INLINED = 4  # tasks between a section and a task that takes two exchanges' outputs
 
 
@@ -46,6 +46,19 @@ def count_teams(sources: int, outputs: int, survey: Survey) -> int:
     return unit * max(round(best / unit), 1) if unit <= MOST_STRETCH * best else round(best)
 
 
+def _lay_out_links(sources: int, teams: int, workers: int) -> tuple[int, int]:
+    """How many members of a team take groups of sources in turn, and how many parts of the cluster
+    take turns to make those groups.
+
+    The second is a multiple of the first, so a member always asks the same makers, and keeps its
+    links to them: opening one costs as much as ten requests.
+    """
+    groups = -(-sources // (REGROUPED * teams))
+    members = max(min(workers // teams, groups), 1)
+    rounds = -(-sources // (max(workers, 1) * LONGEST_RUN))
+    return members, members * max(groups // (rounds * members), 1)
+
+
 class Plan:
     """Rewrites a graph's declared exchanges as the cluster runs them. `graph` is the result."""
 
@@ -55,7 +68,7 @@ class Plan:
             for key, node in zip(topology.keys, topology.nodes, strict=True)
             if node is not None
         }
-        self.teams: dict[Hashable, Team] = {}  # by section: where its user should run
+        self.teams: dict[Hashable, Team] = {}  # where a source, or a section's user, should run
         self._topology = topology
         self._starts, self._users = topology.edges.reversed().by_owner()
         self._inputs = topology.edges.reversed().uses()
@@ -95,31 +108,30 @@ class Plan:
         meeting = topology.nodes[number]
         count, *sources = meeting.args
         teams = count_teams(len(sources), count, survey)
-        workers = max(survey()[0], 1) if teams else 1
-        run = -(-len(sources) // (workers * -(-len(sources) // (workers * LONGEST_RUN))))
-        for source, reference in enumerate(sources):
-            key = topology.keys[topology.target[topology.index[reference.key]]]
+        keys = [topology.keys[topology.target[topology.index[each.key]]] for each in sources]
+        for source, key in enumerate(keys):
             graph[key] = Task(key, steps.divide, graph[key], source, count, teams)
-            if teams:
-                self.teams[key] = source // run % workers, workers
         if not teams:
             return
         name, index = meeting.key
         wanted = [topology.nodes[each] for each in self._users_of(number)]
         regrouped: dict[int, list[TaskRef]] = {each.args[1] % teams: [] for each in wanted}
-        within = -(-count // teams)
-        for start in range(0, len(sources), REGROUPED * teams):
+        within, size = -(-count // teams), REGROUPED * teams
+        members, makers = _lay_out_links(len(sources), teams, survey()[0])
+        for group, start in enumerate(range(0, len(sources), size)):
             first = name, index, "from", start
-            graph[first] = Meeting(first, steps.meet, teams, *sources[start:][: REGROUPED * teams])
+            graph[first] = Meeting(first, steps.meet, teams, *sources[start : start + size])
+            self.teams.update(dict.fromkeys(keys[start : start + size], (group % makers, makers)))
             for team, blocks in regrouped.items():
                 section = self._section((f"team-{name}", index, start, team), first, team)
-                self.teams[section.key] = team, teams
+                self.teams[section.key] = team * members + group % members, teams * members
                 key = f"regroup-{name}", index, start, team
                 graph[key] = Task(key, steps.regroup, section, within)
                 blocks.append(TaskRef(key))
         for team, blocks in regrouped.items():
             second = name, index, "for", team
             graph[second] = Meeting(second, steps.meet, within, *blocks)
+            self.teams[second] = team, teams
         for each in wanted:
             place, team = divmod(each.args[1], teams)
             self._section(each.key, (name, index, "for", team), place)

@@ -56,6 +56,7 @@ async def send_slowly(
     called once the first piece has come. A source that fails must do so before its last piece.
     """
     loop, held, left = asyncio.get_running_loop(), bytearray(), None
+    timer: asyncio.TimerHandle
 
     def show_life() -> None:
         nonlocal timer

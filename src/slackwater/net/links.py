@@ -107,9 +107,10 @@ async def _watch_for_heir(channel: Channel, others: list[str], token: str) -> No
 
 
 class Pool:
-    """Keeps at most `size` idle data channels, for a few seconds. Those in use are not limited."""
+    """Keeps at most `size` idle data channels, for a while. Those in use are not limited."""
 
-    def __init__(self, token: str, size: int) -> None:
+    def __init__(self, token: str, size: int, seconds: float | None = None) -> None:
+        self._seconds = seconds or POOL_IDLE_SECONDS
         self._token = token
         self._size = size
         self._idle: dict[Channel, tuple[str, asyncio.TimerHandle]] = {}  # oldest first
@@ -146,7 +147,7 @@ class Pool:
         return None
 
     def _keep(self, address: str, channel: Channel) -> None:
-        expiry = asyncio.get_running_loop().call_later(POOL_IDLE_SECONDS, self._discard, channel)
+        expiry = asyncio.get_running_loop().call_later(self._seconds, self._discard, channel)
         self._idle[channel] = (address, expiry)
         self._trim()
 

@@ -5,11 +5,13 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import random
+import resource
 import time
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Copy, Gather
 from slackwater.core.worker.events import Received
 from slackwater.exchange import blocks
@@ -22,7 +24,8 @@ from slackwater.runtime.serving import Errands
 from slackwater.serialization import buffer_head
 
 REQUESTS_AT_ONCE = 12
-LINKS = 64  # kept open: with more peers than this, an exchange takes two hops
+CAP_A_LINK = 4 * MIB // 3  # an encrypted link takes about 50 KiB at each end
+LINK_SECONDS = 30.0  # for which an unused link is kept: a holder's turn may come that seldom
 REQUEST_BLOCKS = 1_024  # so that a request stays within its limit
 RETRY_SECONDS = 0.2
 DETOUR_SECONDS = 30.0  # for which a holder that only the scheduler could reach is asked there
@@ -44,9 +47,16 @@ class _Progress:
         return self.filled - size
 
 
+def count_links(cap: int) -> int:
+    """How many links to holders a worker keeps. It accepts as many from its readers."""
+    descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return min(cap // CAP_A_LINK, descriptors // 4)
+
+
 class Gathering:
     def __init__(
         self,
+        cap: int,
         arena: Arena,
         sections: Sections,
         scheduler: str,
@@ -58,7 +68,7 @@ class Gathering:
         self._sections = sections
         self._scheduler = scheduler
         self._ended = ended
-        self._pool = Pool(token, LINKS)
+        self._pool = Pool(token, count_links(cap), LINK_SECONDS)
         self._turns = asyncio.Semaphore(REQUESTS_AT_ONCE)
         self._links: dict[str, asyncio.Lock] = {}  # one request at a time to each holder
         self._link_users: Counter[str] = Counter()

@@ -37,7 +37,7 @@ from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.tasks import Erred
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
-from slackwater.runtime.gathering import Gathering
+from slackwater.runtime.gathering import Gathering, count_links
 from slackwater.runtime.peers import Peers
 from slackwater.runtime.sections import Sections
 from slackwater.runtime.serving import listen_or_refuse, stop_on_error
@@ -53,7 +53,7 @@ CONNECT_SECONDS = 15.0
 RECONNECT_SECONDS = 0.1
 LINGER_SECONDS = 0.003  # for which a worker with plenty queued gathers its reports into one frame
 MOST_MESSAGES = 4_096  # in one frame, which is then at most a few MiB
-MOST_PEERS = 96  # one link from every peer of an exchange, and some for ordinary copies
+COPY_LINKS = 64  # that are accepted, beyond those of exchanges
 MOST_UNSENT = 2 * MIB  # past which tasks' prints are dropped
 _TO_WORKER = Decoder(list[link.ToWorker])
 
@@ -94,7 +94,9 @@ class Worker:
         self._sections = sections = Sections(
             settings.memory_limit, arena, spill, machine.find, self._report, self._step
         )
-        self._gathering = Gathering(arena, sections, scheduler, token, self._act_on)
+        self._gathering = Gathering(
+            settings.memory_limit, arena, sections, scheduler, token, self._act_on
+        )
         self._peers = Peers(arena, spill, sections, scheduler, token, self._report, self._step)
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
@@ -109,8 +111,9 @@ class Worker:
         loop.add_signal_handler(signal.SIGINT, self._interrupt)
         loop.add_signal_handler(signal.SIGTERM, self._act_on, events.Terminated())
         try:
+            peers = count_links(settings.memory_limit) + COPY_LINKS
             self._listener = await listen_or_refuse(
-                settings.host, settings.port, self._token, self._peers.serve, MOST_PEERS
+                settings.host, settings.port, self._token, self._peers.serve, peers
             )
             self._act_on(events.Tick())
             gc.freeze()

@@ -13,7 +13,7 @@ from typing import Protocol
 
 from slackwater.config.limits import MIB
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Result, Task, Worker
+from slackwater.core.state.records import WAITING, Result, Task, Worker
 from slackwater.exchange.blocks import GATHERED_HEAD, Sizes
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.exchanges import (
@@ -27,6 +27,8 @@ from slackwater.protocol.workers import Locate
 
 TIMES_IN_MEMORY = 2  # an output is there as sections, and then joined
 SKEWED = 3  # times the median output
+# An exchange fails once it has this share of all room, if it is set to need MARGIN times all.
+FILLED, MARGIN = 0.4, 1.5
 
 
 class Finisher(Protocol):
@@ -113,6 +115,26 @@ class Exchanges:
         again, self._to_measure_again = self._to_measure_again, {}
         for exchange in again.values():
             self._measure(exchange)
+        if self._cluster.stored > FILLED * self._cluster.capacity > 0:
+            self._fail_if_too_large()
+
+    def _fail_if_too_large(self) -> None:
+        """Looks at the exchange that some worker's latest result is a block of."""
+        cluster = self._cluster
+        latest = (next(reversed(w.held.values())) for w in cluster.workers.values() if w.held)
+        users = (each.dependents[0] for each in latest if each.dependents)
+        if (task := next((t for t in users if t.sections and t.state == WAITING), None)) is None:
+            return
+        made = [block.size for block in task.deps if block.ready]
+        teams = task.options.team[1] if task.options and task.options.team else 1
+        size = teams * sum(made)
+        # Partitions are uneven, so only a wide margin is believed. The rest fail once disks fill.
+        if size > FILLED * cluster.capacity and len(made) < FILLED / MARGIN * len(task.deps):
+            text = (
+                f"is an exchange of about {size * len(task.deps) // len(made) // MIB:,} MiB, and "
+            )
+            text += f"the workers' memory and disks hold {cluster.capacity // MIB:,} MiB"
+            self._lifecycle.fail(task, Failure(Cause.NO_ROOM, text))
 
     def _measure(self, exchange: _Open) -> None:
         holders = _by_holder(exchange.task)

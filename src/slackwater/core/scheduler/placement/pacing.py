@@ -121,7 +121,9 @@ class Pacing:
         if unchecked := self._unchecked.get(worker):
             self._unchecked[worker] = unchecked - 1
             return 0
-        if growth(task) * worker.slots <= task.group.seconds * SPILL_RATE:
+        # What is made for a second hop would be written twice, and read back in small pieces.
+        is_relayed = task.options is not None and task.options.team and not task.deps
+        if not is_relayed and growth(task) * worker.slots <= task.group.seconds * SPILL_RATE:
             return 0
         first, freed, fitting = task.key, 0, room // task.group.size
         for each in islice(reversed(worker.held.values()), max(fitting // 2, LATEST_RESULTS)):
