@@ -140,6 +140,8 @@ class Scheduler(Process):
                 self.watch.left(record)
         if ready.write is not None:
             self._write(ready.write)
+        for key, checksum in ready.to_save:
+            self._save(key, checksum)
         self.watch.check_record()
         self._awake = ready.again_in == 0
         self._busy_turns = self._busy_turns + 1 if self._awake else 0
@@ -152,6 +154,17 @@ class Scheduler(Process):
         elif ready.again_in is not None and not self._alarm:
             self._alarm = True
             self.after(ready.again_in, setattr, self, "_alarm", False)
+
+    def _save(self, key: int, checksum: int) -> None:
+        def copied(whole: bool) -> None:
+            self.after(self.journal.sync_seconds, self._handle, events.Copied(key, whole))
+
+        source = self._handle(events.FindSource(key, checksum))
+        if source is not None and source.holders:
+            address = self.world.random.choice(source.holders)
+            Transfer(self.world, self, self.host, key, checksum, copied).start(address)
+        else:
+            copied(source is not None and source.data is not None)
 
     def _step_down(self) -> None:
         self.crash()

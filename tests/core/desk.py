@@ -24,7 +24,7 @@ class Desk:
     def __init__(self, journal=None, now=1e9, **settings):
         self.journal, self.now, self.syncing = journal or Journal(), now, True
         self.mail, self.closed, self.writes, self.dead_literals = defaultdict(list), [], [], []
-        self.replaced, self.instance = False, next(_instances)
+        self.to_save, self.replaced, self.instance = [], False, next(_instances)
         settings = SchedulerSettings(**{"recovery_wait": 0.0} | settings)
         self.machine = SchedulerMachine(settings, now, self.journal.load(), [], standby=True)
         self.cluster = self.machine.cluster
@@ -41,6 +41,7 @@ class Desk:
                 self.mail[link] += messages
             self.closed += ready.close
             self.dead_literals += ready.dead_literals
+            self.to_save += ready.to_save
             self.replaced |= ready.replaced
             self.writes += [ready.write] if ready.write else []
             if self.syncing and self.writes:

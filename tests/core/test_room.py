@@ -1,5 +1,6 @@
 """A cluster that runs out of room."""
 
+import pytest
 from core.graph_rig import Rig, state
 
 from slackwater.config.limits import MIB
@@ -53,3 +54,52 @@ def test_nothing_fails_while_a_running_task_is_about_to_free_room():
     rig.finish(total, size=100)
     rig.pass_time(0.5)
     assert state(last) == "running"
+
+
+def queue_parts(rig, count, session=None):
+    """Submits parts of 10 MiB all at once, and finishes as many as are let run."""
+    parts = [rig.submit(group="part", session=session) for _ in range(count)]
+    for part in parts:
+        rig.pass_time(0.25)
+        if state(part) == "running":
+            rig.finish(part, size=10 * MIB)
+    return parts
+
+
+def cluster_of_200_mib():
+    return Rig("a", health=Health(room=100 * MIB, disk_room=100 * MIB))
+
+
+def test_a_user_who_is_alone_may_fill_the_cluster():
+    assert sum(part.ready for part in queue_parts(cluster_of_200_mib(), 30)) == 20
+
+
+def test_a_fifth_is_kept_for_others_whose_jobs_then_go_through():
+    rig = cluster_of_200_mib()
+    bob = rig.client("bob")
+    parts = queue_parts(rig, 30)
+    assert sum(part.ready for part in parts) == 16
+    assert all(part.ready for part in queue_parts(rig, 3, bob))
+    rig.pass_time(16)
+    assert "the rest is kept for other users" in parts[-1].error.text
+
+
+@pytest.mark.parametrize(("bob_works", "made"), [(False, 19), (True, 16)])
+def test_that_fifth_is_lent_to_a_job_that_fits_while_the_others_are_idle(bob_works, made):
+    rig = cluster_of_200_mib()
+    bob = rig.client("bob")
+    if bob_works:
+        rig.submit(session=bob, on="elsewhere")
+    assert sum(part.ready for part in queue_parts(rig, 19)) == made
+
+
+def test_an_operators_quota_binds_in_an_empty_cluster_and_frees_with_releases():
+    rig = Rig("a")
+    rig.session.principal.kept_quota = 50 * MIB
+    parts = queue_parts(rig, 8)
+    assert sum(part.ready for part in parts) == 5
+    rig.release(parts[0])
+    rig.pass_time(0.5)
+    rig.finish(parts[5], size=10 * MIB)
+    rig.pass_time(16)
+    assert "ann keeps 50 MiB of results, of a quota of 50 MiB" in parts[-1].error.text

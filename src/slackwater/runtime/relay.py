@@ -75,6 +75,22 @@ class Relay:
                 error = await self._journal.literals.receive(key, size, checksum, channel)
                 channel.send(PutDone(error))
 
+    async def save(self, key: int, checksum: int) -> None:
+        """Copies a result into the state folder, as a literal's file."""
+        whole, literals = False, self._journal.literals
+        source = self._handle(events.FindSource(key, checksum))
+        if source is not None and source.data:
+            blob = key, checksum, bytearray(source.data)
+            with contextlib.suppress(OSError):
+                whole = not any(await asyncio.to_thread(literals.store, [blob]))
+        elif source is not None and source.holders:
+            with contextlib.suppress(OSError):
+                async with self._reading(random.choice(source.holders), [key]) as holder:
+                    holder.send(Get([(key, checksum)]))
+                    if await is_coming(holder, source.size):
+                        whole = not await literals.receive(key, source.size, checksum, holder)
+        self._handle(events.Copied(key, whole))
+
     def sweep(self) -> None:
         """Deletes uploads that no task refers to, and whose client has gone."""
         with contextlib.suppress(OSError):  # the next sweep will do

@@ -144,6 +144,7 @@ class Scheduler:
         self._listening: asyncio.Future[None] = self._loop.create_future()
         self._recent = Recent(settings.state_dir)
         self._relay = Relay(self._handle, journal, token)
+        self._errands = Errands()
         self._workers: set[Channel] = set()
         self._silence: dict[Channel, int] = {}  # of each client, in pings
         self._unread: OrderedDict[Channel, float] = OrderedDict()  # since when reports have waited
@@ -183,8 +184,7 @@ class Scheduler:
             )
             stack.callback(listener.close)
             listener.use_certificate(certificate)
-            errands = Errands()
-            errands.start(
+            self._errands.start(
                 hold_inquests(
                     partial(self._handle, events.FindSuspects()),
                     lambda process: self._handle(events.ProcessEnded(process)),
@@ -326,6 +326,8 @@ class Scheduler:
             self._leading.write(ready.write.number, ready.write.rows)
         elif ready.write is not None:
             self._journal.write(ready.write.rows, partial(self._written, ready.write.number))
+        for key, checksum in ready.to_save:
+            self._errands.start(self._relay.save(key, checksum))
         if ready.dead_literals:
             self._journal.delete_literals(ready.dead_literals)
         for warning in ready.warnings:

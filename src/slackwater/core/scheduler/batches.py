@@ -7,13 +7,13 @@ from collections.abc import Callable
 from operator import attrgetter
 
 from slackwater.config.limits import INLINE_BYTES
+from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import HOT_USES, Placement
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.history import History
 from slackwater.core.state.records import (
     NO_RESULT,
     Batch,
@@ -49,37 +49,39 @@ class Batches:
     def __init__(
         self,
         cluster: Cluster,
-        history: History,
         facts: Facts,
         lifecycle: Lifecycle,
+        failures: Failures,
         forgetting: Forgetting,
         placement: Placement,
         gangs: Gangs,
     ) -> None:
         self._cluster = cluster
-        self._history = history
         self._facts = facts
         self._lifecycle = lifecycle
+        self._failures = failures
         self._forgetting = forgetting
         self._placement = placement
         self._gangs = gangs
 
     def add(
         self, session: Session, submit: Submit, batch: Batch, hold: Callable[[Result, bool], None]
-    ) -> bool:
-        """False if some tasks were left out, because an input of theirs is forgotten.
+    ) -> None:
+        """`hold` is called for each key that the batch holds, with whether its end is wanted too.
 
-        `hold` is called for each key that the batch holds, with whether its end is wanted too.
+        A task that names a forgotten input fails. After a restart that is also so of a task that
+        was saved, until the fact that says so is read.
         """
         cluster, results = self._cluster, _NewResults(self._cluster)
         job = self._job(session, submit)
         groups = [self._group(job, name) for name in submit.groups]
-        find, tasks, shared = results.__getitem__, {}, set()
+        find, tasks, shared, orphans = results.__getitem__, {}, set(), []
         for spec in submit.tasks:
             try:
                 deps = tuple(map(find, spec.deps)) if spec.deps else ()
             except KeyError:
-                continue
+                deps = ()
+                orphans.append(spec.key)
             key, group = spec.key, groups[spec.group]
             task = tasks[key] = Task(
                 key,
@@ -123,14 +125,13 @@ class Batches:
         batch.live, batch.keys = len(tasks), array("q", tasks)
         job.live += len(tasks)
         session.tasks += len(tasks)
-        if not tasks:
-            self._history.emptied(batch)
+        for key in orphans:
+            self._failures.orphan(tasks[key])
         for keys, wanted in ((submit.hold, False), (submit.want, True)):
             for result in filter(None, map(cluster.result, keys)):
                 hold(result, wanted)
         self._lifecycle.added(tasks.values())
         self._placement.shared(sorted(shared, key=attrgetter("key")))
-        return len(tasks) == len(submit.tasks)
 
     def drop(self, batch: Batch) -> None:
         """Forgets what is left of a batch that the journal has deleted, while recovering."""

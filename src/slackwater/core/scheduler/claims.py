@@ -121,7 +121,9 @@ class Claims:
 
 
 def _is_current(task: Task, held: link.Held) -> bool:
-    if task.exchange is not None or (task.failure and task.failure.cause is Cause.CANCELLED):
+    cause = task.failure.cause if task.failure else None
+    orphaned = cause is Cause.LOST and not (task.deps or task.result.literal or task.is_rank)
+    if task.exchange is not None or cause is Cause.CANCELLED or orphaned:
         return False
     if task.result.checksum:
         return task.result.checksum == held.checksum

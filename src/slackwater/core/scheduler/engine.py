@@ -31,6 +31,7 @@ from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.room import Room
 from slackwater.core.scheduler.runs import describe
+from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
@@ -73,8 +74,9 @@ class Engine:
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)
         self.exchanges = states.exchanges = Exchanges(cluster, self)
+        self.saving = saving = Saving(cluster, history, facts, lifecycle, generations)
         self.delivery = Delivery(cluster, history, facts, lifecycle, failures, generations)
-        self.batches = Batches(cluster, history, facts, lifecycle, forgetting, placement, gangs)
+        self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, placement, gangs)
         self.room = room = Room(cluster, states, lifecycle, placement)
         self.probes = Probes(cluster)
         self.accounts = Accounts(cluster, history, room.held_back)
@@ -104,6 +106,7 @@ class Engine:
             arbiter,
             manager,
             gangs,
+            saving,
         )
 
     @property
@@ -199,6 +202,7 @@ class Engine:
         else:
             self.outcomes.start_reserved(self.gangs.tick())
             self.accounts.tick()
+            self.saving.tick()
             self.orders.tick(cluster.weakened.values())
             self.manager.changed.extend(cluster.weakened.values())
             cluster.weakened.clear()

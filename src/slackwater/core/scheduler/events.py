@@ -150,6 +150,14 @@ class HolderUnreadable(Event[None]):
 
 
 @dataclass(slots=True)
+class Copied(Event[None]):
+    """Answers one of `Ready.to_save`."""
+
+    key: int
+    whole: bool  # it is a literal's file now, checked and synced
+
+
+@dataclass(slots=True)
 class LiteralDamaged(Event[None]):
     key: int
 
@@ -171,6 +179,7 @@ class Ready:
     close: list[Link] = field(default_factory=list)  # each after its mail
     write: Write | None = None
     dead_literals: Sequence[int] = ()  # their files can go
+    to_save: Sequence[tuple[int, int]] = ()  # keys and checksums to copy into the state folder
     warnings: Sequence[str] = ()  # for the log
     listening: bool = False  # peers may connect, now that the folder knows of this scheduler
     replaced: bool = False  # another scheduler has taken over, so stop

@@ -26,7 +26,10 @@ class _Absence:
 
 def _may_run_again(task: Task, failure: Failure) -> bool:
     disputed = failure.cause is Cause.DIVERGED and task.result.checksum < 0
-    return not (failure.cause is Cause.CANCELLED or disputed or task.result.literal or task.is_rank)
+    orphaned = failure.cause is Cause.LOST and not task.deps
+    if failure.cause is Cause.CANCELLED or disputed or orphaned:
+        return False
+    return not (task.result.literal or task.is_rank)
 
 
 class Failures:
@@ -65,6 +68,14 @@ class Failures:
         if task.state < FAILED:
             failure.task = failure.task or task.name
             self._facts.record(task.result, Fact.FAILED, failure)
+            self._enter_failed(task, failure)
+
+    def orphan(self, task: Task) -> None:
+        """A new task names an input that has been forgotten."""
+        failure = Failure(Cause.LOST, "an input has been released", task=task.name)
+        task.payload = b""
+        self._facts.record(task.result, Fact.FAILED, failure)
+        if not self._cluster.recovering:
             self._enter_failed(task, failure)
 
     def inherit(self, task: Task, failure: Failure) -> None:

@@ -56,7 +56,7 @@ class Forgetting:
         while stack:
             for result in stack.pop().results:
                 for each in result.dependents or ():
-                    if each.state != FORGOTTEN and each not in doomed:
+                    if _stays(each, doomed):
                         doomed[each] = None
                         stack.append(each)
         for task in doomed:
@@ -66,6 +66,20 @@ class Forgetting:
                     dep.dependents = [each for each in dep.dependents if _stays(each, doomed)]
         for task in doomed:
             self._remove(task)
+
+    def cut(self, task: Task) -> None:
+        """Takes a task's inputs from it. Their lists of dependents are compacted only lazily."""
+        deps, task.deps = task.deps, ()
+        for dep in deps:
+            dep.children -= 1
+            if not dep.children:
+                dependents, dep.dependents = dep.dependents, None
+                if dependents and len(dependents) > chores.TASKS_AT_ONCE:
+                    self._throw_away(dependents)
+                if not (dep.refs or self._cluster.recovering):
+                    self._candidates.append(dep.task)
+            elif dep.dependents and len(dep.dependents) > 16 * dep.children + 64:
+                self._states.chores.start(self._compact(dep, dep.dependents))
 
     def drop_waiters(self, result: Result) -> None:
         waiters, result.waiters = result.waiters, None
@@ -83,25 +97,17 @@ class Forgetting:
             seen = any(result.delivered for result in task.results)
         if task.active or (task.exchange is not None and task.result.ready):
             self._states.idle(task)
-        for dep in task.deps:
-            if seen and not dep.delivered:
-                self._facts.deliver(dep)
-            dep.children -= 1
-            if not dep.children:
-                dependents, dep.dependents = dep.dependents, None
-                self._throw_away(dependents or [])
-                if not dep.refs:
-                    self._candidates.append(dep.task)
-            elif dep.dependents and len(dep.dependents) > 16 * dep.children + 64:
-                self._states.chores.start(self._compact(dep, dep.dependents))
-        if task.result.literal:
-            self._history.dead_literals.append(task.key)
+        for dep in task.deps if seen else ():
+            self._facts.deliver(dep)
+        self.cut(task)
         self._remove(task)
         if not task.batch.live:
             self._history.emptied(task.batch)
 
     def _remove(self, task: Task) -> None:
         self._states.forget(task)
+        if task.result.literal:
+            self._history.dead_literals.append(task.key)
         if self._may_have_run:
             self._may_have_run.discard(task)
         for result in task.results:
@@ -111,14 +117,14 @@ class Forgetting:
         self._cluster.remove(task)
 
     def _compact(self, result: Result, dependents: list[Task]) -> Chore:
-        """Leaves the forgotten out of a result's dependents, which may gain more meanwhile."""
+        """Drops the forgotten and the saved from a list of dependents, which may grow meanwhile."""
         if result in self._compacting:
             return
         self._compacting.add(result)
         kept, start = [], 0
         while result.dependents is dependents:
             piece = dependents[start : start + chores.TASKS_AT_ONCE]
-            kept += [each for each in piece if each.state != FORGOTTEN]
+            kept += [each for each in piece if each.deps]
             start += len(piece)
             if start < len(dependents):
                 yield
@@ -134,4 +140,4 @@ class Forgetting:
 
 
 def _stays(task: Task, doomed: dict[Task, None]) -> bool:
-    return task.state != FORGOTTEN and task not in doomed
+    return bool(task.deps) and task not in doomed

@@ -11,7 +11,7 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.records import FAILED, FORGOTTEN, RUNNING, Result, Task
+from slackwater.core.state.records import FAILED, RUNNING, Result, Task
 from slackwater.protocol.base import Cause, Failure, basis_of
 
 DISPUTED = -1  # in place of a checksum, so that no copy matches: users have seen two generations
@@ -35,7 +35,7 @@ def _derived(result: Result) -> dict[Task, None]:
     while stack:
         for task in stack.pop().dependents or ():
             made = task.result.checksum or task.state == RUNNING
-            if made and task.state != FORGOTTEN and task not in derived:
+            if made and task.deps and task not in derived:
                 derived[task] = None
                 stack += task.results
     return derived
@@ -98,7 +98,7 @@ class Generations:
 
     def learn_exchange(self, task: Task) -> None:
         """An exchange only rearranges bytes, so its checksums follow from those of its inputs."""
-        if all(dep.checksum for dep in task.deps):
+        if task.deps and all(dep.checksum for dep in task.deps):
             basis = basis_of(dep.checksum for dep in task.deps)
             for index, result in enumerate(task.results):
                 if result.checksum != (checksum := basis_of([basis, index]) or 1):

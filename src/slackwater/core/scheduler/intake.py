@@ -30,6 +30,7 @@ class Intake:
         self._cluster = engine.cluster
         self._lifecycle = engine.lifecycle
         self._failures = engine.failures
+        self._saving = engine.saving
         self._history = history
         self._durable = durable
         self._holds = durable.holds
@@ -84,7 +85,9 @@ class Intake:
             case link.Want():
                 for result in self._known(change.keys):
                     self._holds.commit(result, Fact.WANTED, session.number)
-                self._report_lost(session, change, change.keys, "was released")
+                if gone := [key for key in change.keys if key not in session.held]:
+                    failure = Failure(Cause.LOST, "was released")
+                    self._advance(session, change.seq, link.Refused(change.seq, failure, gone))
             case link.Cancel():
                 for result in self._known(change.keys):
                     if result.group.session is session:
@@ -149,8 +152,7 @@ class Intake:
             blob, uploaded = encode(submit), sum(size for _, size in uploaded_literals(submit))
             if objection := self._quota.objection(session.principal, len(blob), uploaded):
                 raise NoRoom(objection)
-            if self._durable.commit_batch(submit, blob).live < len(submit.tasks):
-                self._report_lost(session, submit, submit.want, "an input has been released")
+            self._durable.commit_batch(submit, blob)
         self._release(session, submit.release)
 
     def _check_batch(self, session: Session, submit: link.Submit) -> None:
@@ -184,19 +186,12 @@ class Intake:
             raise NoRoom(objection)
         self._history.reserve(size)
 
-    def _report_lost(
-        self, session: Session, change: link.Change, wanted: list[int], text: str
-    ) -> None:
-        gone = [key for key in wanted if key not in session.held]
-        if gone or isinstance(change, link.Submit):
-            self._advance(
-                session, change.seq, link.Refused(change.seq, Failure(Cause.LOST, text), gone)
-            )
-
     def _release(self, session: Session, keys: list[int]) -> None:
         for key in keys:
             if result := session.held.get(key):
                 self._holds.commit(result, Fact.RELEASED, session.number)
+                if result.children:
+                    self._saving.changed.setdefault(session)
 
 
 def _check_file(upload: link.UploadFile) -> None:

@@ -116,6 +116,15 @@ class Lifecycle:
         task.result.size, task.result.data = size, data
         self._states.finish(task)
 
+    def save(self, result: Result, size: int) -> None:
+        """The state folder has its bytes, so it becomes a literal and stops needing its inputs."""
+        task = result.task
+        result.literal, result.size = True, size
+        task.failure, task.payload = None, b""  # after a restart, its inputs were not found
+        if task.state != DONE:
+            self._states.finish(task)
+        self._forgetting.cut(task)
+
     def added(self, tasks: Iterable[Task]) -> None:
         """Takes new tasks, once their holds are in place, in the order of their keys."""
         if self._cluster.recovering:

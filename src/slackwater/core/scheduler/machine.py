@@ -23,6 +23,7 @@ from slackwater.core.scheduler.questions import Questions
 from slackwater.core.scheduler.quota import Quota
 from slackwater.core.scheduler.reports import Reports
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import History
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.protocol.base import Cause, Failure, session_of
@@ -84,6 +85,7 @@ class SchedulerMachine:
             events.FindSuspects: self._find_suspects,
             events.ProcessEnded: lambda event: coordination.process_ended(event.process),
             events.HolderUnreadable: self._holder_unreadable,
+            events.Copied: self._copied,
             events.LiteralDamaged: self._literal_damaged,
         }
         self._cycled = self._swept = self._wrote = now
@@ -113,6 +115,7 @@ class SchedulerMachine:
             history.recent.clear()
         self.links.collect_mail(ready)
         ready.write = self._next_write(now)
+        ready.to_save = engine.saving.take_due()
         if self._dead_literals:
             ready.dead_literals, self._dead_literals = self._dead_literals, []
         if self._warnings:
@@ -217,9 +220,13 @@ class SchedulerMachine:
         if worker := self.cluster.addresses.get(event.address):
             self.engine.reachability.unreadable(worker, event.key)
 
+    def _copied(self, event: events.Copied) -> None:
+        if result := self.engine.saving.copied(event.key, event.whole):
+            self.durable.holds.commit(result, Fact.SAVED, result.size)
+
     def _literal_damaged(self, event: events.LiteralDamaged) -> None:
         if (result := self.cluster.result(event.key)) and not result.holders:
-            text = "was supplied by a client, and the scheduler's copy is missing or damaged"
+            text = "is kept in the scheduler's state folder, and that copy is missing or damaged"
             self.engine.lifecycle.fail(result.task, Failure(Cause.LOST, text))
 
     def _log(self, action: str, worker: str, reason: str) -> None:

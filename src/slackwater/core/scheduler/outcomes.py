@@ -17,6 +17,7 @@ from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.reservations import keepers
 from slackwater.core.scheduler.room import Room
 from slackwater.core.scheduler.runs import first_run
+from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import History
@@ -42,6 +43,7 @@ class Outcomes:
         arbiter: Arbiter,
         manager: Manager,
         gangs: Gangs,
+        saving: Saving,
     ) -> None:
         self._cluster = cluster
         self._history = history
@@ -54,11 +56,12 @@ class Outcomes:
         self._arbiter = arbiter
         self._manager = manager
         self._gangs = gangs
+        self._saving = saving
 
     def start(self, assignments: list[Assignment]) -> None:
         cluster, states = self._cluster, self._states
-        if assignments and self._room.scarce:
-            self._room.hold_back((task, worker) for task, worker, _ in reversed(assignments))
+        if assignments:
+            self._room.hold_back(assignments)
         for task, worker, urgent in assignments:
             if task.state != QUEUED:
                 continue
@@ -98,6 +101,8 @@ class Outcomes:
                 self._lifecycle.finish(task, worker, done.copy, done.size, data)
                 self._history.recent.append((done.key, done.checksum, done.basis))
                 self._manager.changed.append(task.result)
+                if task.result.watched or task.result.holds:
+                    self._saving.changed[task.group.session] = task.result
             else:
                 cluster.discard(worker, done.key, done.copy)
 

@@ -1,30 +1,26 @@
-"""Deals with a cluster whose memory and disks are full."""
+"""Holds back the tasks that there is no room for, in the cluster or in their user's quota."""
 
 from __future__ import annotations
 
-from collections import Counter
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
 from itertools import islice
 
 from msgspec.structs import replace
 
-from slackwater.config.limits import INLINE_BYTES, MIB
+from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.keeping import SMALL_USER, Keeping, growth
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.placement import Assignment, Placement
+from slackwater.core.scheduler.reservations import tied_to
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import HELD_BACK, Group, Job, Task, Worker
-from slackwater.core.state.users import User
+from slackwater.core.state.records import HELD_BACK, QUEUED, Group, Job, Task, Worker
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options
 
-# Shares of the cluster's capacity:
-NEARLY_FULL = 0.9  # short of this, a full worker just pauses and the others take its work
-SMALL_USER = 0.05  # fits between the thresholds for spilling and pausing, so is never held back
-SURVEY_SECONDS = 0.1  # for which a count of users' bytes and spare copies is used
+NEARLY_FULL = 0.9  # of the capacity; short of this, a full worker pauses and others take its work
 MOST_REFUSERS = 64  # workers that must lack room for a task before the rest are assumed to
 RELIEF_SECONDS = 2.0  # after one job has failed, for the room that it frees to reach the others
 
@@ -57,26 +53,27 @@ class Room:
         self._refusals: dict[Group, tuple[float, set[str]]] = {}  # since when, and by whom
         self._stranded: dict[Group, tuple[float, float]] = {}  # first and latest wait for room
         self._all_full_for = 0.0
-        self._surveyed = float("-inf")
-        self._kept: Counter[User] = Counter()
+        self._keeping = Keeping(cluster)
+        self._admitted: set[Task] = set()  # by `Keeping` in this cycle, as they were let through
         self._spare: dict[Worker, int] = {}
 
-    @property
-    def scarce(self) -> bool:
-        return self._cluster.stored > NEARLY_FULL * self._cluster.capacity
-
-    def hold_back(self, assigned: Iterable[tuple[Task, Worker]]) -> None:
-        """Takes back those of these new assignments that would overfill their workers."""
+    def hold_back(self, assignments: list[Assignment]) -> None:
+        """Takes back those of these new assignments that there is no room for."""
+        keeping = self._keeping
+        limited = [a for a in assignments if keeping.may_bind(a[0].group.session.principal)]
+        if not limited:
+            return
         self._survey()
-        for task, worker in assigned:
-            coming = sum(map(_growth, worker.assigned.values()))
-            if task.is_rank or not (self._is_limited(task) and coming > self._free(worker)):
-                continue
-            if _is_tied(task) and self._roomiest(task, self._free_by_worker()):
-                continue  # it can't be steered there, so this worker will pause instead
-            self._states.set_aside(task, HELD_BACK)
-            waiting = self._held_back.setdefault(task.group.job, _HeldBack(self._cluster.now))
-            heappush(waiting.keys, task.key)
+        for task, _, _ in limited:
+            if task.is_rank or task in self._admitted:
+                self._admitted.discard(task)
+            elif keeping.admits(task):
+                keeping.count(task)
+            else:
+                self._hold(task)
+        for task, worker, _ in reversed(limited) if self._scarce else ():
+            if task.state == QUEUED and self._overfills(task, worker):
+                self._hold(task)
 
     def held_back(self, job: Job) -> int:
         """About how many of its tasks wait for room."""
@@ -101,7 +98,7 @@ class Room:
             and each.memory_limit >= worker.memory_limit
         )
         untried = list(islice(others, max(MOST_REFUSERS - len(refusers), 0)))
-        if untried and not _is_tied(task):
+        if untried and not tied_to(task):
             _steer(task, untried)
             return True
         return cluster.now - first <= cluster.settings.full_timeout
@@ -109,6 +106,7 @@ class Room:
     def tick(self, elapsed: float) -> None:
         self._refusals = {group: each for group, each in self._refusals.items() if group.active}
         self._held_back = {job: each for job, each in self._held_back.items() if job.active}
+        self._admitted.clear()
         if self._held_back:
             self._survey()
             self._let_through()
@@ -116,15 +114,30 @@ class Room:
         self._fail_one_if_all_paused(elapsed)
         self._fail_stranded()
 
+    @property
+    def _scarce(self) -> bool:
+        return self._cluster.stored > NEARLY_FULL * self._cluster.capacity
+
     def _survey(self) -> None:
-        if self._cluster.now - self._surveyed > SURVEY_SECONDS:
-            self._surveyed, self._kept, self._spare = self._cluster.now, Counter(), {}
-            for job in self._cluster.jobs.values():
-                self._kept[job.session.principal] += job.held
+        if self._keeping.survey():
+            self._spare = {}
+
+    def _hold(self, task: Task) -> None:
+        self._states.set_aside(task, HELD_BACK)
+        waiting = self._held_back.setdefault(task.group.job, _HeldBack(self._cluster.now))
+        heappush(waiting.keys, task.key)
 
     def _is_limited(self, task: Task) -> bool:
-        kept = self._kept[task.group.session.principal]
-        return _growth(task) > 0 and kept > SMALL_USER * self._cluster.capacity
+        small = self._keeping.is_small(task.group.session.principal)
+        return growth(task) > 0 and not (small or task.is_rank)
+
+    def _overfills(self, task: Task, worker: Worker) -> bool:
+        if not self._is_limited(task):
+            return False
+        if sum(map(growth, worker.assigned.values())) <= self._free(worker):
+            return False
+        # One that can't be steered to another of its workers pauses this one instead.
+        return not (tied_to(task) and self._roomiest(task, self._free_by_worker()))
 
     def _free(self, worker: Worker) -> int:
         """Counts further copies as free, since they are dropped before anything is refused."""
@@ -135,33 +148,37 @@ class Room:
 
     def _free_by_worker(self) -> dict[Worker, int]:
         return {
-            worker: self._free(worker) - sum(map(_growth, worker.assigned.values()))
+            worker: self._free(worker) - sum(map(growth, worker.assigned.values()))
             for worker in self._cluster.workers.values()
             if worker.open
         }
 
     def _roomiest(self, task: Task, free: dict[Worker, int]) -> Worker | None:
-        tied = task.options and _is_tied(task) and self._cluster.find_workers(task.options.workers)
+        tied = self._cluster.find_workers(tied_to(task))
         best = max((w for w in tied or free if w in free), key=free.__getitem__, default=None)
-        return best if best is not None and free[best] >= _growth(task) else None
+        return best if best is not None and free[best] >= growth(task) else None
 
     def _let_through(self) -> None:
         """Users who keep least go first, and within a job the earliest tasks."""
-        free = self._free_by_worker()
-        for job in sorted(self._held_back, key=lambda job: self._kept[job.session.principal]):
+        free, keeping = self._free_by_worker(), self._keeping
+        for job in sorted(self._held_back, key=lambda job: keeping.kept[job.session.principal]):
             waiting = self._held_back[job]
-            if self.scarce:
-                while (task := self._first(waiting)) is not None:
-                    if self._is_limited(task):
-                        if (worker := self._roomiest(task, free)) is None:
-                            break
-                        free[worker] -= _growth(task)
-                        if not _is_tied(task):
-                            _steer(task, [worker.name])
-                    self._states.wait_again(task)
-            else:
+            if not keeping.may_bind(job.session.principal):
                 del self._held_back[job]
                 self._states.chores.start(self._end_wait(waiting.keys, None))
+                continue
+            for _ in range(chores.INPUTS_AT_ONCE):
+                if (task := self._first(waiting)) is None or not keeping.admits(task):
+                    break
+                if self._scarce and self._is_limited(task):
+                    if (worker := self._roomiest(task, free)) is None:
+                        break
+                    free[worker] -= growth(task)
+                    if not tied_to(task):
+                        _steer(task, [worker.name])
+                keeping.count(task)
+                self._admitted.add(task)
+                self._states.wait_again(task)
 
     def _first(self, waiting: _HeldBack) -> Task | None:
         while waiting.keys:
@@ -173,43 +190,42 @@ class Room:
 
     def _fail_one_held_back(self) -> None:
         cluster, now = self._cluster, self._cluster.now
-        relief = self._is_relief_coming()
-        overdue = []
+        relieving, least = self._relieving(), SMALL_USER * cluster.capacity
+        overdue = {}
         for job, waiting in self._held_back.items():
             if (task := self._first(waiting)) is None:
                 continue
             finished = task.group.report.tasks
+            user = job.session.principal
+            if user.kept_quota and not self._keeping.admits(task):
+                relief = any(each.session.principal is user for each in relieving)
+            else:
+                relief = any(each.held > least for each in relieving)
             if relief or (task.group is waiting.group and finished != waiting.finished):
                 waiting.since = now
             waiting.group, waiting.finished = task.group, finished
             if now - waiting.since > cluster.settings.full_timeout:
-                overdue.append(job)
+                overdue[job] = task
         if overdue:
-            job = max(overdue, key=lambda job: (self._kept[job.session.principal], job.held))
+            job = max(
+                overdue, key=lambda job: (self._keeping.kept[job.session.principal], job.held)
+            )
             waiting = self._held_back[job]
             keys, waiting.keys = waiting.keys, []
-            self._states.chores.start(self._end_wait(keys, self._why_full(job)))
+            self._states.chores.start(self._end_wait(keys, self._keeping.explain(overdue[job])))
             for other in overdue:
                 if other is not job:
                     self._held_back[other].since += RELIEF_SECONDS
 
-    def _is_relief_coming(self) -> bool:
-        """Whether a large job is running a task whose inputs can go afterwards."""
-        least = SMALL_USER * self._cluster.capacity
-        return any(
-            task.group.job.held > least
-            and any(dep.size > INLINE_BYTES and not dep.holds for dep in task.deps)
+    def _relieving(self) -> set[Job]:
+        """The jobs that are running a task whose inputs can go afterwards."""
+        return {
+            task.group.job
             for worker in self._cluster.workers.values()
             if not worker.health.out_of_room
             for task in worker.assigned.values()
-        )
-
-    def _why_full(self, job: Job) -> str:
-        own, (largest, most) = job.session.principal, self._kept.most_common(1)[0]
-        text = "the workers' memory is full, and their disks are full or at the spill limit. "
-        text += f"Of {self._cluster.capacity / MIB:,.0f} MiB, "
-        text += f"{own.name} keeps {self._kept[own] / MIB:,.0f}"
-        return text if largest is own else f"{text} and {largest.name} {most / MIB:,.0f}"
+            if any(dep.size > INLINE_BYTES and not dep.holds for dep in task.deps)
+        }
 
     def _end_wait(self, keys: list[int], reason: str | None) -> chores.Chore:
         """Lets tasks go on or, with a reason, fails them."""
@@ -252,18 +268,6 @@ class Room:
                 if now - first > timeout:
                     reason = "every worker that it may run on is out of room"
                     self._lifecycle.fail(task, Failure(Cause.NO_ROOM, reason))
-
-
-def _growth(task: Task) -> int:
-    """What running a task is expected to add to the bytes that are kept."""
-    if task.group.size <= INLINE_BYTES:
-        return 0
-    return max(task.group.size - sum(dep.size for dep in task.deps if dep.refs == 1), 0)
-
-
-def _is_tied(task: Task) -> bool:
-    options = task.options
-    return options is not None and bool(options.workers) and not options.allow_other_workers
 
 
 def _steer(task: Task, names: list[str]) -> None:

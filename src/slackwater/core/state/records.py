@@ -50,7 +50,7 @@ class Result(Struct, gc=False, eq=False):
     task: Task
     group: Group
     uses: int = 0  # tasks of the whole graph that take it, where the client knows
-    literal: bool = False  # supplied by a client, and kept in the state folder
+    literal: bool = False  # supplied by a client or saved, and kept in the state folder
     ready: bool = False  # it can be read: from its holders, from the scheduler, or by assembly
     size: int = 0
     checksum: int = 0  # outlives the bytes, so that a different recomputation is noticed
@@ -59,8 +59,8 @@ class Result(Struct, gc=False, eq=False):
     hot: bool = False
     refs: int = 0  # who needs it: its holds unless it is cancelled, and its active dependents
     holds: int = 0  # by sessions and names
-    children: int = 0  # dependents that are not forgotten
-    dependents: list[Task] | None = None
+    children: int = 0  # dependents that still take it
+    dependents: list[Task] | None = None  # one with no deps has been forgotten, or saved
     waiters: list[Task] | None = None  # waiting tasks that are checked once it is ready
     watchers: list[Watcher] | None = None
     watched: bool = False  # a client has asked to hear of its end

@@ -11,7 +11,7 @@ from slackwater.core.scheduler.durable.files import Files
 from slackwater.core.scheduler.durable.holds import Holds
 from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.quota import Quota
+from slackwater.core.scheduler.quota import LITERAL, Quota
 from slackwater.core.state.history import History
 from slackwater.core.state.records import Batch, Result, Session
 from slackwater.core.state.stored import (
@@ -30,7 +30,6 @@ from slackwater.protocol.base import session_of
 from slackwater.protocol.clients import Submit
 
 REMEMBERED_SESSIONS = 10_000  # that have ended
-_LITERAL = 0  # in a shelf's place, for what an uploaded literal costs its user
 
 
 class Durable:
@@ -47,7 +46,7 @@ class Durable:
         self.tickets: dict[int, User] = {}
         self.roster: list[str] = []  # as last read back
         self.folder = StoredFolder()
-        self.holds = Holds(engine, history)
+        self.holds = Holds(engine, history, quota)
         self.files = Files(engine.cluster)
         self.shared = Shared(engine, quota)
         self._engine = engine
@@ -124,7 +123,7 @@ class Durable:
             self.files.batch_gone(batch.key)
             self._quota.refund(Shelf.BATCH, batch.key)
         for key in self._history.dead_literals:
-            self._quota.refund(_LITERAL, key)
+            self._quota.refund(LITERAL, key)
         return self._history.dead_literals
 
     def _name_session(self, number: int, user: str) -> Session:
@@ -152,7 +151,7 @@ class Durable:
         self.files.batch_added(key, submit, session.jobs[submit.job])
         self._quota.charge(Shelf.BATCH, key, session.principal, size)
         for literal, length in uploaded_literals(submit):
-            self._quota.charge(_LITERAL, literal, session.principal, length)
+            self._quota.charge(LITERAL, literal, session.principal, length)
 
     def _drop_batch(self, key: int) -> None:
         if (batch := self.batches.get(key)) and batch.live:

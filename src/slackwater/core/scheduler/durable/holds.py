@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.quota import LITERAL, Quota
 from slackwater.core.state import facts
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import History
@@ -14,11 +15,12 @@ from slackwater.protocol.base import Failure
 class Holds:
     """Applies facts. It is the only writer of a session's `held` and `wanted`."""
 
-    def __init__(self, engine: Engine, history: History) -> None:
+    def __init__(self, engine: Engine, history: History, quota: Quota) -> None:
         self._cluster = engine.cluster
         self._lifecycle = engine.lifecycle
         self._delivery = engine.delivery
         self._history = history
+        self._quota = quota
         self.detached: dict[int, Result] = {}
 
     def commit(self, result: Result, fact: int, value: int) -> None:
@@ -26,7 +28,10 @@ class Holds:
         self.apply(result, fact, value)
 
     def apply(self, result: Result, fact: int, value: int | Failure) -> None:
-        if isinstance(value, Failure) or not Fact.HELD <= fact <= Fact.DETACHED:
+        if fact == Fact.SAVED and isinstance(value, int):
+            self._lifecycle.save(result, value)
+            self._quota.charge(LITERAL, result.key, result.group.session.principal, value)
+        elif isinstance(value, Failure) or not Fact.HELD <= fact <= Fact.DETACHED:
             facts.apply(self._cluster, result, fact, value)
         elif fact == Fact.RELEASED:
             if session := self._cluster.sessions.get(value):

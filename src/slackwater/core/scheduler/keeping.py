@@ -1,0 +1,100 @@
+"""How many bytes of results a user may keep on the workers, in memory or on disk.
+
+By default, a user who is alone may fill the cluster. While others are connected, a user may keep a
+few times what that leaves free, so there is always room for the next one.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+
+from slackwater.config.limits import INLINE_BYTES, MIB
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import RUNNING, Task
+from slackwater.core.state.users import User
+
+TIMES_FREE = 4  # one user stops at 80% of the capacity, and the next at 80% of the rest
+SMALL_USER = 0.05  # of the capacity; it fits between the thresholds for spilling and pausing
+CROWDED = 0.6  # of the capacity; short of this, tasks in flight can't take a user past the default
+SURVEY_SECONDS = 0.1  # for which a count of users' bytes is used
+
+
+def growth(task: Task) -> int:
+    """What running a task is expected to add to the bytes that are kept."""
+    if task.group.size <= INLINE_BYTES:
+        return 0
+    return max(task.group.size - sum(dep.size for dep in task.deps if dep.refs == 1), 0)
+
+
+class Keeping:
+    """Counts what each user keeps, but for the copies that the memory manager chose to make."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self.kept: Counter[User] = Counter()
+        self._coming: Counter[User] = Counter()  # from tasks that have been sent or admitted
+        self._free = 0
+        self._present: set[User] = set()
+        self._working: set[User] = set()
+        self._surveyed = float("-inf")
+
+    def may_bind(self, user: User) -> bool:
+        return bool(user.kept_quota) or self._cluster.stored > CROWDED * self._cluster.capacity
+
+    def is_small(self, user: User) -> bool:
+        return self.kept[user] <= SMALL_USER * self._cluster.capacity
+
+    def survey(self) -> bool:
+        """False if the last count is still fresh."""
+        cluster = self._cluster
+        if cluster.now - self._surveyed <= SURVEY_SECONDS:
+            return False
+        self._surveyed, self.kept, self._coming = cluster.now, Counter(), Counter()
+        lately = cluster.now - cluster.settings.full_timeout
+        self._working = set()
+        for job in cluster.jobs.values():
+            self.kept[job.session.principal] += job.held
+            if job.active or job.ended > lately:
+                self._working.add(job.session.principal)
+        for result in cluster.hot.values():
+            spare = len(result.holders or ()) - cluster.requested_copies.get(result.key, 1)
+            self.kept[result.group.session.principal] -= max(spare, 0) * result.size
+        for worker in cluster.workers.values():
+            for task in worker.assigned.values():
+                if task.state == RUNNING:
+                    self._coming[task.group.session.principal] += growth(task)
+        self._present = {each.principal for each in cluster.sessions.values()}
+        self._free = cluster.capacity - self.kept.total() - self._coming.total()
+        return True
+
+    def admits(self, task: Task) -> bool:
+        user, size = task.group.session.principal, growth(task)
+        total, free = self.kept[user] + self._coming[user] + size, self._free - size
+        if not size:
+            return True
+        if user.kept_quota:
+            return total <= user.kept_quota
+        if total <= TIMES_FREE * free or self.is_small(user) or self._present <= {user}:
+            return True
+        # What is kept for others is lent while they are idle, but only to work that will then fit.
+        return (
+            self._working <= {user} and task.group.active * size <= free + self._coming[user] + size
+        )
+
+    def count(self, task: Task) -> None:
+        """It has been admitted, and is being sent."""
+        self._coming[task.group.session.principal] += (size := growth(task))
+        self._free -= size
+
+    def explain(self, task: Task) -> str:
+        """Why there is no room for a task."""
+        user, capacity = task.group.session.principal, self._cluster.capacity
+        own, advice = f"{user.name} keeps {self.kept[user] / MIB:,.0f}", "release futures"
+        if user.kept_quota and not self.admits(task):
+            return f"{own} MiB of results, of a quota of {user.kept_quota / MIB:,.0f} MiB: {advice}"
+        text = "the workers' memory is full, and their disks are full or at the spill limit. "
+        text += f"Of {capacity / MIB:,.0f} MiB, {own}"
+        largest, most = self.kept.most_common(1)[0]
+        if largest is not user:
+            text += f" and {largest.name} {most / MIB:,.0f}"
+        return text if self.admits(task) else f"{text}, and the rest is kept for other users"

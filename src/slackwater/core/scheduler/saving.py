@@ -1,0 +1,189 @@
+"""Saves a result in the state folder when that costs less than keeping its history there.
+
+A result's *history* is the tasks and arguments that are kept only so that it could be made again.
+In a loop that grows without end. A saved result becomes a literal, and its history is forgotten.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+from dataclasses import dataclass, field
+from itertools import chain
+
+from slackwater.config.limits import MIB, PAGE
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.generations import Generations
+from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Facts
+from slackwater.core.state.history import History
+from slackwater.core.state.records import FORGOTTEN, Result, Session, Task
+from slackwater.core.state.users import User
+
+LEAST_HISTORY = 8 * MIB  # a smaller one is not worth a file and its syncs
+TIMES_RESULT = 2  # that a history must cost, so that saving at least halves what is stored
+TASK_BYTES = 100  # of a task in the state folder, beside its payload
+AT_ONCE = 8  # results that the scheduler is reading from workers
+REST_SECONDS = 0.05  # between two surveys of one session's histories
+REST_SECONDS_A_TASK = 2e-4  # that a survey visited, so that surveys take 1% of the time
+REST_AFTER_FAILURE = 5.0
+
+
+@dataclass(slots=True, eq=False)
+class _Lineage:
+    """Results whose histories overlap, so that none of it can go until all are saved."""
+
+    results: list[Result]
+    cost: int = 0
+    merged_into: _Lineage | None = None
+
+    def whole(self) -> _Lineage:
+        lineage = self
+        while lineage.merged_into is not None:
+            lineage = lineage.merged_into
+        return lineage
+
+    def merge(self, other: _Lineage) -> _Lineage:
+        small, large = sorted((self, other), key=lambda each: len(each.results))
+        large.results += small.results
+        large.cost += small.cost
+        small.merged_into = large
+        return large
+
+
+@dataclass(slots=True)
+class _Survey:
+    """One pass through the histories of a session's results."""
+
+    lineages: list[_Lineage] = field(default_factory=list)
+    visited: dict[Task, _Lineage] = field(default_factory=dict)
+    steps: int = 0
+
+    def walk(self, root: Result) -> Chore:
+        lineage, stack = _Lineage([root]), list(root.task.deps)
+        self.lineages.append(lineage)
+        while stack:
+            self.steps += 1
+            if not self.steps % chores.TASKS_AT_ONCE:
+                yield
+            task = (result := stack.pop()).task
+            if result.refs or result.holds or task.state == FORGOTTEN:
+                continue  # its record stays whatever is saved
+            if (earlier := self.visited.get(task)) is None:
+                self.visited[task] = lineage
+                lineage.cost += TASK_BYTES + (result.size if result.literal else len(task.payload))
+                stack += task.deps
+            elif earlier.whole() is not lineage:
+                lineage = lineage.merge(earlier.whole())
+
+    def worth_saving(self, least: int) -> list[Result]:
+        return [
+            result
+            for each in self.lineages
+            if each.merged_into is None and each.cost > least
+            if each.cost > TIMES_RESULT * sum(max(result.size, PAGE) for result in each.results)
+            for result in each.results
+        ]
+
+
+class Saving:
+    """Chooses the results to save. The driver copies those that `take_due` lists, and reports each
+    to `copied`. Only the fact that is journalled after that lets a history go.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        history: History,
+        facts: Facts,
+        lifecycle: Lifecycle,
+        generations: Generations,
+    ) -> None:
+        self._cluster = cluster
+        self._history = history
+        self._facts = facts
+        self._lifecycle = lifecycle
+        self._unsettled = generations.unsettled
+        self.changed: dict[Session, Result | None] = {}  # with its latest result to have finished
+        self._resting: dict[Session, float] = {}  # until when
+        self._chosen: deque[Result] = deque()
+        self._held: set[Result] = set()  # chosen, or being copied
+        self._copying: dict[int, int] = {}  # checksums, by key
+        self._strays: set[int] = set()  # keys whose files came too late to be used
+
+    def tick(self) -> None:
+        now = self._cluster.now
+        for session in [each for each in self.changed if self._resting.get(each, 0.0) <= now]:
+            latest = self.changed.pop(session)
+            if session.principal.stored > _least_history(session.principal):
+                self._resting[session] = float("inf")
+                self._lifecycle.chores.start(self._survey(session, latest))
+        self._resting = {session: until for session, until in self._resting.items() if until > now}
+        for key in [key for key in self._strays if self._cluster.result(key) is None]:
+            self._strays.remove(key)
+            self._history.dead_literals.append(key)
+
+    def take_due(self) -> list[tuple[int, int]]:
+        """The keys and checksums of results to copy into the state folder now."""
+        due = []
+        while self._chosen and len(self._copying) < AT_ONCE:
+            result = self._chosen.popleft()
+            if self._can_be_saved(result):
+                due.append((result.key, result.checksum))
+                self._copying[result.key] = result.checksum
+            else:
+                self._let_go(result)
+        return due
+
+    def copied(self, key: int, whole: bool) -> Result | None:
+        """Returns the result if its copy counts. The caller then commits Fact.SAVED."""
+        result, checksum = self._cluster.result(key), self._copying.pop(key)
+        assert result is not None
+        counts = whole and result.checksum == checksum and self._can_be_saved(result)
+        self._let_go(result)
+        if not counts:
+            self._strays.add(key)
+            self.changed.setdefault(session := result.group.session)
+            self._resting[session] = self._cluster.now + REST_AFTER_FAILURE
+            return None
+        self._strays.discard(key)
+        for dep in result.task.deps:  # it can no longer be redone from another generation of these
+            self._facts.deliver(dep)
+        return result
+
+    def _survey(self, session: Session, latest: Result | None) -> Chore:
+        """A loop that submits ahead holds no finished result, but `latest` is one that it held."""
+        survey = _Survey()
+        newest = [latest] if latest is not None and latest.key not in session.held else []
+        for page in chain([newest], session.held.pages()):
+            for result in page:
+                if result.group.session is session and self._is_candidate(result):
+                    yield from survey.walk(result)
+            if (steps := survey.steps + len(page)) > chores.TASKS_AT_ONCE:
+                yield
+            survey.steps = steps
+        for result in filter(
+            self._is_candidate, survey.worth_saving(_least_history(session.principal))
+        ):
+            self._lifecycle.hold(result)
+            self._held.add(result)
+            self._chosen.append(result)
+        rest = REST_SECONDS + REST_SECONDS_A_TASK * survey.steps
+        self._resting[session] = self._cluster.now + rest
+
+    def _is_candidate(self, result: Result) -> bool:
+        return result.refs > 0 and result not in self._held and self._can_be_saved(result)
+
+    def _can_be_saved(self, result: Result) -> bool:
+        task = result.task
+        plain = task.exchange is None and not (result.stays or result.cancelled)
+        return result.ready and bool(task.deps) and plain and result not in self._unsettled
+
+    def _let_go(self, result: Result) -> None:
+        self._held.remove(result)
+        self._lifecycle.let_go(result)
+
+
+def _least_history(user: User) -> int:
+    return min(LEAST_HISTORY, user.state_quota // 4 or LEAST_HISTORY)
