@@ -101,7 +101,7 @@ class Outcomes:
                 self._lifecycle.finish(task, worker, done.copy, done.size, data)
                 self._history.recent.append((done.key, done.checksum, done.basis))
                 self._manager.changed.append(task.result)
-                if task.result.watched or task.result.holds:
+                if task.result.watched:
                     self._saving.changed[task.group.session] = task.result
             else:
                 cluster.discard(worker, done.key, done.copy)

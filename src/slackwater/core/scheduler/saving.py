@@ -173,7 +173,8 @@ class Saving:
         self._resting[session] = self._cluster.now + rest
 
     def _is_candidate(self, result: Result) -> bool:
-        return result.refs > 0 and result not in self._held and self._can_be_saved(result)
+        wanted = result.watched and result.refs > 0
+        return wanted and result not in self._held and self._can_be_saved(result)
 
     def _can_be_saved(self, result: Result) -> bool:
         task = result.task
