@@ -12,7 +12,7 @@ from simulator.client import Client, Wait
 from simulator.faults import Faults
 from simulator.graphs import RandomUser, between
 from simulator.world import Pace, World, default_policies
-from slackwater.config.limits import MIB
+from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.replicas.interface import (
     Add,
@@ -24,7 +24,7 @@ from slackwater.core.replicas.interface import (
     Suggestion,
     View,
 )
-from slackwater.core.scheduler import chores, transitions
+from slackwater.core.scheduler import chores, saving, transitions
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state import keymap
 from slackwater.protocol.clients import Unpublish
@@ -107,6 +107,8 @@ def _thin_slices(seed: int) -> ExitStack:
     for module, name, values in (
         (chores, "TASKS_AT_ONCE", [1, 2, 3, 8]),
         (chores, "INPUTS_AT_ONCE", [1, 2, 5, 30]),
+        (saving, "TASK_BYTES", [100, 100 * MIB]),
+        (saving, "LEAST_HISTORY", [1, 1, 8 * MIB]),
         (keymap, "PAGE_BITS", [0, 1, 3]),
         (transitions, "CROWD", [0, 2, 30]),
         (tuning, "WORKERS_AT_ONCE", [1, 2, 128]),
@@ -127,6 +129,9 @@ def _add_workers(world: World, random: Random) -> None:
     count, caps = random.choice([1, 2, 2, 3, 3, 4, 6, 10]), [128 * MIB, 256 * MIB, 1024 * MIB]
     machines, most_slots = random.randint(1, count), random.randint(1, 4)
     caps = random.sample(caps, random.choice([1, 1, 1, 2]))
+    least_slots = 1
+    if random.random() < 0.12:
+        count, caps, least_slots, most_slots = min(count, 4), [random.choice([4, 16]) * GIB], 8, 32
     limited = random.random() < 0.08
     for index in range(count):
         cap = random.choice(caps)
@@ -134,7 +139,7 @@ def _add_workers(world: World, random: Random) -> None:
             f"w{index}",
             f"m{index % machines}",
             cap,
-            slots=random.randint(1, most_slots),
+            slots=random.randint(least_slots, most_slots),
             spill_limit=int(cap * between(random, 0.1, 4)) if limited else 0,
         )
 

@@ -17,7 +17,7 @@ from simulator.work import LEAST_SIZE, Habits, Task, checksum_of, tiny_bytes
 from slackwater.config.limits import MAX_BATCH_TASKS
 from slackwater.core.scheduler.questions import INTERNAL_ERROR
 from slackwater.protocol import clients as link
-from slackwater.protocol.base import COUNTER_BITS, Cause, Failure, Ping, basis_of
+from slackwater.protocol.base import COUNTER_BITS, Cause, Failure, Ping, basis_of, session_of
 
 if TYPE_CHECKING:
     from simulator.world import World
@@ -118,6 +118,14 @@ class Client(Peer):
             task.excuse(Cause.CANCELLED)
         self.change(link.Cancel(0, _keys(tasks)))
 
+    def reset(self) -> None:
+        for task in self.world.work.tasks.values():
+            if session_of(task.key) == self.session:
+                task.excuse(Cause.CANCELLED)
+        self.held.clear()
+        self.ended.clear()
+        self.change(link.Reset(0))
+
     def change(self, change: link.Change) -> None:
         """Numbers any change, and sends it until it is acknowledged."""
         change.seq = self._seq = self._seq + 1
@@ -216,6 +224,9 @@ class Client(Peer):
                     self.ended.update(dict.fromkeys(message.keys))
                 case link.Failed():
                     self.ended.update(dict.fromkeys(message.keys, message.failure))
+                case link.Retried():
+                    for key in message.keys:
+                        self.ended.pop(key, None)
                 case link.Refused():
                     self._refused(message)
                 case link.Answer() if message.error.startswith(INTERNAL_ERROR):
@@ -256,7 +267,8 @@ class Client(Peer):
         self._acknowledged = max(seq, self._acknowledged)
         while self._unacknowledged and self._unacknowledged[0].seq <= seq:
             change = self._unacknowledged.popleft()
-            for key in change.keys if isinstance(change, link.Release) else ():
+            released = change.keys if isinstance(change, link.Release) else []
+            for key in list(self._delivered) if isinstance(change, link.Reset) else released:
                 if key not in self.held:
                     self._delivered.pop(key, None)
 

@@ -5,7 +5,10 @@ from __future__ import annotations
 from math import exp, log
 from random import Random
 
+from msgspec.structs import replace
+
 from simulator.client import Client, Wait
+from simulator.exchanges import exchange
 from simulator.slot import FRESH_BYTES
 from simulator.work import LEAST_SIZE, Habits, Task
 from simulator.worker import OVERHEAD, WOBBLE
@@ -13,6 +16,8 @@ from slackwater.config.limits import INLINE_BYTES, KIB, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause
+
+SHAPES = ["map", "reduce", "shuffle", "any", "hot", "exchange"]
 
 
 def between(random: Random, low: float, high: float) -> float:
@@ -43,6 +48,9 @@ class RandomUser:
         self._oddness = random.choice([0.0, 0.05, 0.2])
         self._unstable = random.choice([0.5, 1.0] if fickle else [0.0, 0.1, 0.5])
         self._largest = self._room * random.choice([0.02, 0.1, 0.2, 0.35, 0.8])
+        self._widest = 24
+        if (slots := max(each.slots for each in workers)) >= 8:  # as in a fleet
+            self._largest, self._widest = min(128 * MIB, self._room / 3), 8 * slots
         self._groups = 0
 
     def __call__(self, client: Client) -> Wait[None]:
@@ -71,7 +79,9 @@ class RandomUser:
         keys = [task.key for task in some]
         acts = ["collect", "wait", "sleep", "release", "replicate", "rebalance", "retire"]
         acts += ["cancel", "publish", "detach", "upload", "status", "borrow"]
-        match random.choices(acts, [6, 4, 6, 4, 3, 1, 1, 0.3, 2, 0.5, 0.3, 0.5, 3])[0]:
+        acts += ["retry", "reset", "quota"]
+        weights = [6, 4, 6, 4, 3, 1, 1, 0.3, 2, 0.5, 0.3, 0.5, 3, 1.5, 0.2, 0.2]
+        match random.choices(acts, weights)[0]:
             case "collect":
                 yield from client.collect(some)
             case "wait":
@@ -105,6 +115,16 @@ class RandomUser:
             case "status":
                 yield from client.ask("status")
                 yield from client.ask("explain", name="layer1-0")
+            case "retry":
+                yield from client.wait(some[:1])
+                client.world.retried = True
+                client.change(link.Retry(0, keys))
+            case "reset":
+                client.reset()
+            case "quota":
+                client.world.short_of_room = True
+                quota = int(between(random, 1, 30) * self._largest)
+                yield from client.ask("set_user", name=client.name, kept_quota=quota)
             case "borrow":
                 owner = random.choice(client.world.clients)
                 if shared := (yield from client.ask("dataset", name=owner.name)).value:
@@ -116,10 +136,13 @@ class RandomUser:
         tasks: list[Task] = []
         layer = random.sample(held, random.randint(0, len(held)))
         want: list[Task] = []
+        plain: list[Task] = []  # all but exchanges and their blocks
         for _ in range(random.randint(1, 5)):
-            shape = random.choice(["map", "reduce", "shuffle", "any", "hot"]) if layer else "new"
-            width = int(between(random, 1, 24))
-            if shape == "map":
+            shape = random.choice(SHAPES) if layer else "new"
+            width = int(between(random, 1, self._widest))
+            if shape == "exchange":
+                inputs = self._exchange(client, layer, width, tasks)
+            elif shape == "map":
                 inputs = [[task] for task in layer]
             elif shape == "reduce":
                 fan = random.randint(2, 8)
@@ -130,24 +153,44 @@ class RandomUser:
             elif shape == "new":
                 inputs = [[] for _ in range(width)]
             else:
-                pool = layer if shape == "shuffle" else tasks + held
+                pool = layer if shape == "shuffle" else plain + held
                 inputs = [random.choices(pool, k=random.randint(1, 4)) for _ in range(width)]
             layer = self._layer(client, inputs)
             tasks += layer
+            plain += layer
             want += [task for task in layer if random.random() < 0.05]
         return tasks, want + layer
 
-    def _layer(self, client: Client, inputs: list[list[Task]]) -> list[Task]:
+    def _exchange(
+        self, client: Client, layer: list[Task], width: int, tasks: list[Task]
+    ) -> list[list[Task]]:
+        """Adds blocks and their exchanges to `tasks`. Returns the inputs of the next layer."""
+        random, sections = self._random, width + self._random.choice([0, 0, 3])
+        sides = []
+        for _ in range(random.choice([1, 1, 2])):  # two, as in a join
+            some = random.sample(layer, min(len(layer), 24))
+            blocks = self._layer(client, [[task] for task in some], sections)
+            sides.append(exchange(client, blocks, random.sample(range(sections), width)).parts)
+            tasks += [*blocks, sides[-1][0]]
+            if any(3 * sides[-1][0].size > each.memory_limit for each in self._workers):
+                for part in sides[-1]:
+                    part.excuse(Cause.MEMORY)
+        return [list(parts) for parts in zip(*sides, strict=True)]
+
+    def _layer(self, client: Client, inputs: list[list[Task]], sections: int = 0) -> list[Task]:
         random, habits, options = self._random, self._habits(), self._options()
+        habits, least = replace(habits, sections=sections or 1), (INLINE_BYTES + 1) * bool(sections)
         self._groups += 1
         size, seconds = self._size(), between(random, 0.001, 0.5)
         literal = not inputs[0] and random.random() < 0.1
+        if not literal and len(inputs) <= len(self._workers) and random.random() < 0.1:
+            options = link.Options(gang=(random.getrandbits(62), len(inputs)))
         spread, layer = random.choice([1, 1.2, 8]), []
         for deps in inputs:
             task = client.task(
                 f"layer{self._groups}",
                 deps,
-                int(size / between(random, 1, spread)),
+                max(int(size / between(random, 1, spread)), least),
                 seconds * random.uniform(0.5, 1.5),
                 Habits() if literal else habits,
                 options,
@@ -157,6 +200,9 @@ class RandomUser:
                 task.excuse(Cause.MEMORY)
                 if habits.native:
                     task.excuse(Cause.CRASHED)
+            if options and options.gang:
+                task.excuse(Cause.CRASHED)
+                task.excuse(Cause.LOST)
             layer.append(task)
         return layer
 

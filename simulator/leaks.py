@@ -31,6 +31,10 @@ _SCHEDULER = [
     "engine.states._exchanges_of",
     "engine.room._held_back",
     "engine.orders._short",
+    "engine.reservations.granted",
+    "engine.reservations._queues",
+    "engine.gangs._gangs",
+    "engine.saving._held",
 ]
 _RECORD = [
     "held",
@@ -38,6 +42,7 @@ _RECORD = [
     "in_memory",
     "stored",
     "assigned",
+    "seceded",
     "incoming",
     "asked",
     "asked_bytes",

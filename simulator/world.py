@@ -91,6 +91,7 @@ class World:
         self.addresses: dict[str, Worker] = {}  # leaving out those that refuse connections
         self.clients: list[Client] = []
         self.faults = 0  # while there has been none, no finished task may run again
+        self.retried = False  # by a user, which may need released inputs again
         self.short_of_room = False  # a disk was full or limited, so NO_ROOM is a fair failure
         self.unreadable_seconds = 0.0  # for which workers' data ports are blocked, in all
         self.rehire_after: float | None = None  # seconds until a retired worker is started again
@@ -171,7 +172,7 @@ class World:
         task = self.work.tasks[key]
         task.finishes += 1
         self.work.finishes += 1
-        if task.finishes > 1 and not self.faults:
+        if task.finishes > 1 and not (self.faults or self.retried):
             raise Violation(f"{task} finished twice without any fault")
 
     def retired(self, worker: Worker) -> None:

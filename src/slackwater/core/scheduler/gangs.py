@@ -9,11 +9,11 @@ from __future__ import annotations
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from slackwater.core.scheduler.failures import Failures
+from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.reservations import Reservations, keepers, tied_to
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import FORGOTTEN, IDLE, RESERVING, RUNNING, Task, Worker
+from slackwater.core.state.records import FAILED, FORGOTTEN, IDLE, RESERVING, RUNNING, Task, Worker
 from slackwater.protocol.base import Cause, Failure
 
 PATIENCE_SECONDS = 60.0  # for the next rank to be submitted, or for workers to join
@@ -29,6 +29,10 @@ class _Gang:
     broken: str = ""  # why, if it is
 
 
+def _is_over(task: Task) -> bool:
+    return task.state >= FAILED or (task.made and not task.active)
+
+
 class Gangs:
     """A gang starts once all its ranks are ready and each has a slot, on workers where no other
     gang is running. So two gangs never each hold a slot that the other waits for.
@@ -37,11 +41,15 @@ class Gangs:
     """
 
     def __init__(
-        self, cluster: Cluster, states: Transitions, failures: Failures, reservations: Reservations
+        self,
+        cluster: Cluster,
+        states: Transitions,
+        lifecycle: Lifecycle,
+        reservations: Reservations,
     ) -> None:
         self._cluster = cluster
         self._states = states
-        self._failures = failures
+        self._lifecycle = lifecycle
         self._reservations = reservations
         self._gangs: dict[tuple[int, int], _Gang] = {}
 
@@ -72,7 +80,7 @@ class Gangs:
             if gang.broken:
                 self._end(gang)
             all_here = len(gang.ranks) >= gang.size or self._is_overdue(gang)
-            if all_here and not any(each.active for each in gang.ranks):
+            if all_here and all(map(_is_over, gang.ranks)):
                 del self._gangs[name]
         return granted
 
@@ -81,7 +89,8 @@ class Gangs:
             if task.failure is not None:
                 ended = "was cancelled" if task.failure.cause is Cause.CANCELLED else "failed"
                 return f"the rank {task.name} {ended}"
-            if task.state in (IDLE, FORGOTTEN) and not (task.made or task.needed):
+            unwanted = task.state in (IDLE, FORGOTTEN) and not (task.made or task.needed)
+            if unwanted and not self._lifecycle.activating:
                 return f"the rank {task.name} was released"
             if task.state != RESERVING:
                 continue
@@ -144,9 +153,9 @@ class Gangs:
     def _end(self, gang: _Gang) -> None:
         text = f"is one of {gang.size} ranks that must run together, and {gang.broken}"
         for task in gang.ranks:
-            if task.active:
+            if not _is_over(task):
                 self._states.recall(task, stop=True)
-                self._failures.fail(task, Failure(Cause.CRASHED, text))
+                self._lifecycle.fail(task, Failure(Cause.CRASHED, text))
 
     def _is_overdue(self, gang: _Gang) -> bool:
         return self._cluster.now - max(gang.since, self._cluster.started) > PATIENCE_SECONDS

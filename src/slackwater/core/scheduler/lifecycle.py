@@ -57,6 +57,11 @@ class Lifecycle:
         queues = states.unchecked, states.crowd, states.doomed, states.unneeded, self._ancestors
         return any(queues) or self._failures.busy or self._forgetting.busy or self.chores.busy
 
+    @property
+    def activating(self) -> bool:
+        """Whether some idle tasks may yet turn out to be needed."""
+        return bool(self._ancestors) or self._failures.busy
+
     def advance(self) -> None:
         states = self._states
         self._ancestors_left = chores.INPUTS_AT_ONCE
