@@ -193,10 +193,14 @@ class Outcomes:
             pool = cluster.find_workers(options.workers) if tied else cluster.workers.values()
             usable = (each for each in pool if not (each.retiring or each.health.out_of_room))
             larger = [each.name for each in usable if each.memory_limit > worker.memory_limit]
+            if not larger or keepers(task):
+                return False
             task.options = replace(options, workers=larger, allow_other_workers=not tied)
-            return bool(larger) and not keepers(task)
-        task.options = replace(options, retries=options.retries - 1)
-        return options.retries > 0
+        elif options.retries > 0:
+            task.options = replace(options, retries=options.retries - 1)
+        else:
+            return False
+        return True
 
     def _lose(self, result: Result, worker: Worker, reason: str) -> None:
         self._transfers.lost(result, worker)
