@@ -111,7 +111,7 @@ class World:
         """Takes any of WorkerSettings. Without a `host`, it has a machine to itself."""
         port = FIRST_PORT + len(self.workers)
         return self.start_worker(
-            WorkerSettings(host or name, port, name, memory_limit=memory_limit, **settings)
+            WorkerSettings(host or name, port, name=name, memory_limit=memory_limit, **settings)
         )
 
     def start_worker(self, settings: WorkerSettings) -> Worker:
