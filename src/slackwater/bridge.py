@@ -14,6 +14,7 @@ from typing import Any
 
 import slackwater
 from slackwater import unsupported
+from slackwater.dask_compat import xgboost
 from slackwater.dask_compat.diverting import divert, divert_class, divert_context, stand_in_for
 from slackwater.dask_compat.imports import after_import
 from slackwater.task import worker
@@ -21,7 +22,7 @@ from slackwater.task import worker
 Original = Callable[..., Any]
 
 _IN_TASKS = ("get_worker", "secede", "rejoin")
-_CLASSES = ("Event", "Lock", "MultiLock", "Queue", "Semaphore", "Variable")
+_CLASSES = ("Event", "Lock", "MultiLock", "Queue", "Semaphore", "Variable", "performance_report")
 _REFUSED = ("get_task_metadata", "get_task_stream")
 
 
@@ -30,6 +31,7 @@ def install() -> None:
     after_import("distributed", _divert_distributed)
     after_import("joblib.parallel", _register_backends)
     after_import("xarray.backends.locks", _divert_xarray)
+    after_import("xgboost.dask", xgboost.install)
 
 
 def _divert_dask(base: Any) -> None:

@@ -17,6 +17,7 @@ from slackwater.client.coordination import (
     Semaphore,
     Variable,
 )
+from slackwater.client.debugging import performance_report
 from slackwater.client.errors import (
     ClusterError,
     ClusterFull,
@@ -58,6 +59,7 @@ __all__ = [
     "fire_and_forget",
     "futures_of",
     "get_client",
+    "performance_report",
     "progress",
     "wait",
     "worker_client",

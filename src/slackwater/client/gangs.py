@@ -7,17 +7,13 @@ from __future__ import annotations
 
 import secrets
 import threading
-from collections.abc import Hashable, Sequence
-from contextvars import ContextVar
-from functools import wraps
+from collections.abc import Hashable
 from typing import Any
 
 from msgspec.structs import replace
 
-from slackwater.dask_compat.imports import after_import
+from slackwater.dask_compat import xgboost
 from slackwater.protocol.clients import Options
-
-_xgboost_ranks: ContextVar[tuple[Hashable, int] | None] = ContextVar("ranks", default=None)
 
 
 def new_gang(size: int) -> tuple[int, int]:
@@ -48,23 +44,5 @@ def _training(function: Any, kwargs: dict[str, Any]) -> tuple[Hashable, int] | N
         case "lightgbm.dask", "_acquire_port":
             return None, 1  # so that it fails if its worker has gone
         case "xgboost.dask", "map_worker_partitions.<locals>.fn":
-            return _xgboost_ranks.get()
+            return xgboost.ranks.get()
     return None
-
-
-def _count_xgboost_ranks(module: Any) -> None:
-    """Its calls don't say how many they are."""
-    submit_ranks = module.map_worker_partitions
-
-    @wraps(submit_ranks)
-    async def counting(*args: Any, workers: Sequence[str]) -> Any:
-        token = _xgboost_ranks.set((object(), len(workers)))
-        try:
-            return await submit_ranks(*args, workers=workers)
-        finally:
-            _xgboost_ranks.reset(token)
-
-    module.map_worker_partitions = counting
-
-
-after_import("xgboost.dask", _count_xgboost_ranks)
