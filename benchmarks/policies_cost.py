@@ -24,7 +24,7 @@ class State:
     def __init__(self):
         self.machine = machine = SchedulerMachine(SchedulerSettings(), 0.0, [], default_policies())
         self.workers = [
-            machine.worker_joined(
+            machine.engine.worker_joined(
                 Register(f"w{i}", f"m{i}:1", i, 1, 256 * MIB, {}, [], [], [], Health(room=ROOM))
             )
             for i in range(WORKERS)

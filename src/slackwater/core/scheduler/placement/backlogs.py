@@ -50,11 +50,11 @@ class Backlogs(dict[Worker, Backlog]):
     def any_long(self) -> bool:
         return bool(self._long)
 
-    def add(self, task: Task, share: Share, worker: Worker) -> None:
+    def add(self, task: Task, share: Share, worker: Worker, hurried: bool = False) -> None:
         queues = self[worker].queues
         if (queue := queues.get(share)) is None:
             queue = queues[share] = Queue(self._cluster.tasks, worker)
-        queue.push(task)
+        queue.push(task, hurried)
         self._changed[worker] = self._long[worker] = None
 
     def empty(self, worker: Worker) -> list[Task]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Iterable
 from itertools import islice
 
@@ -9,7 +10,7 @@ from slackwater.core.scheduler.placement import hot
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs, Idle
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
 from slackwater.core.scheduler.placement.locality import Locality
-from slackwater.core.scheduler.placement.pacing import Pacing
+from slackwater.core.scheduler.placement.pacing import Pacing, saves_a_read
 from slackwater.core.scheduler.placement.queues import priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
@@ -22,7 +23,7 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import QUEUED, Result, Task, Worker
+from slackwater.core.state.records import QUEUED, Result, Session, Task, Worker
 
 Assignment = tuple[Task, Worker, bool]  # true if the task goes ahead of that worker's queue
 
@@ -64,6 +65,10 @@ class Placement:
         """About how many tasks are queued or running. Cancelled ones may still be counted."""
         backlogs = sum(each.tasks for worker, each in self._backlogs.items() if worker.alive)
         return len(self._new) + len(self._parked) + self._lanes.count_tasks() + backlogs
+
+    def paced_slots(self) -> Counter[Session]:
+        """Slots that are left empty until a client's results have been used."""
+        return self._pacing.idle_slots()
 
     def longest_wait(self, now: float) -> float:
         """For how long some worker has waited for the scheduler to get round to filling it."""
@@ -190,7 +195,7 @@ class Placement:
             backlog.due += task.group.seconds / worker.slots
             self._assign(task, share, backlog, urgent=True)
         else:
-            self._backlogs.add(task, share, worker)
+            self._backlogs.add(task, share, worker, saves_a_read(task, worker))
 
     def _offer(self, lane: Lane) -> list[Worker]:
         """Deals a lane's runs to idle workers, those that have its inputs first. Returns them."""
@@ -225,6 +230,8 @@ class Placement:
                 continue
             if len(assigned) >= worker.slots * _depth(task.group.seconds):
                 return
+            if from_lanes and self._lanes.take_earlier_step(task, share, worker):
+                continue
             if ahead and pacing.overfills_window(task, worker):
                 return
             if len(queues) == 1 and not share.has_priorities and pacing.delays(task, worker):
@@ -232,10 +239,11 @@ class Placement:
                     continue
                 self._idle.discard(worker)
                 return
-            queue.drop_first()
+            hurried = queue.drop_first()
             if not queue:
                 del queues[share]
-            self._assign(task, share, backlog, urgent=False)
+            self._enter_window(task, share, backlog, urgent=False)
+            self._assignments.append((task, worker, hurried))
 
     def _fill_nested(self, worker: Worker) -> None:
         """Sends tasks that other tasks wait for past a window that is full of shallower ones.

@@ -42,7 +42,7 @@ class Lane(Queue):
 
 
 class Lanes:
-    """Every lane. Tasks leave one only through `take_run`, for a worker's backlog."""
+    """Every lane. Tasks leave one only for a worker's backlog."""
 
     def __init__(self, cluster: Cluster, shares: Shares, backlogs: Backlogs) -> None:
         self._cluster = cluster
@@ -130,6 +130,17 @@ class Lanes:
             lane = max(lanes, key=lambda lane: len(lane) / (1 + len(lane.hot[0].holders or ())))
             return lane, heads[lane]
         return None
+
+    def take_earlier_step(self, own: Task, share: Share, worker: Worker) -> bool:
+        """Takes a task of tiny inputs that precedes a worker's own, as results may wait for it."""
+        lanes = self._lanes.get(share)
+        if lanes is None or (lane := lanes.get(())) is None or (task := lane.first()) is None:
+            return False
+        if rank(task) > rank(own) or all(dep.hot for dep in task.deps):
+            return False
+        lane.drop_first()
+        self._backlogs.add(task, share, worker)
+        return True
 
     def take_any_run(self, share: Share, worker: Worker) -> None:
         """Whatever its inputs cost to copy."""

@@ -9,6 +9,7 @@ from itertools import islice
 from slackwater.core.scheduler.placement import hot
 from slackwater.core.scheduler.placement.backlogs import Backlogs, Idle
 from slackwater.core.scheduler.placement.tuning import (
+    CROSSING_USES,
     FILLING,
     HOT_HOLDERS,
     NEGLIGIBLE_INPUT,
@@ -31,6 +32,18 @@ def missing_bytes(inputs: Iterable[Result], worker: Worker) -> int:
 def growth(task: Task) -> int:
     """The bytes that a task is expected to add to memory, less those that it lets go."""
     return task.group.size - sum(dep.size for dep in task.deps if dep.refs == 1)
+
+
+def _is_crossing(task: Task, largest: Result) -> bool:
+    """Whether it pairs blocks that are each paired with many, as in a square matrix product.
+
+    Most workers will need its inputs anyway, so it is better run beside the terms it is added to.
+    """
+    if largest.uses < CROSSING_USES or len(task.deps) != 2:
+        return False
+    if 0 < 2 * task.group.size < largest.size:
+        return False
+    return all(dep.uses**2 > dep.group.live and 2 * dep.size > largest.size for dep in task.deps)
 
 
 class Locality:
@@ -60,6 +73,8 @@ class Locality:
         elif len(largest.holders) > HOT_HOLDERS:
             hot.mark(self._cluster, [largest])
             return self.home(task) if largest.hot else None
+        elif _is_crossing(task, largest):
+            return None
         else:
             worker = self._holder_of_most(task)
         if not worker.worth_waiting_for:

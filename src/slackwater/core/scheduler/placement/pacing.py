@@ -7,11 +7,14 @@ earliest unfinished task never waits.
 
 from __future__ import annotations
 
+from collections import Counter
 from dataclasses import dataclass
 from itertools import islice
 
 from slackwater.core.scheduler.placement.locality import growth
 from slackwater.core.scheduler.placement.tuning import (
+    ASSUMED_DISK_RATE,
+    FILLING,
     FULL,
     LATEST_RESULTS,
     LEAST_DEPTH,
@@ -29,6 +32,19 @@ from slackwater.core.state.records import Result, Session, Task, Worker
 def last_use(result: Result) -> int:
     """The key of a result's last user, or 0 if it is kept for users that are not yet known."""
     return result.dependents[-1].key if result.dependents and not result.holds else 0
+
+
+def saves_a_read(task: Task, worker: Worker) -> bool:
+    """Whether a task should go at once, because an input from an earlier job is about to spill.
+
+    A graph is ordered by itself, so its tasks would otherwise wait for the whole of that job.
+    """
+    for dep in task.deps[:SAMPLE]:
+        is_fresh = dep.group.job is not task.group.job and dep.group.active and not dep.hot
+        if is_fresh and dep.key in worker.held and dep.key not in worker.on_disk:
+            adds_no_writes = task.result.holds > 0 or 4 * task.group.size <= dep.size
+            return adds_no_writes and worker.load > FILLING
+    return False
 
 
 def _coming(task: Task, worker: Worker) -> int:
@@ -71,13 +87,21 @@ class Pacing:
             return False
         now, group = self._cluster.now, task.group
         if (wait := self._waits.get(worker)) is None:
-            patience = PATIENCE_SECONDS + LEAST_DEPTH * group.seconds
+            spilling = worker.health.room / (worker.health.disk_rate or ASSUMED_DISK_RATE)
+            patience = max(spilling, PATIENCE_SECONDS) + LEAST_DEPTH * group.seconds
             wait = self._waits[worker] = _Wait(group.session, awaited, patience, now)
         wait.awaited = awaited
         return now - wait.since < wait.patience
 
     def is_waiting(self, worker: Worker) -> bool:
         return worker in self._waits
+
+    def idle_slots(self) -> Counter[Session]:
+        """The slots that are left empty, by the client whose results they wait for."""
+        counts = Counter[Session]()
+        for worker, wait in self._waits.items():
+            counts[wait.session] += max(worker.slots - len(worker.assigned), 0)
+        return counts
 
     def release(self, worker: Worker) -> None:
         self._waits.pop(worker, None)
@@ -126,6 +150,9 @@ class Pacing:
         if not is_relayed and growth(task) * worker.slots <= task.group.seconds * SPILL_RATE:
             return 0
         first, freed, fitting = task.key, 0, room // task.group.size
+        for each in worker.assigned.values():
+            if each.group.session is session and 0 < (use := last_use(each.result)) < task.key:
+                first, freed = min(first, use), freed + each.group.size
         for each in islice(reversed(worker.held.values()), max(fitting // 2, LATEST_RESULTS)):
             if each.group.session is session and 0 < (use := last_use(each)) < task.key:
                 first, freed = min(first, use), freed + each.size

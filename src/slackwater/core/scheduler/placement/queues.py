@@ -8,12 +8,13 @@ from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.records import QUEUED, Task, Worker
 from slackwater.protocol.base import KEY_MASK
 
-_KEY_BITS = KEY_MASK.bit_length()
+# A rank is a key, less this if its task is hurried, less twice this for each step of priority.
+_HURRIED = KEY_MASK + 1
 
 
 def rank(task: Task) -> int:
     """Lower goes first: by the user's priority, then by key, which is the graph's running order."""
-    return task.key if task.options is None else task.key - (task.options.priority << _KEY_BITS)
+    return task.key if task.options is None else task.key - 2 * _HURRIED * task.options.priority
 
 
 def priority(task: Task) -> int:
@@ -37,9 +38,9 @@ class Queue:
     def __len__(self) -> int:
         return len(self._ranks)
 
-    def push(self, task: Task) -> None:
+    def push(self, task: Task, hurried: bool = False) -> None:
         task.worker = self._worker
-        heappush(self._ranks, rank(task))
+        heappush(self._ranks, rank(task) - _HURRIED if hurried else rank(task))
 
     def first(self) -> Task | None:
         ranks = self._ranks
@@ -49,8 +50,9 @@ class Queue:
             heappop(ranks)
         return None
 
-    def drop_first(self) -> None:
-        heappop(self._ranks)
+    def drop_first(self) -> bool:
+        """Returns whether it was hurried."""
+        return bool(heappop(self._ranks) & _HURRIED)
 
     def last(self, count: int) -> list[Task]:
         """Up to `count` tasks, the last first. Those that are pushed elsewhere have left."""

@@ -14,6 +14,7 @@ HOT_HOLDERS = 8  # also bounds the holders that are compared for each input of a
 # --- Locality
 
 NEGLIGIBLE_INPUT = 16 * KIB  # copied sooner than a particular worker would come free
+CROSSING_USES = 8  # of each of two blocks; with fewer, staying with one of them saves more
 FILLING = 0.6  # of a worker's room; a growing chain that moves on here spills nothing
 
 # --- Teams
@@ -44,7 +45,9 @@ PACED_SIZE = 1 / 2048  # smaller results are not paced, which bounds the time of
 FULL = 0.7
 WORTH_WAITING = 0.25  # must be about to be freed, or a full worker is better off spilling
 LATEST_RESULTS = 64  # that are searched for those, or as many as fill half of the room
-PATIENCE_SECONDS = 0.3  # after which a straggler is to blame, and spilling is quicker
+# A worker waits for a straggler for as long as spilling its room would take, and at least this.
+PATIENCE_SECONDS = 0.3
+ASSUMED_DISK_RATE = 250e6  # bytes a second, until a worker has measured its own
 SPILL_RATE = 50e6  # results that are made more slowly than this are spilled at no cost in time
 
 # --- Shares
