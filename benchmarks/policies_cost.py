@@ -88,9 +88,9 @@ def main():
         state, times = State(), []
         finished = prepare(state) or []
         for _ in range(CYCLES):
-            state.machine.manager.changed.extend(finished)
+            state.machine.engine.manager.changed.extend(finished)
             started = time.process_time()
-            state.machine.manager.cycle()
+            state.machine.engine.manager.cycle()
             times.append(1000 * (time.process_time() - started))
         print(f"| {prepare.__name__} | {median(times):.1f} | {max(times):.1f} |")
 

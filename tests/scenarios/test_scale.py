@@ -16,10 +16,10 @@ MOST_CALLS = 80_000  # in one cycle; a call takes about a third of a microsecond
 def test_a_policy_cycle_does_bounded_work_at_2000_workers(prepare):
     """dask/distributed#8237. The hot results have 3 million waiters each."""
     state, calls = policies_cost.State(), []
-    state.machine.manager.changed.extend(prepare(state) or [])
+    state.machine.engine.manager.changed.extend(prepare(state) or [])
     sys.setprofile(lambda frame, event, argument: event == "call" and calls.append(None))
     try:
-        state.machine.manager.cycle()
+        state.machine.engine.manager.cycle()
     finally:
         sys.setprofile(None)
     assert len(calls) < MOST_CALLS

@@ -5,13 +5,14 @@ from __future__ import annotations
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Task
+from slackwater.core.state.records import Result, Task
 from slackwater.protocol.workers import Input, Recall, Run
 
 MOST_UNRESERVED = 256 * KIB  # of a worker's memory, for each task in its queue
 MOST_INLINE_BYTES = 16 * MIB  # of tiny inputs that travel with one task
 INLINE_BOOKKEEPING, STORED_BOOKKEEPING = 400, 1024  # bytes of heap for each input
 FEW_SIBLINGS = 2  # a model and its successor, say
+SEVERAL_USES = 4
 LEAST_FORECAST = 64 * KIB
 FILLED = 0.8  # of today's room, since the tasks that take those results will need some too
 COPIES = 3  # of a message's bytes at once: decoded, encoded for the task process, and unsent
@@ -59,10 +60,17 @@ def _inputs(task: Task) -> tuple[list[Input] | None, int]:
             inline += dep.size
             bookkeeping += INLINE_BOOKKEEPING
         else:
-            single = dep.holds > 0 and dep.group.live <= FEW_SIBLINGS
+            single = _is_one_of_a_kind(dep)
             inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, None, single, dep.stays))
             bookkeeping += STORED_BOOKKEEPING
     return inputs, bookkeeping + COPIES * (inline + len(task.payload))
+
+
+def _is_one_of_a_kind(result: Result) -> bool:
+    """A table or a model, not a partition. It is worth keeping loaded even if it isn't hot."""
+    if not (result.holds or result.refs >= SEVERAL_USES):
+        return False
+    return result.group.live <= FEW_SIBLINGS or (result.literal and result.uses >= SEVERAL_USES)
 
 
 def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
