@@ -32,7 +32,7 @@ from slackwater.bench.workloads.graphs import Nightly
 from slackwater.cli.standbys import free_ports, start_etcd
 from slackwater.config.limits import GIB
 from slackwater.deploy.supervisor import Supervisor
-from slackwater.net import links
+from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import TOKEN_VARIABLE, new_token
 from slackwater.protocol import workers as link
 
@@ -50,9 +50,10 @@ class Survivor(StandIn):
 
     async def serve(self, scheduler: str, token: str) -> None:
         name, process = self.address, random.getrandbits(60)
+        schedulers = Schedulers(scheduler)
         while True:
             with contextlib.suppress(OSError):
-                self.channel = await links.connect(scheduler, token, links.Purpose.CONTROL, 15)
+                self.channel = await schedulers.connect(token, 15)
                 self.queue, self.fetching, self.is_new = [], {}, True
                 self.done.clear()
                 held = [copy for key, copy in self.copies.items() if key in self.held]

@@ -10,7 +10,14 @@ from slackwater.core.scheduler import events
 from slackwater.core.scheduler.coordination import SILENT_SECONDS
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.base import TASK_TICKET, Ping
-from slackwater.protocol.clients import ClientWelcome, Goodbye, Rejected, Release, Settle
+from slackwater.protocol.clients import (
+    ClientHello,
+    ClientWelcome,
+    Goodbye,
+    Rejected,
+    Release,
+    Settle,
+)
 from slackwater.protocol.coordination import Item, Outcome, Process, receipt_number
 from tests.core.desk import Desk
 
@@ -132,6 +139,16 @@ def test_only_its_user_or_an_operator_replaces_a_variable_or_breaks_a_lock():
     assert "is ann's, and you are bob" in do(bob, 1, steps.Set("variable", Item(b"2")))
     assert "is ann's, and you are bob" in do(bob, 2, steps.Clear("lock"))
     assert do(operator, 50, steps.Clear("lock")).done and acquire(bob, 3).done
+
+
+def test_a_tasks_client_is_ended_once_its_process_is_seen_to_be_gone():
+    desk, its = Desk(), Process("host boot", 7, 0)
+    desk.client(1)
+    desk.handle(events.ClientSpoke("link", [ClientHello(2, "", [], its)], TASK_TICKET + 1))
+    desk.handle(events.Closed("link"))
+    assert list(desk.handle(events.FindSuspects())) == [its] and 2 in desk.cluster.sessions
+    desk.handle(events.ProcessEnded(its))
+    assert 2 not in desk.cluster.sessions
 
 
 def test_a_tasks_client_acts_as_its_user_for_as_long_as_its_parent_lasts():

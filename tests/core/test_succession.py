@@ -5,6 +5,7 @@ import pytest
 from slackwater.core.scheduler.succession import (
     LEASE_SECONDS,
     SILENT_BEATS,
+    STUCK_BEATS,
     Seen,
     Step,
     Term,
@@ -63,6 +64,14 @@ def test_a_silent_standby_is_left_behind_and_waited_for_again_when_it_is_back(te
     term.heard("link", 1)
     term.stored(3)
     assert term.next_mark() is None and term.view().behind == ["b:1"]
+
+
+def test_a_leader_whose_disk_is_stuck_yields_only_to_a_standby_that_is_ahead(term):
+    for stored, yields in ((1, False), (2, True)):
+        for _ in range(STUCK_BEATS + 1):
+            term.heard("link", stored)
+            term.beat()
+        assert term.is_outrun() is yields
 
 
 def test_nothing_is_acknowledged_once_the_lease_may_have_run_out(term):

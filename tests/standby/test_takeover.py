@@ -12,7 +12,7 @@ from operator import neg
 import numpy as np
 import pytest
 
-from slackwater import Client
+from slackwater import Client, Lock, Queue
 from slackwater.cli.standbys import start_etcd
 from slackwater.core.state.stored import Head
 from slackwater.deploy.supervisor import Supervisor
@@ -20,7 +20,6 @@ from slackwater.runtime.etcd import Etcd
 from tests.cluster.rig import eventually
 from tests.deploy.processes import free_port
 
-pytestmark = pytest.mark.skipif(not shutil.which("etcd"), reason="it needs the etcd program")
 TOKEN = "a token for tests"
 
 
@@ -34,13 +33,14 @@ def etcd():
 class Pair:
     """Two schedulers and two workers."""
 
-    def __init__(self, etcd, folder):
+    def __init__(self, etcd, folder, started=2):
         self.supervisor, self.folder = etcd, folder
         self.ports = [free_port(), free_port()]
         self.address = ",".join(f"tcp://127.0.0.1:{port}" for port in self.ports)
-        for index in range(2):
+        known = ",".join(self.address.split(",")[:started])
+        for index in range(started):
             self.start(index)
-            self.run(f"worker {index}", "worker", self.address, "--memory-limit=256MiB")
+            self.run(f"worker {index}", "worker", known, "--memory-limit=256MiB")
 
     def run(self, name, *arguments):
         environment = {**os.environ, "SLACKWATER_TOKEN": TOKEN}
@@ -100,6 +100,26 @@ def test_standbys_take_over_and_catch_up(etcd, tmp_path):
         eventually(lambda: str(1 - first) not in etcd.names())
         assert client.get_dataset("prices").result().sum() == 100_000
         assert client.get_dataset("later").result() == -1
+
+
+def test_a_standby_that_nobody_was_given_is_found_and_keeps_the_locks(etcd, tmp_path):
+    pair = Pair(etcd, tmp_path, started=1)
+    with Client(pair.address.partition(",")[0], token=TOKEN, set_as_default=False) as client:
+        client.wait_for_workers(1)
+        noise, queue, lock = (
+            client.submit(os.urandom, 100_000),
+            Queue("q", client),
+            Lock("l", client),
+        )
+        seen = noise.result()
+        queue.put(noise), lock.acquire()
+        pair.start(1)
+        pair.protected(client)
+        queue.put(2), noise.release()
+        pair.signal(0, signal.SIGKILL)
+        assert not Lock("l", client).acquire(blocking=False) and lock.release()
+        future, two = queue.get(batch=True)
+        assert (client.submit(bytes, future).result(), two) == (seen, 2)
 
 
 def test_only_the_holder_of_the_lease_moves_the_mark_and_only_forward(etcd):

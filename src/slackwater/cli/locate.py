@@ -15,12 +15,11 @@ from slackwater.deploy.sources import load
 from slackwater.net import scheduler_file
 from slackwater.net.addresses import first_port, normal_addresses
 from slackwater.net.links import (
-    Purpose,
     WrongToken,
     WrongVersion,
-    connect,
     format_address,
 )
+from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token
 from slackwater.runtime import StartError
 
@@ -85,7 +84,7 @@ async def _published_token(address: str) -> str:
     while True:
         token = find_token(port) or new_token()
         try:
-            (await connect(address, token, Purpose.DATA)).close()
+            (await Schedulers(address).connect(token)).close()
         except WrongVersion as error:
             raise StartError(str(error)) from None
         except WrongToken:

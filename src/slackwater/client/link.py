@@ -28,11 +28,13 @@ from slackwater.net.links import (
     WrongVersion,
     connect,
 )
+from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import find_token
 from slackwater.protocol.base import Output, Ping, Rejected, superseded
 from slackwater.protocol.clients import ClientHello, ClientWelcome, Goodbye, ToClient
 from slackwater.protocol.compatibility import python_mismatch
 from slackwater.protocol.parts import Joiner, Part
+from slackwater.system.liveness import this_process
 
 TICK_SECONDS = 1.0
 SILENT_TICKS = 10  # ticks, not seconds, so that this process's own stalls don't count
@@ -59,7 +61,7 @@ class Link:
     def __init__(self, address: str, token: str | None, user: str, timeout: float) -> None:
         """Returns once connected."""
         self.address = normal_addresses(address)
-        self.leader = ""  # the one of those that it last reached
+        self._schedulers = Schedulers(self.address)
         self.host = ""  # this end's address
         self.patience = max(timeout, RECONNECT_SECONDS)
         self.printer = Printer()
@@ -82,6 +84,10 @@ class Link:
         except BaseException:
             self.close()
             raise
+
+    @property
+    def leader(self) -> str:
+        return self._schedulers.leader
 
     @property
     def connected(self) -> bool:
@@ -176,14 +182,16 @@ class Link:
             pause = min(2 * pause, LONGEST_RETRY_SECONDS)
 
     async def _greet(self, token: str) -> tuple[Channel, list[ToClient]]:
-        channel = await connect(self.address, token, Purpose.CONTROL)
+        channel = await self._schedulers.connect(token)
         try:
-            replaced = superseded(self._instances)
-            channel.send([ClientHello(self.session.number, self._user, replaced)])
+            replaced, process = superseded(self._instances), this_process(channel.local_host)
+            channel.send([ClientHello(self.session.number, self._user, replaced, process)])
             async with asyncio.timeout(SILENT_TICKS * TICK_SECONDS):
                 frame: list[ToClient] = []
                 while not frame:
-                    frame = [m for m in await channel.receive(_FRAMES) if not isinstance(m, Ping)]
+                    frame = await channel.receive(_FRAMES)
+                    self._handle([each for each in frame if isinstance(each, Ping)])
+                    frame = [each for each in frame if not isinstance(each, Ping)]
             if isinstance(frame[0], Rejected) and frame[0].final:
                 raise TurnedAway(f"the scheduler refused this client: {frame[0].reason}")
             if not isinstance(frame[0], ClientWelcome):
@@ -194,7 +202,7 @@ class Link:
             raise
         if frame[0].instance not in self._instances:
             self._end_sidecar()  # its scheduler may be gone without a word
-        self.token, self.leader, self.host = token, channel.address, channel.local_host
+        self.token, self.host = token, channel.local_host
         self.transfers.use(channel.address, token)
         return channel, frame
 
@@ -263,6 +271,8 @@ class Link:
         for message in frame:
             if isinstance(message, Output):
                 self.printer.show(message)
+            elif isinstance(message, Ping):
+                self._schedulers.learn(message.schedulers)
             elif isinstance(message, Part):
                 if whole := self._parts.add(message):
                     self._handle(_FRAMES.decode(whole))

@@ -83,6 +83,8 @@ class Output(Message):
 class Ping(Message):
     """Proof of life. The scheduler sends one to every peer that it has nothing else for."""
 
+    schedulers: list[str] | None = None  # the leader's address and its standbys', once they change
+
 
 class Rejected(Message):
     """The scheduler's last word to a peer that it will not take."""

@@ -16,7 +16,7 @@ from slackwater.protocol.base import (
     Record,
     Rejected,
 )
-from slackwater.protocol.coordination import Coordinate
+from slackwater.protocol.coordination import Coordinate, Process
 from slackwater.protocol.parts import Part
 
 Key = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
@@ -28,6 +28,7 @@ class ClientHello(Message):
     session: Annotated[int, Meta(gt=0, lt=1 << SESSION_BITS)]  # random
     user: str  # a user's own token overrides this
     superseded: list[int] = []  # scheduler instances that this client has seen replaced
+    process: Process | None = None  # its own
 
 
 class ClientWelcome(Message):

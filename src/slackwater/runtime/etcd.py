@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import http.client
 import json
 from base64 import b64decode, b64encode
@@ -44,6 +45,14 @@ class Etcd:
         self._members = deque(map(_connection, urls.replace(",", " ").split() or [urls]))
         self._leader = _text(f"/slackwater/{cluster_name}/leader")
         self._mark = _text(f"/slackwater/{cluster_name}/mark")
+
+    def copy(self) -> Etcd:
+        """For another thread. It begins with the member that last answered."""
+        other = copy.copy(self)
+        other._members = deque(
+            type(each)(each.host, each.port, timeout=REQUEST_SECONDS) for each in self._members
+        )
+        return other
 
     def look(self) -> Seen:
         ranges = [{"request_range": {"key": key}} for key in (self._leader, self._mark)]

@@ -15,7 +15,6 @@ from typing import Any
 from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import MIB
-from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.succession import BEAT_SECONDS, Term
 from slackwater.core.state.stored import Head, Row, Shelf, decode
 from slackwater.net.channel import Channel
@@ -53,7 +52,8 @@ class Leading:
 
     def __init__(
         self,
-        settings: SchedulerSettings,
+        address: str,
+        etcd: Etcd,
         journal: Journal,
         term: Term,
         lease: int,
@@ -61,7 +61,8 @@ class Leading:
         stop: Callable[[Exception], None],
     ) -> None:
         self.confirm: Callable[[int], None] = lambda number: None
-        self._etcd = partial(Etcd, settings.etcd, settings.cluster_name)
+        self.address = address
+        self._etcd = etcd.copy().copy
         self._journal = journal
         self._term = term
         self._lease, self._began, self._revision = lease, began, began
@@ -223,6 +224,8 @@ class Leading:
             self._beaten = time.monotonic()
             if self._term.is_over(self._beaten):
                 return self._stop(Deposed("its lease could not be renewed in etcd"))
+            if self._term.is_outrun():
+                return self._stop(Deposed("its disk is stuck, and a standby's is not"))
             silent = self._term.beat()
             for channel, outbox in self._outboxes.items():
                 if channel in silent:

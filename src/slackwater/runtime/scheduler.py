@@ -32,6 +32,7 @@ from slackwater.observe.access import dashboard_key
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output, Ping, Rejected
+from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
 from slackwater.runtime.inquests import hold_inquests
 from slackwater.runtime.journal import Journal
@@ -150,6 +151,7 @@ class Scheduler:
         self._unread: OrderedDict[Channel, float] = OrderedDict()  # since when reports have waited
         self._mailed: set[Channel] = set()  # workers, since their last turn for a ping
         self._unpinged: list[Channel] = []
+        self._schedulers: list[str] = []  # as peers have been told
         self._now = now()
         self._awake = False
         self._alarm: asyncio.TimerHandle | None = None
@@ -207,6 +209,8 @@ class Scheduler:
         try:
             if purpose is Purpose.DATA:
                 return await self._relay.serve(channel)
+            if purpose is Purpose.PROBE:
+                return channel.send(self._leading.address if self._leading else "")
             if purpose is Purpose.SIDECAR:
                 if self._handle(events.CheckTicket(channel.ticket)):
                     await serve_sidecar(channel)
@@ -219,7 +223,10 @@ class Scheduler:
                 (hello,) = await channel.receive(_HELLO)
             if refusal := self._refusal(channel, isinstance(hello, clients.ClientHello)):
                 channel.send([refusal])
-            elif isinstance(hello, clients.ClientHello):
+                return
+            if self._schedulers:
+                channel.send([Ping(self._schedulers)])
+            if isinstance(hello, clients.ClientHello):
                 await self._serve_client(channel, hello)
             else:
                 await self._serve_worker(channel, hello)
@@ -348,7 +355,7 @@ class Scheduler:
         try:
             self._handle(events.DiskState(self._journal.free, self._journal.error))
             if self._leading:
-                self._handle(events.StandbyState(self._leading.view()))
+                self._announce(self._leading.address, self._leading.view())
             self._now = began = now()
             late = max(began - due, self._unread_for())
             self._handle(events.Tick(self._unread, late, self._tick_took))
@@ -361,6 +368,13 @@ class Scheduler:
                     gc.collect()
         finally:
             self._loop.call_later(TICK_SECONDS, self._tick, now() + TICK_SECONDS, number + 1)
+
+    def _announce(self, address: str, standbys: Standbys) -> None:
+        self._handle(events.StandbyState(standbys))
+        if (named := [address, *sorted(standbys.in_step + standbys.behind)]) != self._schedulers:
+            self._schedulers = named
+            for channel in (*self._workers, *self._silence):
+                channel.send([Ping(named)])
 
     def _ping(self, turn: int) -> None:
         """Pings a share of the peers, so that none goes two rounds without hearing something."""

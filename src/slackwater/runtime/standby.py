@@ -116,7 +116,7 @@ class Standby:
         cluster = seen.mark.cluster if seen.mark else secrets.randbits(63) or 1
         term = Term(max(began, self._head.epoch + 1), cluster, asked_at)
         log.log(logging.WARNING if seen.mark else logging.INFO, "this scheduler now leads")
-        return Leading(self._settings, self._journal, term, lease, began, stop)
+        return Leading(self._address, etcd, self._journal, term, lease, began, stop)
 
     async def _follow(self, leader: str) -> None:
         try:

@@ -16,7 +16,7 @@ from slackwater.core.state.records import Session
 from slackwater.core.state.stored import Shelf, StoredSession
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import TASK_TICKET, Cause, Failure
-from slackwater.protocol.coordination import Coordinate
+from slackwater.protocol.coordination import Coordinate, Process
 from slackwater.protocol.parts import Joiner, Part
 
 # For which a client waits for the state folder to have room, or to work again, before it is told.
@@ -59,6 +59,7 @@ class Clients:
         self._coordination = coordination
         self._quota = quota
         self._connections: dict[Session, _Connection] = {}
+        self._in_tasks: dict[Session, Process] = {}
         self._failing_for = 0.0
 
     def accepts(self, ticket: int) -> bool:
@@ -81,6 +82,8 @@ class Clients:
         session.connected, session.absent, session.joined = True, 0.0, self._cluster.now
         session.outbox.clear()
         self._connections[session] = _Connection(ticket, parent)
+        if parent and hello.process:
+            self._in_tasks[session] = hello.process
         for refusal in stored.refusals:
             self._cluster.reply(session, refusal)
         self._engine.delivery.connected(session)
@@ -99,6 +102,7 @@ class Clients:
 
     def end(self, session: Session, said_goodbye: bool = False) -> None:
         self.leave(session)
+        self._in_tasks.pop(session, None)
         self._coordination.ended(session, said_goodbye)
         if session.number in self._durable.sessions:
             self._durable.commit(Shelf.SESSION, session.number, None)
@@ -117,6 +121,16 @@ class Clients:
             self._read(session, connection)
         if self._history.awaited and messages and isinstance(messages[-1], link.Ask):
             self._history.urgent = True  # the client now waits, so there is nothing to gather
+
+    def suspects(self) -> list[Process]:
+        """Processes that may have ended, if that would free a lock or a task's own work."""
+        absent = (process for each, process in self._in_tasks.items() if not each.connected)
+        return [*self._coordination.suspects(), *absent]
+
+    def process_ended(self, process: Process) -> None:
+        self._coordination.process_ended(process)
+        for session in [each for each, its in self._in_tasks.items() if its == process]:
+            self.end(session)
 
     def revoked(self) -> list[Session]:
         """A task's client lasts while its parent or its parent's tasks do, or it holds a lock."""

@@ -83,7 +83,7 @@ class SchedulerMachine:
             events.CheckTicket: lambda event: self.clients.accepts(event.ticket),
             events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
             events.FindSuspects: self._find_suspects,
-            events.ProcessEnded: lambda event: coordination.process_ended(event.process),
+            events.ProcessEnded: lambda event: self.clients.process_ended(event.process),
             events.HolderUnreadable: self._holder_unreadable,
             events.Copied: self._copied,
             events.LiteralDamaged: self._literal_damaged,
@@ -213,7 +213,7 @@ class SchedulerMachine:
         workers = self.cluster.workers.values()
         return {
             process: [worker.address for worker in workers if worker.host == process.host]
-            for process in self.coordination.suspects()
+            for process in self.clients.suspects()
         }
 
     def _holder_unreadable(self, event: events.HolderUnreadable) -> None:

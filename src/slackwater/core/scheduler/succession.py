@@ -21,6 +21,7 @@ LEASE_SECONDS = 3  # etcd's least is 2; a takeover takes this long, and up to tw
 UNRENEWED_SECONDS = 7.0  # then a leader gives up; etcd extends leases when it elects its own
 SILENT_BEATS = 12  # from a standby, before writes stop waiting for it
 LOST_BEATS = 120  # and before its link is given up, so that it must catch up from the start
+STUCK_BEATS = 40  # for which a standby has a write that the leader can't store, before it yields
 NEARLY_WRITES = 50  # behind, from where a standby is waited for, or it might never catch up
 COLD_SECONDS = 0.5  # a vacancy is first left to standbys, which have no journal to read
 FOUNDING_SECONDS = 2.0  # and a new cluster to a state folder that has something in it
@@ -73,6 +74,7 @@ class Term:
         self._epoch, self._cluster = epoch, cluster
         self._standbys: dict[Hashable, _Standby] = {}
         self._stored = self._marking = self._marked = 0
+        self._stuck_beats = 0
         self._renewed = now
 
     def head(self, number: int) -> Head:
@@ -82,7 +84,7 @@ class Term:
         return [*rows, (Shelf.HEAD, 0, None), (Shelf.HEAD, 0, encode(self.head(number)))]
 
     def stored(self, number: int) -> None:
-        self._stored = number
+        self._stored, self._stuck_beats = number, 0
 
     def joined(self, link: Hashable, address: str) -> None:
         self._standbys[link] = _Standby(address)
@@ -100,6 +102,8 @@ class Term:
         for standby in self._standbys.values():
             standby.silent_beats += 1
             standby.awaited &= standby.silent_beats <= SILENT_BEATS
+        ahead = any(each.awaited and each.stored > self._stored for each in self._standbys.values())
+        self._stuck_beats = self._stuck_beats + 1 if ahead else 0
         return [link for link, each in self._standbys.items() if each.silent_beats > LOST_BEATS]
 
     def next_mark(self) -> Head | None:
@@ -122,6 +126,9 @@ class Term:
 
     def is_over(self, now: float) -> bool:
         return now > self._renewed + UNRENEWED_SECONDS
+
+    def is_outrun(self) -> bool:
+        return self._stuck_beats > STUCK_BEATS
 
     def view(self) -> Standbys:
         view = Standbys([], [])

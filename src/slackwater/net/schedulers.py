@@ -1,0 +1,97 @@
+"""Finds the scheduler that leads, among those that were given and those that a leader has named."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+
+from msgspec.msgpack import Decoder
+
+from slackwater.config.limits import STALL_SECONDS
+from slackwater.net.channel import Channel
+from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
+
+SUSPECT_SECONDS = 2.5  # of silence from a leader, after which the others are tried
+PROBE_SECONDS = 0.25
+MOST_LEARNT = 8
+
+_NAME = Decoder(str)
+
+
+class Schedulers:
+    """Only the leader listens. It names its standbys, so one that is added later is found too."""
+
+    def __init__(self, addresses: str) -> None:
+        self._given = addresses.split(",")
+        self._learnt: list[str] = []
+        self._name = ""  # what the leader calls itself, which may not be how it was reached
+        self._watching: asyncio.Task[None] | None = None
+        self.leader = self._given[0]  # the one that was last reached
+
+    @property
+    def addresses(self) -> list[str]:
+        return list(dict.fromkeys(self._given + self._learnt))
+
+    def learn(self, named: list[str] | None) -> None:
+        """Takes what a Ping says: the leader, and then its standbys."""
+        if named:
+            self._name = named[0]
+            self._learnt = list(dict.fromkeys(named + self._learnt))[:MOST_LEARNT]
+
+    async def connect(self, token: str, timeout: float = STALL_SECONDS) -> Channel:
+        """Tries for a control link, which is aborted if it falls silent and another one leads."""
+        channel = await self._first_to_answer(self.addresses, token, Purpose.CONTROL, timeout)
+        self.leader, self._name = channel.address, ""
+        if self._watching is not None:
+            self._watching.cancel()
+        self._watching = asyncio.create_task(self._watch_for_heir(channel, token))
+        return channel
+
+    async def _first_to_answer(
+        self, addresses: list[str], token: str, purpose: Purpose, timeout: float
+    ) -> Channel:
+        """One that refuses is called again for as long as any other is silent, as a dead one is."""
+        winner: asyncio.Future[Channel] = asyncio.get_running_loop().create_future()
+        unanswered = set(addresses)
+
+        async def call(address: str) -> None:
+            while not winner.done():
+                try:
+                    channel = await connect(address, token, purpose, timeout)
+                except OSError as error:
+                    unanswered.discard(address)
+                    # Another cluster may have taken over an address that was only learnt.
+                    final = isinstance(error, WrongToken | WrongVersion)
+                    if final and address not in self._given:
+                        error, final = ConnectionRefusedError(str(error)), False
+                    if (final or not unanswered) and not winner.done():
+                        winner.set_exception(error)
+                    await asyncio.sleep(PROBE_SECONDS)
+                else:
+                    return channel.close() if winner.done() else winner.set_result(channel)
+
+        calls = [asyncio.create_task(call(address)) for address in addresses]
+        try:
+            return await winner
+        finally:
+            for each in calls:
+                each.cancel()
+
+    async def _watch_for_heir(self, channel: Channel, token: str) -> None:
+        loop = asyncio.get_running_loop()
+        while not channel.closed:
+            heard = channel.last_heard
+            await asyncio.sleep(max(heard + SUSPECT_SECONDS - loop.time(), PROBE_SECONDS))
+            others = [each for each in self.addresses if each not in (self.leader, self._name)]
+            if not others:
+                await asyncio.sleep(SUSPECT_SECONDS)
+            elif channel.last_heard == heard:
+                with contextlib.suppress(OSError):
+                    name = await self._probe(others, token)
+                    if name != self._name and channel.last_heard == heard:
+                        channel.abort()
+
+    async def _probe(self, addresses: list[str], token: str) -> str:
+        found = await self._first_to_answer(addresses, token, Purpose.PROBE, STALL_SECONDS)
+        with contextlib.closing(found):
+            return await asyncio.wait_for(found.receive(_NAME), STALL_SECONDS)
