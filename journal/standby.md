@@ -1,0 +1,37 @@
+# A scheduler that outlives its machine
+
+With one scheduler on SQLite, the loss of its disk lost every job and published name. Writing a
+consensus protocol was ruled out, so the choice was what to keep in etcd.
+
+| Option | Why not |
+|---|---|
+| The whole journal in etcd | etcd takes 1.5 MiB in a request and a few GiB in all. A night's batches and literals are larger |
+| A shared or replicated disk | Not there on most clusters, and a takeover would read the journal back from the start |
+| A lease, and a list of the standbys in step | The list says who was in step, not that its disk is still the same one. A standby restored from a backup would lead |
+| **A lease, and a mark: the latest write that may have been acknowledged** | Chosen. It costs one etcd write for each group of acknowledgements |
+
+The mark makes safety one comparison: a folder that has not reached it can't lead. Old disks, empty
+disks and a standby that fell behind are all that case. The mark moves in a transaction that checks
+the lease, so it fences a frozen leader too, with no trust in clocks. Only the first three were
+reasoned about; none of them was built.
+
+A standby applies each write to a live state machine, through the same `apply` as a restart. So a
+takeover is only the wait for workers, and one pass over the tasks.
+
+## Measured
+
+`benchmarks/takeover.py`: 3 million tasks, 1,000 workers that pretend, 10 ms a task, three etcd
+members, all on one 32-core machine that was about half busy with other work.
+
+FIGURES
+
+## What went wrong
+
+- Workers knew only the addresses that they were started with. A standby added on a new machine
+  showed as protection, and would have led an empty cluster. The leader now names its standbys.
+- That gave one scheduler two names, and a peer hangs up on a silent leader when another address
+  answers. So a probe asks who has answered.
+- A leader with a failing disk kept its lease, and a healthy standby waited for ever. It now yields
+  once a standby has been ahead of it for 10 s.
+- A deposed leader can't reuse its task records, which the collector does not track. It starts
+  again as a new program in the same process.
