@@ -17,7 +17,7 @@ from faults.processes import Process
 from faults.record import Record, Said
 from slackwater.config.settings import SchedulerSettings
 from slackwater.net.channel import Channel
-from slackwater.net.links import Purpose, connect
+from slackwater.net.schedulers import Schedulers
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import SESSION_BITS, Message
 
@@ -39,7 +39,7 @@ class Observer:
 
     @classmethod
     async def of(cls, address: str, token: str) -> Observer:
-        observer = cls(await connect(address, token, Purpose.CONTROL, 30))
+        observer = cls(await Schedulers(address).connect(token, 30))
         hello = clients.ClientHello(1 + secrets.randbits(SESSION_BITS - 1), "observer")
         observer.instance = (await observer._call(hello, clients.ClientWelcome)).instance
         return observer

@@ -25,9 +25,6 @@ __all__ = [
 ]
 
 POOL_IDLE_SECONDS = 5.0
-SUSPECT_SECONDS = 2.5  # of silence from a scheduler, after which its standbys are tried
-PROBE_SECONDS = 0.25
-_watchers: set[asyncio.Task[None]] = set()
 
 
 async def connect(
@@ -38,19 +35,7 @@ async def connect(
     *,
     force_tls: bool = False,
 ) -> Channel:
-    """Makes one attempt. `force_tls` encrypts even a link that stays on this machine.
-
-    Of several schedulers' addresses, with commas between, only the leader's answers. A control
-    link to one of those is aborted if it falls silent and another answers.
-    """
-    if "," in address:
-        addresses = address.split(",")
-        channel = await _first_to_answer(addresses, token, purpose, timeout)
-        if purpose is Purpose.CONTROL:
-            addresses.remove(channel.address)
-            _watchers.add(task := asyncio.create_task(_watch_for_heir(channel, addresses, token)))
-            task.add_done_callback(_watchers.remove)
-        return channel
+    """Makes one attempt. `force_tls` encrypts even a link that stays on this machine."""
     host, port = parse_address(address)
     try:
         async with asyncio.timeout(timeout):
@@ -64,46 +49,6 @@ async def connect(
         raise TimeoutError(f"{address} did not answer within {timeout:g} s") from None
     channel.address = address
     return channel
-
-
-async def _first_to_answer(
-    addresses: list[str], token: str, purpose: Purpose, timeout: float
-) -> Channel:
-    """One that refuses is called again for as long as any other is silent, as a dead one is."""
-    winner: asyncio.Future[Channel] = asyncio.get_running_loop().create_future()
-    unanswered = set(addresses)
-
-    async def call(address: str) -> None:
-        while not winner.done():
-            try:
-                channel = await connect(address, token, purpose, timeout)
-            except OSError as error:
-                unanswered.discard(address)
-                final = not unanswered or isinstance(error, WrongToken | WrongVersion)
-                if final and not winner.done():
-                    winner.set_exception(error)
-                await asyncio.sleep(PROBE_SECONDS)
-            else:
-                return channel.close() if winner.done() else winner.set_result(channel)
-
-    calls = [asyncio.create_task(call(address)) for address in addresses]
-    try:
-        return await winner
-    finally:
-        for each in calls:
-            each.cancel()
-
-
-async def _watch_for_heir(channel: Channel, others: list[str], token: str) -> None:
-    loop = asyncio.get_running_loop()
-    while not channel.closed:
-        heard = channel.last_heard
-        await asyncio.sleep(max(heard + SUSPECT_SECONDS - loop.time(), PROBE_SECONDS))
-        if channel.last_heard == heard:
-            with contextlib.suppress(OSError):
-                (await _first_to_answer(others, token, Purpose.DATA, STALL_SECONDS)).close()
-                if channel.last_heard == heard:
-                    channel.abort()
 
 
 class Pool:

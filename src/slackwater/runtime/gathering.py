@@ -17,6 +17,7 @@ from slackwater.core.worker.events import Received
 from slackwater.exchange import blocks
 from slackwater.net.blobs import announced_size
 from slackwater.net.links import Pool
+from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import Blocks, GetSections, Holders
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.sections import Sections
@@ -59,14 +60,14 @@ class Gathering:
         cap: int,
         arena: Arena,
         sections: Sections,
-        scheduler: str,
+        schedulers: Schedulers,
         token: str,
         ended: Callable[[Received], None],
     ) -> None:
         self.address = ""  # this worker's own
         self._arena = arena
         self._sections = sections
-        self._scheduler = scheduler
+        self._schedulers = schedulers
         self._ended = ended
         self._pool = Pool(token, count_links(cap), LINK_SECONDS)
         self._turns = asyncio.Semaphore(REQUESTS_AT_ONCE)
@@ -138,7 +139,11 @@ class Gathering:
         """Asks the holder, again if a kept link was stale, and then by way of the scheduler."""
         holder, region = request.holder, None
         direct = self._detours.get(holder, 0.0) < time.monotonic()
-        routes = [(self._scheduler, True), (holder, False)] if direct else [(self._scheduler, True)]
+        routes = (
+            [(self._schedulers.leader, True), (holder, False)]
+            if direct
+            else [(self._schedulers.leader, True)]
+        )
         while routes:
             (target, fresh), reused = routes.pop(), False
             try:

@@ -20,6 +20,7 @@ from slackwater.core.worker.events import Event, Received, Requested, Sent
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool, Purpose
+from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.transfers import ABSENT, Blob, Get
 from slackwater.runtime.arena import Arena
@@ -54,7 +55,7 @@ class Peers:
         arena: Arena,
         spill: SpillFile,
         sections: Sections,
-        scheduler: str,
+        schedulers: Schedulers,
         token: str,
         report: Callable[[Event], None],
         step: Callable[[], None],
@@ -64,7 +65,7 @@ class Peers:
         self._arena = arena
         self._spill = spill
         self._sections = sections
-        self._scheduler = scheduler
+        self._schedulers = schedulers
         self._report = report
         self._step = step
         self._pool = Pool(token, IDLE_LINKS)
@@ -136,7 +137,7 @@ class Peers:
         while queue:
             reused = False
             try:
-                target = address or self._scheduler
+                target = address or self._schedulers.leader
                 async with self._turns, self._pool.channel(target, fresh=fresh) as channel:
                     reused, fresh = channel.reused, False
                     await self._fetch_some(channel, address, queue)

@@ -17,6 +17,7 @@ from slackwater.core.worker import events
 from slackwater.core.worker import slot_effects as effects
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
+from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
 from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
@@ -61,7 +62,7 @@ class SlotDriver:
         settings: WorkerSettings,
         step: Callable[[], None],
         congested: Callable[[], bool],
-        scheduler: str,
+        schedulers: Schedulers,
         token: str,
     ) -> None:
         self._machine = machine
@@ -70,7 +71,7 @@ class SlotDriver:
         self._settings = settings
         self._step = step
         self._congested = congested
-        self._scheduler, self._token = scheduler, token
+        self._schedulers, self._token = schedulers, token
         self._loop = asyncio.get_running_loop()
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
         self._watchdog = Watchdog(settings.memory_limit)
@@ -165,7 +166,7 @@ class SlotDriver:
         if isinstance(message, NeedAccess):
             assert slot.job is not None
             token = task_token(self._token, session_of(slot.job.run.key))
-            process.tell(Access(self._scheduler, token, slot.job.run.depth))
+            process.tell(Access(",".join(self._schedulers.addresses), token, slot.job.run.depth))
             return
         if self.recorder.heard(message, slot.job.run if slot.job else None):
             return

@@ -30,8 +30,9 @@ from slackwater.net import links
 from slackwater.net.addresses import contact_of
 from slackwater.net.channel import Channel
 from slackwater.net.interfaces import outward_host
+from slackwater.net.schedulers import Schedulers
 from slackwater.protocol import workers as link
-from slackwater.protocol.base import Rejected
+from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.tasks import Erred
@@ -80,7 +81,7 @@ class Worker:
     """Reports what happens to the machine, and carries out what it decides. It decides nothing."""
 
     def __init__(self, scheduler: str, settings: WorkerSettings, token: str) -> None:
-        self._scheduler = scheduler
+        self._schedulers = schedulers = Schedulers(scheduler)
         self._settings = settings
         self._token = token
         self._loop = asyncio.get_running_loop()
@@ -89,15 +90,15 @@ class Worker:
         self._spill = spill = SpillFile(settings, arena)
         self._machine = machine = WorkerMachine(settings, overhead=0, span=arena.span)
         self._slots = SlotDriver(
-            machine, arena, spill, settings, self._step, self._is_congested, scheduler, token
+            machine, arena, spill, settings, self._step, self._is_congested, schedulers, token
         )
         self._sections = sections = Sections(
             settings.memory_limit, arena, spill, machine.find, self._report, self._step
         )
         self._gathering = Gathering(
-            settings.memory_limit, arena, sections, scheduler, token, self._act_on
+            settings.memory_limit, arena, sections, schedulers, token, self._act_on
         )
-        self._peers = Peers(arena, spill, sections, scheduler, token, self._report, self._step)
+        self._peers = Peers(arena, spill, sections, schedulers, token, self._report, self._step)
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
@@ -141,9 +142,7 @@ class Worker:
         process_id, known = int.from_bytes(os.urandom(7)), versions()
         while True:
             try:
-                channel = await links.connect(
-                    self._scheduler, self._token, links.Purpose.CONTROL, CONNECT_SECONDS
-                )
+                channel = await self._schedulers.connect(self._token, CONNECT_SECONDS)
             except (links.WrongToken, links.WrongVersion) as error:
                 raise StartError(str(error)) from None
             except OSError as error:
@@ -176,6 +175,8 @@ class Worker:
         for message in messages:
             if isinstance(message, link.WorkerWelcome):
                 self._listener.use_certificate(message.certificate)
+            elif isinstance(message, Ping):
+                self._schedulers.learn(message.schedulers)
             elif isinstance(message, Rejected):
                 if message.final:
                     raise StartError(f"the scheduler refused this worker: {message.reason}")
