@@ -2,12 +2,14 @@
 
 import random
 from collections import Counter
+from functools import partial
 
 import msgspec
 import pytest
 
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.coordination import SILENT_SECONDS
+from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.base import TASK_TICKET, Ping
 from slackwater.protocol.clients import (
@@ -162,9 +164,27 @@ def test_a_tasks_client_acts_as_its_user_for_as_long_as_its_parent_lasts():
     assert child.heard(Rejected) and desk.client(3, ticket=TASK_TICKET + 1).heard(Rejected)
 
 
+class FollowedDesk(Desk):
+    """Has a standby, which replays each write as it is stored."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        rows, commit = self.journal.load(), partial(type(self.journal).commit, self.journal)
+        self.standby = SchedulerMachine(self.cluster.settings, self.now, rows, [], standby=True)
+        self.journal.commit = lambda rows: (
+            commit(rows),
+            self.standby.handle(events.Replay(rows), self.now),
+        )
+
+
+def state(machine):
+    shared = machine.durable.shared
+    return shared.items, shared.lists, shared.receipts, shared.leases
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_each_item_is_got_once_and_a_lock_is_held_once_whenever_the_scheduler_dies(seed):
-    chance, desk = random.Random(seed), Desk()
+    chance, desk = random.Random(seed), FollowedDesk()
     clients = {number: desk.client(number) for number in (1, 2, 3)}
     asking, settling, holders, put, got = {}, {}, set(), [], []
     for request in range(1, 300):
@@ -194,8 +214,10 @@ def test_each_item_is_got_once_and_a_lock_is_held_once_whenever_the_scheduler_di
                 settling[number, message.request] = False
                 settle(clients[number], message.request, undo=False)
         assert len(holders) <= 1
+        if desk.syncing and not desk.machine.history.pending:
+            assert state(desk.standby) == state(desk.machine)
         if chance.random() < 0.1:
-            desk = desk.restarted()
+            desk = FollowedDesk(desk.journal, desk.now + 1)
             clients = {number: desk.client(number) for number in clients}
             for (number, settled), undo in settling.items():
                 settle(clients[number], settled, undo)

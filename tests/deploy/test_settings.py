@@ -7,6 +7,7 @@ from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSe
 from slackwater.deploy import machine, scratch
 from slackwater.deploy.sources import load
 from slackwater.runtime import StartError
+from slackwater.system.folders import is_in_memory
 
 
 @pytest.mark.parametrize(
@@ -124,10 +125,10 @@ def test_the_default_cap_is_the_cgroups(tmp_path, membership, root, mount, limit
 
 
 def test_the_default_folder_avoids_memory_and_is_removed(monkeypatch):
-    assert machine.is_in_memory("/dev/shm")
+    assert is_in_memory("/dev/shm")
     monkeypatch.setattr(scratch.tempfile, "tempdir", "/dev/shm")
     with scratch.scratch_folder() as folder:
-        assert not machine.is_in_memory(folder)
+        assert not is_in_memory(folder)
         (folder / "result").touch()
     assert not folder.exists()
 

@@ -35,11 +35,3 @@ def raise_file_limit() -> None:
 def reachable_name(host: str) -> str:
     """A name by which others can reach a server that listens on `host`."""
     return os.uname().nodename if host in ("0.0.0.0", "::") else host
-
-
-def is_in_memory(folder: str | Path) -> bool:
-    """Whether files written to this folder stay in memory."""
-    number = os.stat(folder).st_dev
-    device = f"{os.major(number)}:{os.minor(number)}"
-    kinds = {mount.kind for mount in cgroups.mounts(PROC) if mount.device == device}
-    return bool(kinds & {"tmpfs", "ramfs", "devtmpfs"})

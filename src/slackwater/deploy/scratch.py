@@ -11,8 +11,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from slackwater.deploy.machine import is_in_memory
 from slackwater.runtime import StartError
+from slackwater.system.folders import is_in_memory
 
 NEWBORN_SECONDS = 60  # a folder this young may not have been locked yet
 

@@ -24,12 +24,12 @@ from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import DISK_FULL, Check, Copy
 from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, packed_size, whole_pages
-from slackwater.deploy.machine import is_in_memory
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.catalogue import Catalogue
 from slackwater.runtime.rates import Rate
+from slackwater.system.folders import is_in_memory
 
 PIECE_BYTES = 8 * MIB  # in one call; a read is checksummed piece by piece, while that is in cache
 BATCH_BYTES = MIB  # for less, the hand-over to a thread costs more than the disk
