@@ -6,7 +6,7 @@ The names below load on first use, because every worker imports this package and
 import importlib
 from typing import TYPE_CHECKING, Any
 
-from slackwater import unsupported
+from slackwater import bridge, unsupported
 
 __version__ = "0.1.0"
 
@@ -95,3 +95,6 @@ else:
 
     def __dir__() -> list[str]:
         return sorted({*globals(), *__all__})
+
+
+bridge.install()  # which changes nothing for a program that makes no client

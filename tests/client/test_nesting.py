@@ -4,10 +4,13 @@ import os
 import pickle
 import socket
 import time
+from collections import defaultdict
 from concurrent.futures import CancelledError
 from operator import itemgetter, neg
+from types import SimpleNamespace
 
 import dask
+import dask.array as da
 import pytest
 
 from slackwater import ClusterError, Event, Queue, get_client, get_worker, secede, worker_client
@@ -62,6 +65,17 @@ def test_a_task_s_collections_go_to_the_cluster_only_if_it_asks(client):
 
     assert not client.submit(where, scheduler="distributed").result()
     assert all(client.gather([client.submit(where, workers=each) for each in client.nthreads()]))
+
+
+def test_futures_within_objects_reach_tasks_as_futures(client):
+    def total(array):
+        return int(array.sum().compute())
+
+    assert client.submit(total, client.persist(da.ones(10, chunks=2))).result() == 10
+    boxed = SimpleNamespace(future=client.submit(neg, 1))
+    assert client.submit(lambda box: box.future.result(), boxed).result() == -1
+    assert pickle.loads(pickle.dumps(boxed)).future.result() == -1
+    assert client.submit(dict, defaultdict(list, a=boxed.future)).result() == {"a": -1}
 
 
 def test_a_socket_stays_in_its_process_until_it_is_released(client):

@@ -247,10 +247,8 @@ def test_annotations_around_compute(machine):
     assert [task.options for task in machine.tasks] == [Options(1, 2), Options(2, 2)]
 
 
-@pytest.mark.parametrize(
-    "annotation", [{"resources": {"GPU": -1}}, {"span": "a"}, {"priority": 0.5}]
-)
-def test_unsupported_annotations_are_refused_by_name(annotation):
+@pytest.mark.parametrize("annotation", [{"resources": {"GPU": -1}}, {"priority": 0.5}])
+def test_senseless_annotations_are_refused_by_name(annotation):
     with dask.annotate(**annotation):
         array = noise(4) + 1
     with pytest.raises(GraphError, match=next(iter(annotation))):
@@ -290,3 +288,11 @@ def test_a_mapped_file_is_sent_block_by_block(machine, tmp_path, mode):
     assert np.shares_memory(x.dask[x.name, 1, 0], mapped) == (mode == "r")
     assert np.array_equal(x.cumsum(axis=0).compute(), data.cumsum(axis=0))
     assert max(task.literal.size for task in machine.tasks if task.literal) < data.nbytes / 3
+
+
+def test_other_people_s_annotations_are_passed_over_but_a_slip_is_named():
+    with dask.annotate(owner="me", retrys=2):
+        array = da.ones(4) + 1
+    with pytest.warns(UserWarning, match="'retrys'.*'retries'") as warned:
+        assert array.sum().compute() == 8
+    assert len(warned) == 1

@@ -6,7 +6,6 @@
 
 from concurrent.futures import CancelledError
 
-from slackwater import bridge
 from slackwater.client.client import Client, default_client, get_client
 from slackwater.client.coordination import (
     Event,
@@ -64,5 +63,3 @@ __all__ = [
     "wait",
     "worker_client",
 ]
-
-bridge.install()  # which changes nothing for a program that makes no client

@@ -103,6 +103,7 @@ class Connection(MaybeAsynchronous):
                 warnings.warn(differences, VersionMismatchWarning, stacklevel=3)
             self._close = weakref.finalize(self, _close_in, os.getpid(), cleanup.pop_all())
         self.link = link
+        defaults.everyone.add(self)
         keep_collections_in_order()
         if set_as_default:
             defaults.add(self)

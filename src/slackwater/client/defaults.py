@@ -6,6 +6,7 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
+from weakref import WeakSet
 
 import dask
 
@@ -15,6 +16,7 @@ from slackwater.task import worker
 
 _lock = threading.RLock()
 _clients: list[Any] = []
+everyone: WeakSet[Any] = WeakSet()  # default or not
 _first_change: list[dask.config.set] = []  # undoing it undoes the later ones too
 
 
@@ -31,6 +33,15 @@ def require() -> Any:
     from slackwater.client.inside import lend_client
 
     return lend_client(task)
+
+
+def for_key(id: int) -> Any:
+    """The client for a future that is being unpickled."""
+    if worker.task is not None:
+        return require()
+    running = [client for client in everyone if client.status != "closed"]
+    holders = [client for client in running if client.link.session.holds.with_id(id)]
+    return next(iter(holders), None) or current() or next(iter(running), None) or require()
 
 
 def add(client: Any) -> None:

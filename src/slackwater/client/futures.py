@@ -17,14 +17,18 @@ from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 from dask.base import is_dask_collection
 from dask.task_spec import DataNode, Task
 
+from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_turn, outcome
 from slackwater.client.errors import as_exception
 from slackwater.client.holds import Lease
 from slackwater.client.results import collect
-from slackwater.client.session import Session
+from slackwater.client.session import UNNUMBERED, Session
 from slackwater.dask_compat.diverting import StandIn
 from slackwater.graph import Handle
+from slackwater.graph.batch import REDUCE_HANDLE
+from slackwater.protocol.clients import Release, Want
+from slackwater.task import worker
 from slackwater.task.worker import seceded
 
 if TYPE_CHECKING:
@@ -139,6 +143,12 @@ class Future(Handle, StandIn, Generic[T]):
     def __dask_tokenize__(self) -> tuple[str, int]:
         return f"slackwater-{self.session.number}", self.id
 
+    def as_reference(self) -> Any:
+        if worker.task is not None and REDUCE_HANDLE.get() is None:  # it may be in the result
+            self.session.commit(Release(UNNUMBERED, []))  # so that its Submit has arrived
+            worker.task.referents.append(self)
+        return _from_reference, (self.key, self.id)
+
     def __copy__(self) -> Future[T]:
         return Future(self.key, self.lease, self.session, self.client)
 
@@ -150,6 +160,17 @@ class Future(Handle, StandIn, Generic[T]):
 
     def __repr__(self) -> str:
         return f"<Future: {self.status}, key: {self.key}>"
+
+
+def _from_reference(key: Hashable, id: int) -> Future[Any]:
+    """Its result is there only if some client has held it all along."""
+    client = defaults.for_key(id)
+    session = client.session
+    if (lease := session.holds.with_id(id)) is None:
+        (lease,) = session.holds.lease([id])
+        session.send(Want(UNNUMBERED, [id]))
+        session.holds.name([key], [lease])
+    return Future(key, lease, session, client)
 
 
 def _logging_errors(callback: Callable[[Any], object], future: Future[Any]) -> None:

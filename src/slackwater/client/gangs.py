@@ -8,12 +8,15 @@ from __future__ import annotations
 import secrets
 import threading
 from collections.abc import Hashable
+from contextvars import ContextVar
 from typing import Any
 
 from msgspec.structs import replace
 
-from slackwater.dask_compat import xgboost
 from slackwater.protocol.clients import Options
+
+# While XGBoost submits ranks: a name for their gang, and its size. Their calls have neither.
+xgboost_ranks: ContextVar[tuple[Hashable, int] | None] = ContextVar("ranks", default=None)
 
 
 def new_gang(size: int) -> tuple[int, int]:
@@ -44,5 +47,5 @@ def _training(function: Any, kwargs: dict[str, Any]) -> tuple[Hashable, int] | N
         case "lightgbm.dask", "_acquire_port":
             return None, 1  # so that it fails if its worker has gone
         case "xgboost.dask", "map_worker_partitions.<locals>.fn":
-            return xgboost.ranks.get()
+            return xgboost_ranks.get()
     return None

@@ -17,8 +17,9 @@ Watcher = Callable[[], object]
 class Lease:
     """Shared by all the futures of one key. The key is released when this is collected."""
 
-    __slots__ = ("__weakref__", "hold")
+    __slots__ = ("__weakref__", "hold", "referents")
     hold: Hold
+    referents: object  # futures that its task was given as they are, and may yet ask for
 
 
 class Hold(weakref.ref[Lease]):

@@ -27,7 +27,8 @@ def lend_client(task: worker.Task) -> Client:
             return current  # type: ignore[no-any-return]
         access = task.ask_for_access()
         if _client is not None and not _serves(_client, access.token):
-            _client.close()
+            if not _client.link.session.holds.keys_by_id():  # or else its futures keep it open
+                _client.close()
             _client = None
         if _client is None:
             _client = Client(access.scheduler, token=access.token, set_as_default=False)

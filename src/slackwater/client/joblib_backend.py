@@ -5,6 +5,7 @@ from __future__ import annotations
 import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
+from contextvars import copy_context
 from dataclasses import dataclass
 from types import BuiltinMethodType, MethodType, ModuleType
 from typing import Any
@@ -15,6 +16,7 @@ from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 from slackwater.client import defaults
 from slackwater.client.futures import Future
 from slackwater.config.limits import MIB
+from slackwater.graph.batch import REDUCE_HANDLE, notice
 from slackwater.serialization import serialize
 
 SHARED_BYTES = MIB  # a larger argument is sent once, however many calls take it
@@ -103,8 +105,10 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         sent, key = self._sent, id(argument)
         if entry := sent.get(key):
             return entry[1]
+        context = copy_context()
+        context.run(REDUCE_HANDLE.set, notice)
         try:
-            if serialize(argument).size <= SHARED_BYTES:
+            if context.run(serialize, argument).size <= SHARED_BYTES:
                 return argument
         except Exception:  # it holds futures, or `submit` will say what is wrong with it
             return argument

@@ -22,6 +22,7 @@ from slackwater.client.results import collect
 from slackwater.client.session import UNNUMBERED, Session
 from slackwater.config.limits import MIB
 from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, compile_literals
+from slackwater.graph.batch import REDUCE_HANDLE, notice
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, Submit
 from slackwater.task.worker import seceded
@@ -69,6 +70,8 @@ class Job:
         leases = session.holds.lease(outputs.values())
         self._send(batch, list(dict.fromkeys(outputs.values())), batch.hold)
         session.holds.name(outputs, leases)
+        for lease in leases if batch.referents else ():
+            lease.referents = batch.referents
         return {
             key: Future(key, lease, session, client)
             for key, lease in zip(outputs, leases, strict=True)
@@ -108,9 +111,11 @@ class Job:
             self._uploading.popleft()[0].result()
 
     def __enter__(self) -> Self:
+        self._pickling = REDUCE_HANDLE.set(notice)
         return self
 
     def __exit__(self, *_: object) -> None:
+        REDUCE_HANDLE.reset(self._pickling)
         if self._held:
             self.session.release(list(self._held))
         self._borrowed.clear()

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Hashable, Mapping
+from difflib import get_close_matches
 from numbers import Real
 from typing import Any
 
@@ -25,11 +27,14 @@ def assign_options(
     by_key: Mapping[str, Mapping[Hashable, Any]],
 ) -> tuple[list[Options | None], Numbers | None]:
     """Returns the distinct options and, if there are several, each node's index among them."""
-    for name in (*everywhere, *by_key):
-        if name not in SUPPORTED:
-            raise GraphError(
-                f"the annotation {name!r} is not supported; these are: {', '.join(SUPPORTED)}"
+    for name in {*everywhere, *by_key}.difference(SUPPORTED):
+        # Dask lets anyone annotate for their own purposes, so only a likely slip is pointed out.
+        for meant in get_close_matches(str(name), SUPPORTED, n=1, cutoff=0.75):
+            warnings.warn(
+                f"the annotation {name!r} has no effect; is {meant!r} meant?", stacklevel=2
             )
+    everywhere = {name: everywhere[name] for name in SUPPORTED if name in everywhere}
+    by_key = {name: by_key[name] for name in SUPPORTED if name in by_key}
     given = {name: value for name, value in everywhere.items() if value is not None}
     if fixed := {name: _clean(name, v) for name, v in given.items() if not callable(v)}:
         base = msgspec.structs.replace(base or Options(), **fixed)

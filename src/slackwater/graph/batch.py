@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Hashable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from slackwater.config.limits import MAX_BATCH_TASKS, MIB
 from slackwater.protocol.clients import TaskSpec
@@ -16,8 +16,8 @@ if TYPE_CHECKING:
 BATCH_BYTES = 2 * MIB
 
 Reserve = Callable[[int], int]  # returns the first of n fresh consecutive cluster keys
-# Set while pickling an object whose handles no task will look at.
-UNUSED_HANDLES = ContextVar("unused_handles", default=False)
+# How to pickle a handle, if not as a reference to its result.
+REDUCE_HANDLE: ContextVar[Callable[[Handle], Any] | None] = ContextVar("reduce", default=None)
 
 
 class GraphError(ValueError):
@@ -57,12 +57,19 @@ class Handle:
         return "slackwater", self.id
 
     def __reduce__(self) -> Any:
-        if UNUSED_HANDLES.get():
-            return Handle, (self.key, self.id)
-        raise BuriedHandle(
-            f"the future {self.key!r} is inside another object, where it can't be replaced by "
-            "its result; pass it as an argument, or inside lists, tuples, sets or dicts"
-        )
+        reduce = REDUCE_HANDLE.get()
+        return self.as_reference() if reduce is None else reduce(self)
+
+    def as_reference(self) -> Any:
+        """What pickle needs to make a handle that works in another process."""
+        return notice(self)
+
+
+def notice(handle: Handle) -> NoReturn:
+    raise BuriedHandle(
+        f"the future {handle.key!r} is inside another object, where it can't be replaced by "
+        "its result; pass it as an argument, or inside lists, tuples, sets or dicts"
+    )
 
 
 @dataclass(slots=True)
@@ -76,6 +83,7 @@ class Batch:
     # Requested keys defined here, for the client to want or hold. Aliases may share a value.
     outputs: dict[Hashable, int] = field(default_factory=dict)
     uploads: list[tuple[int, Serialized]] = field(default_factory=list)
+    referents: list[Handle] = field(default_factory=list)  # tasks get these as they are
 
 
 def split(batch: Batch) -> list[Batch]:
@@ -101,6 +109,8 @@ def split(batch: Batch) -> list[Batch]:
         last.release += [key for key in piece.hold if key not in held]
     last.hold = [key for key in _result_keys(last) if key in held]
     last.release += batch.release
+    for piece in pieces:
+        piece.referents = batch.referents
     return pieces
 
 

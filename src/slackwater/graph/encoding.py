@@ -3,16 +3,18 @@
 from __future__ import annotations
 
 import pickle
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
 from contextvars import copy_context
+from itertools import chain
 from operator import getitem
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from dask.base import is_dask_collection
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
+from dask.utils import is_namedtuple_instance
 
 from slackwater.config.limits import (
     EMBEDDED_LITERAL_BYTES,
@@ -24,7 +26,7 @@ from slackwater.config.limits import (
 from slackwater.graph import hazards
 from slackwater.graph.batch import (
     BATCH_BYTES,
-    UNUSED_HANDLES,
+    REDUCE_HANDLE,
     Batch,
     BuriedHandle,
     GraphError,
@@ -104,6 +106,7 @@ class Encoder:
         self._small: dict[int, tuple[Expression, Any]] = {}
         self._large: dict[int, tuple[int, Any]] = {}
         self._bodies: dict[int, tuple[Any, list[Any], Layout]] = {}
+        self._referents: list[Handle] = []
         self._new_literals: list[int] = []
         self._held_literals: list[int] = []
 
@@ -118,7 +121,7 @@ class Encoder:
     def flush(self, last: bool) -> list[Batch]:
         """Any later task may share a literal, so literals are held until the last batch."""
         batch, self.batch = self.batch, Batch()
-        batch.groups = list(self._groups)
+        batch.groups, batch.referents = list(self._groups), self._referents
         if last:
             batch.release += self._held_literals
         else:
@@ -249,19 +252,21 @@ class Encoder:
         try:
             return self._serialised(value, scope, name, uses)
         except BuriedHandle:
-            if kind is MethodType and is_dask_collection(value.__self__):
-                context = copy_context()  # xarray's last step carries the whole Dataset along
-                context.run(UNUSED_HANDLES.set, True)
+            if isinstance(value, defaultdict):
+                factory, plain = self.value(value.default_factory, scope), dict(value)
+                return CALL, (), self.value(kind, scope), factory, self.value(plain, scope)
+            if kind not in _REBUILDABLE and not is_namedtuple_instance(value):
+                # xarray's last step carries the whole Dataset along, and never looks at its data.
+                unused = kind is MethodType and is_dask_collection(value.__self__)
+                context = copy_context()
+                context.run(REDUCE_HANDLE.set, _as_unused if unused else self._as_reference)
                 return context.run(self._serialised, value, scope, name, uses)
-            if isinstance(value, dict):
-                items = [self.value(item, scope) for pair in value.items() for item in pair]
-            elif isinstance(value, list | tuple | set | frozenset):
-                items = [self.value(item, scope) for item in value]
-            else:
-                raise
-            if kind not in _REBUILDABLE and not hasattr(kind, "_make"):
-                raise
-            return self._container(kind, items, scope)
+            parts = chain.from_iterable(value.items()) if isinstance(value, dict) else value
+            return self._container(kind, [self.value(part, scope) for part in parts], scope)
+
+    def _as_reference(self, handle: Handle) -> Any:
+        self._referents.append(handle)
+        return handle.as_reference()
 
     def call(
         self, values: Sequence[Any], keywords: tuple[str, ...], scope: Scope, together: bool
@@ -353,6 +358,10 @@ class Encoder:
 
 
 _REBUILDABLE = frozenset({list, tuple, set, frozenset, dict, OrderedDict})
+
+
+def _as_unused(handle: Handle) -> Any:
+    return Handle, (handle.key, handle.id)
 
 
 def loading_once(call: Sequence[Expression], arguments: Sequence[Any]) -> Expression:

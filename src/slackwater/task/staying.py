@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from slackwater.serialization import Serialized, describe_exception, serialize
+from slackwater.task import worker
 
 REASON_CHARACTERS = 150  # so that a stub is tiny
 
@@ -30,6 +31,14 @@ def keep(key: int, value: Any, error: Exception) -> Serialized:
     mark = os.urandom(8)
     _kept[key] = mark, value
     return serialize(_Stub(key, mark, describe_exception(error)[:REASON_CHARACTERS]))
+
+
+def keep_referents(key: int) -> bool:
+    """Futures in a result must be held until it is freed. False if there can be none."""
+    if worker.task is None or worker.task.sets_up or not worker.task.referents:
+        return False
+    _kept[key] = b"", worker.task.referents
+    return True
 
 
 def forget(keys: Iterable[int]) -> None:

@@ -53,21 +53,12 @@ class WorkerPlugin:
 class Task:
     """The running task. Any of its threads may call these."""
 
-    __slots__ = (
-        "_link",
-        "_waiters",
-        "access",
-        "at_end",
-        "cancel_children",
-        "has_seceded",
-        "sets_up",
-    )
-
     def __init__(self, link: Link, sets_up: bool) -> None:
         self.sets_up = sets_up  # it has no slot to give up
         self.access: Access | None = None
         self.at_end: list[Callable[[], object]] = []
         self.cancel_children: Callable[[], object] | None = None
+        self.referents: list[object] = []  # the futures that it has pickled
         self.has_seceded = False  # by `secede`, and not only for one wait
         self._link = link
         self._waiters = 0

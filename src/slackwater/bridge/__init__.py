@@ -2,7 +2,7 @@
 
 Nothing here imports a library: its names are diverted if the program imports it. Futures go to the
 system that made them. Other calls go to the newest default client of either system or, in a task,
-to the task's cluster. Task processes import this, so the client is loaded only when it is needed.
+to the task's cluster. Every process imports this, so the client is loaded only when it is needed.
 """
 
 from __future__ import annotations
@@ -14,7 +14,7 @@ from typing import Any
 
 import slackwater
 from slackwater import unsupported
-from slackwater.dask_compat import xgboost
+from slackwater.bridge import xgboost
 from slackwater.dask_compat.diverting import divert, divert_class, divert_context, stand_in_for
 from slackwater.dask_compat.imports import after_import
 from slackwater.task import worker

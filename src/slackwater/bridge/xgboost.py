@@ -3,14 +3,10 @@
 from __future__ import annotations
 
 from collections.abc import Hashable, Sequence
-from contextvars import ContextVar
 from importlib import import_module
 from typing import Any
 
 import slackwater
-
-# While ranks are being submitted: a name for their gang, and its size. Their calls have neither.
-ranks: ContextVar[tuple[Hashable, int] | None] = ContextVar("ranks", default=None)
 
 
 def install(module: Any) -> None:
@@ -18,6 +14,8 @@ def install(module: Any) -> None:
     map_parts = module.DaskDMatrix._map_local_data
 
     async def counting_ranks(*args: Any, workers: Sequence[str]) -> Any:
+        from slackwater.client.gangs import xgboost_ranks as ranks
+
         token = ranks.set((object(), len(workers)))
         try:
             return await submit_ranks(*args, workers=workers)
