@@ -13,6 +13,7 @@ from typing import Any
 
 from dask.task_spec import GraphNode, Task, TaskRef
 
+from slackwater.dask_compat.filtered_reads import filter_while_reading
 from slackwater.dask_compat.private import (
     Expr,
     HLGExpr,
@@ -28,7 +29,8 @@ def fuse_columns(expr: Any, graph: dict[Hashable, Any], wanted: Sequence[Hashabl
     ordered = _inputs_first(expr) if simple and isinstance(expr, Expr) else []
     if sum(isinstance(each, simple) for each, _ in ordered) < 2:
         return
-    for region in _regions(ordered, simple, _users(graph, wanted)):
+    users = _users(graph, wanted)
+    for region in _regions(filter_while_reading(ordered, graph, users), simple, users):
         for index in range(region[0].npartitions):
             keys = [(name_of_expression(member), index) for member in region]
             if all(type(graph.get(key)) is Task for key in keys):
