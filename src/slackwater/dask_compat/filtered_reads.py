@@ -12,7 +12,7 @@ from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from dask.task_spec import Alias, GraphNode, Task, TaskRef
+from dask.task_spec import Alias, Task, TaskRef
 
 from slackwater.dask_compat.private import List
 
@@ -90,8 +90,8 @@ def _rewrite(region: list[Any], graph: Graph) -> bool:
     if any(type(graph.get((name, at))) is not Task for name in (read, *names) for at in partitions):
         return False
     files = [graph[read, at].args[0].args for at in partitions]
-    reader = files[0][0].func
-    if not all(_reads_one_part(file, reader) for each in files for file in each):
+    reader = files[0][0].func  # Dask makes an equal one for each file
+    if not all(_reads_one_part(file) for each in files for file in each):
         return False
     tasks = [graph[name, 0] for name in names]
     needed = {key: None for task in tasks for key in task.dependencies if key != (read, 0)}
@@ -108,9 +108,8 @@ def _rewrite(region: list[Any], graph: Graph) -> bool:
     return True
 
 
-def _reads_one_part(task: Task, reader: object) -> bool:
-    alike = task.func is reader and len(task.args) == 1 and not task.kwargs
-    return alike and not isinstance(task.args[0], GraphNode | TaskRef)
+def _reads_one_part(task: Task) -> bool:
+    return type(task.func).__name__ == "ParquetFunctionWrapper" and len(task.args) == 1
 
 
 @dataclass(frozen=True)

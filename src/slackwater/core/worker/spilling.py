@@ -17,6 +17,7 @@ LEAST_OFFERED = 256 * KIB  # a smaller replica is cheaper to spill than to ask a
 LEAST_WRITTEN = 4 * MOST_PACKED  # small copies leave together, or each would take a page on disk
 # A write can't be called back, so those that no task waits for stop at this fraction of the cap.
 IDLE_WRITE_SHARE = 64
+MOST_HEAP_SHARE = 4  # of usable memory, that unclaimed copies' bookkeeping may keep from others
 
 
 def _disk_of(copy: Copy) -> int:
@@ -65,7 +66,9 @@ class Spilling:
                     break
                 if idly and victim and not (self._is_spare(victim) or self._disk_has_time()):
                     return False
-            if victim is None and held.delete_unclaimed(target - ledger.available, heap_of):
+            # Deleting what is on disk frees only its bookkeeping, so that must be what is too big.
+            excess = min(target - ledger.available, ledger.heap - ledger.usable // MOST_HEAP_SHARE)
+            if victim is None and held.delete_unclaimed(excess, heap_of):
                 continue
             if (victim := victim or self._queued_input(wanted)) is None:
                 return False
