@@ -200,3 +200,11 @@ def test_bytes_count_as_spilled_once_however_often_they_leave_memory():
     node.wait(1)
     assert [key for each in node.take(link.Spilled) for key in each.written] == [copy.key]
     assert node.take(link.Health)[-1].spilled == copy.size
+
+
+def test_a_shortage_of_memory_deletes_no_unclaimed_copy_from_the_disk():
+    node = Node()
+    old = node.spill(node.acquire(8 * MIB))
+    meet_a_stranger(node)
+    assert not node.store.evict(300 * MIB)
+    assert node.store.copies == {old.key: old}
