@@ -12,6 +12,7 @@ from slackwater.config.limits import MIB
 from slackwater.core.worker.events import SlotDied
 from slackwater.protocol import slots as link
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Allow, Holding, NeedMemory, Recount, Stage, ToGate
 
 if TYPE_CHECKING:
@@ -111,6 +112,8 @@ class Slot:
         tied = options.workers if options and not options.allow_other_workers else []
         if tied and {settings.name, settings.host, self._worker.address}.isdisjoint(tied):
             raise Violation(f"{task} is tied to {tied}, and ran on {settings.name}")
+        if any(each.offer for each in order.inputs or ()):
+            yield from self._ask(Loaded(costly=[], fresh=False, forkable=False))
         task.runs += 1
         run, read, tainted = task.runs, [0] * len(task.deps), False
         for step in range(habits.steps):

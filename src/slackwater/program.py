@@ -8,6 +8,7 @@ from the same arguments.
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import itertools
 import pickle
@@ -55,14 +56,14 @@ def _load_cached(data: bytes) -> Any:
     """
     if (value := _cached.get(data)) is None:
         value = _load_fresh(data)
-        if type(value) is list or _is_importable(value):  # a subgraph's body is never changed
+        if type(value) is list or is_importable(value):  # a subgraph's body is never changed
             if len(_cached) >= CACHED_PICKLES:
                 del _cached[next(iter(_cached))]
             _cached[data] = value
     return value
 
 
-def _is_importable(function: Any) -> bool:
+def is_importable(function: Any) -> bool:
     found = sys.modules.get(function.__module__)
     for name in function.__qualname__.split("."):
         found = getattr(found, name, None)
@@ -114,6 +115,13 @@ class Step:
             carried = copy.copy(carried)
         result = _evaluate(self._expression, carried, values)
         return iter(list(result)) if type(result) in _LAZY else result
+
+    def import_code(self) -> None:
+        """Imports the modules of the function that it calls. Running it reports any failure."""
+        call = self._expression
+        if type(call) is tuple and call[0] == CALL and call[2][0] in (CACHED, FRESH):
+            with contextlib.suppress(Exception):
+                _evaluate(call[2], None, {})
 
 
 def load(payload: bytes) -> list[Step]:

@@ -19,6 +19,7 @@ import xxhash
 from slackwater import program
 from slackwater.config.limits import GIB, INLINE_BYTES, MIB, PAGE
 from slackwater.protocol.base import Output, as_checksum
+from slackwater.protocol.live import Loaded
 from slackwater.protocol.slots import (
     Execute,
     FromSlot,
@@ -175,6 +176,8 @@ class FakeWorker:
             if isinstance(message, NeedInputs):
                 moved = self._move([inputs[position] for position in message.positions], stage)
                 self.send(Granted(moved))
+            elif isinstance(message, Loaded):
+                self.send(Granted())
             elif isinstance(message, NeedOutput):
                 offset = self.reserve(message.size)
                 source = self.spill if to_disk else source

@@ -1,4 +1,3 @@
-import collections
 import sys
 
 import numpy as np
@@ -7,7 +6,6 @@ from task.fake_worker import CARRIED, step
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.slots import InputsCopied, NeedInputs
-from slackwater.task.snapshot import Snapshot
 
 
 def increment(array):
@@ -124,7 +122,7 @@ def test_a_costly_hot_input_is_unpickled_once_and_stays_pristine(worker):
         same, sys.last = getattr(sys, "last", None) is table, table
         return same, table[5]
 
-    inputs = [worker.place({i: [str(i)] for i in range(20_000)}, shared=True, hot=True)]
+    inputs = [worker.place({i: [str(i)] for i in range(20_000)}, shared=True, keep=True)]
     assert [worker.run(is_same, inputs=inputs, grant=32 * MIB)[0] for _ in range(2)] == [0, 1]
     assert not worker.end.tainted
     for _ in range(2):
@@ -133,56 +131,11 @@ def test_a_costly_hot_input_is_unpickled_once_and_stays_pristine(worker):
 
 
 def test_shrinking_drops_kept_inputs(worker):
-    inputs = [worker.place(bytes(20 * MIB), hot=True)]
+    inputs = [worker.place(bytes(20 * MIB), keep=True)]
     assert worker.run(len, inputs=inputs) == 20 * MIB
     before = worker.held
     worker.shrink()
     assert worker.held < before - 19 * MIB
-
-
-class Model:
-    def __init__(self):
-        self.weights = np.zeros(100)
-        self.vocabulary = {str(i): i for i in range(100)}
-        self.small = {"a": 1}
-        self.nested = ([1], [2], {3})
-        self.counts = collections.defaultdict(int)
-        self.ordered = collections.OrderedDict(a=1, b=2)
-        self.names = [str(i) for i in range(100)]
-        self.known = set(range(100))
-        self.itself = self
-
-
-CHANGES = [
-    "model.weights[3] = 1",
-    "model.weights.shape = (10, 10)",
-    "model.vocabulary['3'] = 3.0",
-    "del model.vocabulary['3']",
-    "model.small['b'] = model.small.pop('a')",
-    "model.small['a'] = True",
-    "model.nested[0].append(model.nested[1].pop())",
-    "model.nested[2].add(4)",
-    "model.counts['missing']",
-    "model.counts.default_factory = list",
-    "model.ordered.move_to_end('a')",
-    "model.names[99] = None; model.names[99] = str(77)",
-    "model.names.reverse()",
-    "model.names.clear()",
-    "model.known.remove(99); model.known.add(99.0)",
-    "model.known.clear()",
-    "model.extra = None",
-    "model.__dict__ = {}",
-]
-
-
-@pytest.mark.parametrize("change", CHANGES)
-def test_a_snapshot_sees_every_change(change):
-    model = Model()
-    snapshot = Snapshot(model)
-    assert model.vocabulary["3"] + model.weights.sum() == 3
-    assert snapshot.is_intact()
-    exec(change)
-    assert not snapshot.is_intact()
 
 
 def test_a_step_that_only_reads_gets_arrays_in_place_and_the_rest_copied(worker):

@@ -9,6 +9,7 @@ import signal
 
 from slackwater.protocol.base import Failure, Message, Output, Record
 from slackwater.protocol.libraries import Import, Importing
+from slackwater.protocol.live import Hold, Loaded, Stale
 from slackwater.protocol.observing import Sampled
 
 
@@ -21,8 +22,10 @@ class Placed(Record):
     offset: int  # in the arena, page-aligned; unused if there is `data`
     data: bytes | None = None
     shared: bool = False  # map it, copy-on-write; otherwise copy it
-    hot: bool = False  # it will be used again soon, so keep it mapped or deserialised
+    hot: bool = False  # it will be used again soon
     on_disk: bool = False  # `offset` is in the spill file, from which it must be copied
+    keep: bool = False  # keep it loaded for later tasks, if loading it is costly
+    offer: bool = False  # and say Loaded, even if it was loaded already
 
 
 class Identity(Record):
@@ -142,9 +145,11 @@ class Raised(Message):
     tainted: bool = False
 
 
-ToSlot = Execute | Granted | Shrink | Prepare | Fork | Import | Access | Forget
-_Needs = InputsCopied | NeedInputs | NeedOutput | NeedAccess
-FromSlot = Idle | _Needs | Result | Raised | Output | Sampled | Unforkable | Importing | Secede
+ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget
+_Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess
+FromSlot = (
+    Idle | Stale | _Needs | Result | Raised | Output | Sampled | Unforkable | Importing | Secede
+)
 
 PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
 INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED

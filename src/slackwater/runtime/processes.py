@@ -18,6 +18,7 @@ from functools import partial
 from msgspec.msgpack import Decoder
 
 from slackwater.net.channel import Channel, wrap
+from slackwater.protocol.live import Hold
 from slackwater.protocol.memory import NeedMemory
 from slackwater.protocol.slots import Execute, Fork, FromSlot, Raised, Result, ToSlot
 from slackwater.runtime.gate import Gate
@@ -55,12 +56,14 @@ class TaskProcess:
 
     def __init__(
         self,
+        index: int,
         origin: Command | TaskProcess,
         predecessor: TaskProcess | None,
-        said: Callable[[FromSlot | NeedMemory], None],
-        died: Callable[[int], None],
+        said: Callable[[int, FromSlot | NeedMemory], None],
+        died: Callable[[int, int], None],
         gate: Gate,
     ) -> None:
+        self.index = index  # of its slot, which changes if it becomes a parent
         self.gate = gate
         self.pid = 0
         self.has_spoken = False
@@ -84,7 +87,8 @@ class TaskProcess:
         if self._channel is None or (self._in_task and isinstance(message, Fork)):
             self._held.append(message)
         else:
-            self._in_task |= isinstance(message, Execute)
+            if isinstance(message, Execute | Hold):
+                self._in_task = isinstance(message, Execute)
             self._channel.send(message)
 
     def send_signal(self, number: int) -> None:
@@ -116,12 +120,12 @@ class TaskProcess:
             if self._held:
                 self._send_held()
         if not self._killed:
-            self._said(message)
+            self._said(self.index, message)
 
     def _hear_gate(self) -> None:
         need = self.gate.need(self.pid)
         if self.is_up:
-            self._said(need)
+            self._said(self.index, need)
 
     async def _execute(self, command: Command, predecessor: TaskProcess | None) -> _Started | None:
         if predecessor is not None:
@@ -163,7 +167,7 @@ class TaskProcess:
         code = -signal.SIGKILL if started is None else await self._attend(started, handle)
         self.gate.close()
         if not self._killed:
-            self._died(code)
+            self._died(self.index, code)
 
     async def _attend(self, started: _Started, handle: int) -> int:
         """Passes on what the process says until it has ended, and returns its exit code."""

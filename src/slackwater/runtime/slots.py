@@ -20,6 +20,7 @@ from slackwater.core.worker.machine import WorkerMachine
 from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
+from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
 from slackwater.protocol.slots import (
     INTERRUPT_SIGNAL,
@@ -116,6 +117,9 @@ class SlotDriver:
                 self._tell(effect.slot, effect.message)
             case effects.Respawn():
                 self._respawn(effect.slot, effect.parent)
+            case effects.Promote():
+                process = self._processes[effect.parent] = self._processes.pop(effect.slot)
+                process.index = effect.parent
             case effects.End():
                 self._end(effect.slot)
             case effects.Interrupt():
@@ -141,7 +145,7 @@ class SlotDriver:
     def _tell(self, index: int, message: ToSlot | ToGate) -> None:
         process, slot = self._processes[index], self._machine.slots.at(index)
         if isinstance(message, Recount):
-            process.gate.trim(message.keep, partial(self._recount, index, process))
+            process.gate.trim(message.keep, partial(self._recount, process))
         elif isinstance(message, Allow):
             process.gate.allow(message.allowance, message.tight)
         else:
@@ -154,9 +158,10 @@ class SlotDriver:
                 self._spill.finish_punching()
             process.tell(message)
 
-    def _recount(self, index: int, process: TaskProcess) -> None:
+    def _recount(self, process: TaskProcess) -> None:
         if process.is_up:
-            self._report(events.SlotSaid(index, process.gate.lower(process.pid, thoroughly=True)))
+            holding = process.gate.lower(process.pid, thoroughly=True)
+            self._report(events.SlotSaid(process.index, holding))
             self._step()
 
     def _slot_said(self, index: int, message: FromSlot | NeedMemory) -> None:
@@ -170,7 +175,7 @@ class SlotDriver:
             return
         if self.recorder.heard(message, slot.job.run if slot.job else None):
             return
-        if isinstance(message, Result | Raised | Idle | NeedInputs | NeedOutput):
+        if isinstance(message, Result | Raised | Idle | NeedInputs | NeedOutput | Loaded):
             self._report(events.SlotSaid(index, process.gate.lower(process.pid)))
         if isinstance(message, Result) and (output := slot.output) and output.offset >= 0:
             ends = (output.offset + whole_pages(size) for size in (message.size, output.size))
@@ -203,10 +208,11 @@ class SlotDriver:
         cap, allowance = self._settings.memory_limit, self._machine.slots.at(index).allowance
         self._has_forked |= parent is not None
         self._processes[index] = process = TaskProcess(
+            index,
             self._command() if parent is None else self._processes[parent],
             predecessor,
-            partial(self._slot_said, index),
-            partial(self._slot_died, index),
+            self._slot_said,
+            self._slot_died,
             Gate(cap, allowance, self._arena.descriptor),
         )
         self._lives.add(process)

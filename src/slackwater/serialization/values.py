@@ -17,7 +17,7 @@ from collections.abc import Callable
 from types import NoneType
 from typing import Any
 
-from xxhash import xxh3_64, xxh3_64_intdigest
+from xxhash import xxh3_64
 
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
@@ -107,9 +107,15 @@ def serialize(value: Any) -> Serialized:
 
 
 def deserialize(
-    view: memoryview, *, copy: bool = False, unpickler: type[sets.Unpickler] | None = None
+    view: memoryview,
+    *,
+    copy: bool | Callable[[memoryview], Any] = False,
+    unpickler: type[sets.Unpickler] | None = None,
 ) -> Any:
-    """Rebuilds a value whose buffers are copies, or views of `view` that are writable if it is."""
+    """Rebuilds a value whose buffers are copies, or views of `view` that are writable if it is.
+
+    `copy` may be a function that gives what is to stand for each buffer.
+    """
     version, flags, count, length = _HEADER.unpack_from(view)
     if version != VERSION:
         raise ValueError(f"this result has format {version}, and only {VERSION} can be read")
@@ -118,10 +124,11 @@ def deserialize(
     stream = view[start:end]
     buffers: list[Any] = []
     if count:
+        take = copy if callable(copy) else bytearray if copy else memoryview
         for size in struct.unpack_from(f"<{count}Q", view, _HEADER.size):
             start = end + -end % ALIGNMENT
             end = start + size
-            buffers.append(bytearray(view[start:end]) if copy else view[start:end])
+            buffers.append(take(view[start:end]))
     if end > len(view):
         raise ValueError(f"this result is cut short: {len(view)} of {end} bytes")
     if flags & _BUNDLE:
@@ -152,9 +159,6 @@ def is_plain_data(view: memoryview) -> bool:
 def fingerprint(value: Any) -> int | None:
     """Changes if the value does, within one process. None if the value can't be pickled."""
     try:
-        if _is_array(type(value)) and value.flags.c_contiguous and not value.dtype.hasobject:
-            layout = hash((value.dtype, value.shape)) & 0xFFFF_FFFF_FFFF_FFFF
-            return xxh3_64_intdigest(_bytes_of(value), layout)
         return _digest(value)
     except Exception:
         return None

@@ -6,7 +6,6 @@ import os
 import resource
 import sys
 
-from slackwater import bridge
 from slackwater.system.kinship import adopt_orphans, die_with_parent
 from slackwater.task.slot import Slot
 from slackwater.task.stopping import leave_stopping_to_the_worker, obey_stop_signals
@@ -37,7 +36,6 @@ def main(
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     _keep_from_children(int(link), int(arena))
     del sys.argv[1:]  # user code that parses its arguments should find none
-    bridge.install()
     Slot(int(link), gate, int(arena), int(arena_bytes), spill_path, files).serve()
 
 

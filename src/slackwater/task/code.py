@@ -42,10 +42,12 @@ class Code:
         if len(self._aside) > KEPT_VERSIONS:
             del self._aside[next(iter(self._aside))]
         self._files, self._modules = files, new
-        self._link_files()
+        self.link_files()
         program.forget_functions()
 
-    def _link_files(self) -> None:
+    def link_files(self) -> None:
+        if not (self._files or self._path):
+            return
         view = os.path.join(self._folder, str(os.getpid()))
         sources = [os.path.join(self._folder, file) for file in self._files]
         shutil.rmtree(view, ignore_errors=True)

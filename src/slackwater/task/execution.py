@@ -33,6 +33,7 @@ from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.inputs import Inputs
 from slackwater.task.link import Link
+from slackwater.task.live.offering import load_reused
 from slackwater.task.outputs import SpillFile, write_to_arena
 from slackwater.task.witness import traceback_text
 
@@ -51,7 +52,7 @@ class Equipment:
 
     def free_memory(self) -> None:
         program.forget_functions()
-        self.inputs.drop_kept()
+        self.inputs.kept.drop()
         trim_heap()
 
 
@@ -73,20 +74,27 @@ class Execution:
         self._name = ""
         self._doing = ""  # what to say went wrong, unless it is the task's own code
 
-    def run(self) -> Stored | Failure:
-        """Nothing that the task made is alive afterwards, unless user code kept it."""
+    def run(self) -> Stored | Failure | None:
+        """None if it is left to another process, unbegun.
+
+        Nothing that the task made is alive afterwards, unless user code kept it.
+        """
         try:
             result = self._compute()
         except BaseException as error:
             return self._describe(error)
         finally:
             self._carried = None
-        return self._store(result)
+        return None if result is None else self._store(result)
 
-    def _compute(self) -> Serialized:
+    def _compute(self) -> Serialized | None:
         self._doing = "the task can't be loaded on the worker"
         steps = program.load(self._order.payload)
-        self._kit.inputs.prepare(self._placed.values())
+        kit, inputs = self._kit, self._placed.values()
+        self._name, self._doing = steps[0].name, "an input can't be loaded on the worker"
+        if not load_reused(kit.inputs.kept, kit.link, kit.allowance, inputs, steps[0]):
+            return None
+        kit.inputs.prepare(inputs)
         for step in steps:
             self._name = step.name
             if self._order.inputs is None and step.inputs:
@@ -94,12 +102,14 @@ class Execution:
             self._carried = self._run_step(step, is_last=step is steps[-1])
         self._doing = "the task's result can't be pickled"
         try:
-            return serialize(self._carried)
+            result = serialize(self._carried)
         except Exception as error:
             if self._order.sets_up or any(map(_is_refusal, exception_chain(error))):
                 raise
             self.stays = True
             return staying.keep(self._order.key, self._carried, error)
+        self.stays = staying.keep_referents(self._order.key)
+        return result
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
         kit, placed = self._kit, self._placed
@@ -111,6 +121,7 @@ class Execution:
             kit.inputs.arena.restore()
             kit.link.send(InputsCopied())
         kit.allowance.enter(Stage.RUNNING)
+        kit.inputs.kept.doubt()
         return step.run(self._carried, values)
 
     def _stage(self, positions: list[int]) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import fcntl
 import gc
 import os
 import pickle
@@ -25,6 +26,9 @@ _GENERATORS = {
     "torch": ("get_rng_state", "set_rng_state"),
 }
 _OMP_PAUSE_HARD = 2
+_SHAREABLE = ("/dev/null", "/dev/urandom", "/memfd:slackwater-", "anon_inode:[userfaultfd]")
+
+_own_files: set[tuple[int, int]] = set()
 
 
 def fork(address: bytes, link: int, arena: int) -> bool:
@@ -81,6 +85,31 @@ def prepare_libraries() -> None:
             ctypes.CDLL(path, os.RTLD_NOLOAD).omp_pause_resource_all(_OMP_PAUSE_HARD)
 
 
+def can_fork_after_tasks() -> bool:
+    """False if they have left threads that a fork would lack, or files that it would share."""
+    prepare_libraries()
+    return threading.active_count() == 1 and not foreign_pool() and _open_files() <= _own_files
+
+
+def note_own_files() -> None:
+    """Those that are open before any task runs."""
+    _own_files.clear()
+    _own_files.update(_open_files())
+
+
+def _open_files() -> set[tuple[int, int]]:
+    """Without those that several processes can use at once, such as logs."""
+    found = set()
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            path = os.readlink(f"/proc/self/fd/{descriptor}")
+            if not (
+                path.startswith(_SHAREABLE) or fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND
+            ):
+                found.add((descriptor, os.fstat(descriptor).st_ino))
+    return found
+
+
 def foreign_pool() -> str:
     """The name of a native thread that a fork would wait for in vain, or "".
 
@@ -132,10 +161,12 @@ class Seeds:
         states = _states().items()
         self._kept = {n: state for n, state in states if _comparable(state) != self._before.get(n)}
 
+    def forget(self) -> None:
+        self._kept = {}
+
     def after_fork(self, in_child: bool) -> None:
         if not in_child:
-            self._kept = {}
-            return
+            return self.forget()
         for name in _GENERATORS.keys() & sys.modules.keys():
             if name in self._kept:
                 getattr(sys.modules[name], _GENERATORS[name][1])(self._kept[name])

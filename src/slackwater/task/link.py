@@ -43,11 +43,14 @@ class Link:
         size = int.from_bytes(self._read(4), "little")
         return self._decode(self._read(size))
 
+    def exchange(self, message: FromSlot) -> ToSlot:
+        with self.lock:
+            self.send(message)
+            return self.receive()
+
     def ask(self, need: FromSlot) -> Granted:
         started = time.perf_counter()
-        with self.lock:
-            self.send(need)
-            answer = self.receive()
+        answer = self.exchange(need)
         if not isinstance(answer, Granted):
             raise RuntimeError(f"the worker answered {need} with {type(answer).__name__}")
         self.seconds_waited += time.perf_counter() - started

@@ -63,7 +63,7 @@ class SetUp:
     def __init__(self, folder: str) -> None:
         self._folder = os.path.abspath(folder)
         self._code = Code(folder)
-        self._seeds = forking.Seeds()
+        self.seeds = forking.Seeds()
         self._applied: dict[str, _Applied] = {}
         self._repeated = 0
         self._connections: set[int] = set()  # that set-up opened
@@ -88,13 +88,13 @@ class SetUp:
 
     def begin(self) -> None:
         """Comes before set-up in a parent."""
-        self._seeds.before_set_up()
+        self.seeds.before_set_up()
         self._connected_before = forking.connections()
 
     def finish(self, call: Callable[[], bytes] | None) -> Unforkable | None:
         """Comes after it. `call` gives the call that it made, for processes to repeat."""
         program.keep_class_attributes()
-        self._seeds.after_set_up()
+        self.seeds.after_set_up()
         now = forking.connections()
         opened = now - self._connected_before if self._worker.nthreads > 1 else set()
         self._connections = self._connections & now | opened
@@ -111,8 +111,9 @@ class SetUp:
         return Unforkable()
 
     def after_fork(self, in_child: bool) -> None:
-        self._seeds.after_fork(in_child)
+        self.seeds.after_fork(in_child)
         if in_child:
+            self._code.link_files()  # the parent's links go when it does
             forking.disconnect(self._connections)
             self._connections = set()
             self._applied = {s: each for s, each in self._applied.items() if each.inheritable}

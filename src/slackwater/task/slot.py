@@ -12,7 +12,9 @@ from typing import NoReturn
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.libraries import Import
+from slackwater.protocol.live import Stale
 from slackwater.protocol.slots import Execute, Forget, Fork, Idle, Prepare, Raised, Result, Shrink
+from slackwater.system.linux import trim_heap
 from slackwater.task import forking, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
@@ -20,6 +22,7 @@ from slackwater.task.execution import Equipment, Execution
 from slackwater.task.imports import ImportClock, import_all
 from slackwater.task.inputs import Inputs
 from slackwater.task.link import Link
+from slackwater.task.live.kept import Kept
 from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
@@ -41,12 +44,15 @@ class Slot:
         self._console = Console(self._link)
         self._witness = Witness(self._link)
         spill_file = SpillFile(spill_path)
-        inputs, allowance = Inputs(ArenaMap(arena, arena_bytes), spill_file), Allowance(gate)
+        arena_map = ArenaMap(arena, arena_bytes)
+        self._kept = Kept(arena, arena_map)
+        inputs, allowance = Inputs(arena_map, spill_file, self._kept), Allowance(gate)
         self._kit = Equipment(self._link, allowance, inputs, arena, spill_file)
         self._prefaulter = Prefaulter(allowance)
         self._imports = ImportClock(self._link)
 
     def serve(self) -> NoReturn:
+        forking.note_own_files()
         self._shrink()
         gc.freeze()
         while True:
@@ -88,8 +94,19 @@ class Slot:
         self._setup.after_fork(in_child)
         if in_child:
             leave_stopping_to_the_worker()
+            forking.note_own_files()
+            self._kept.after_fork()
             self._prefaulter = Prefaulter(self._kit.allowance)
             self._send_at_rest(Idle())
+
+    def _leave_task(self) -> None:
+        if self._kept.must_end:
+            self._link.send(Stale())
+            while True:
+                self._link.receive()
+        self._setup.seeds.forget()
+        trim_heap()
+        self._send_at_rest(Idle())
 
     def _repeatable(self, order: Execute) -> bytes:
         """A call with its inputs, or nothing if they are large."""
@@ -111,6 +128,7 @@ class Slot:
             self._setup.begin()
         if order.context is not None:
             self._setup.use(order.context)
+            self._kept.code = order.context.code
         execution = Execution(kit, order)
         worker.begin_task(link, order.sets_up)
         self._witness.begin_task(order.logs, watch=not order.sets_up)
@@ -125,16 +143,21 @@ class Slot:
         waited = link.seconds_waited + max(allowance.seconds_waited, self._imports.seconds)
         seconds = max(time.perf_counter() - started - waited, 0.0)
         tainted = not kit.inputs.let_go()
-        kit.inputs.drop_stale()
         with link.lock:
             self._console.end_task()
             link.task = None
+        if outcome is None:
+            self._leave_task()
+            return
         if isinstance(outcome, Failure):
             self._send_at_rest(Raised(outcome, tainted))
         else:
             size, checksum, data = outcome.size, outcome.checksum, outcome.data
             meaning, stays = outcome.meaning, execution.stays
             self._send_at_rest(Result(size, checksum, seconds, data, tainted, meaning, stays))
-        if self._imports.seconds > FREEZE_AFTER_IMPORT_SECONDS and not kit.inputs.has_kept:
+        self._kept.check()
+        if self._kept.must_end:
+            self._leave_task()
+        if self._imports.seconds > FREEZE_AFTER_IMPORT_SECONDS and not self._kept:
             gc.collect()
             gc.freeze()  # so that later collections don't walk the libraries again

@@ -41,6 +41,10 @@ def keep_referents(key: int) -> bool:
     return True
 
 
+def has_results() -> bool:
+    return bool(_kept)
+
+
 def forget(keys: Iterable[int]) -> None:
     for key in keys:
         _kept.pop(key, None)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.worker.ledger import Reservation
+from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.tasks import Input, Run
 
 ALWAYS_SHARED = 4 * MIB  # mapping a smaller input for one task costs more than copying it
@@ -34,6 +35,11 @@ class Job:
     has_seceded: bool = False  # as far as the scheduler knows
     abandoned: bool = False  # the scheduler has stopped it
     stopped_at: float = 0.0
+    reused: list[Input] = field(init=False)  # large inputs that other tasks may take too
+
+    def __post_init__(self) -> None:
+        stored = () if self.run.sets_up else self.stored
+        self.reused = [e for e in stored if (e.hot or e.single) and e.size >= LARGE_VALUE]
 
     def shares(self, wanted: Input, crowded: bool) -> bool:
         """Whether an input is mapped from the arena, and not copied."""

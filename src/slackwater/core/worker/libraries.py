@@ -75,4 +75,7 @@ class Libraries:
         template = self._setup.template
         if template is None or slot.origin is template or slot in self._slots.staying.keepers:
             return False
-        return slot.held < MOST_KEPT * sum(each.held for each in self._parents.by_index.values())
+        if self._slots.live.has_values(slot):
+            return False
+        shared = sum(each.held for each in self._parents.by_index.values())
+        return slot.held < MOST_KEPT * (shared - self._slots.live.size)

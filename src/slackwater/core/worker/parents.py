@@ -31,6 +31,13 @@ class Parents:
         self.by_index[parent.index] = parent
         return parent
 
+    def promote(self, slot: Slot) -> Slot:
+        """Makes a parent of a task process. The caller must start another in its place."""
+        parent = self._slots.hand_over(slot, next(self._indices))
+        self.living.append(parent)
+        self.by_index[parent.index] = parent
+        return parent
+
     def end(self, parent: Slot | None) -> None:
         if parent in self.living:
             self.living.remove(parent)

@@ -20,6 +20,13 @@ class Respawn(Struct, gc=False):
     parent: int | None = None  # to fork, once it has carried out its earlier orders
 
 
+class Promote(Struct, gc=False):
+    """The slot's process is this parent's from now on."""
+
+    slot: int
+    parent: int
+
+
 class End(Struct, gc=False):
     """Kill a parent for good. Report Ended when it is gone."""
 
@@ -56,4 +63,4 @@ class Spoilt(Struct, gc=False):
 
 
 SlotEvent = Ended | Spoilt
-SlotEffect = Tell | Respawn | End | Interrupt | Install | Uninstall
+SlotEffect = Tell | Respawn | Promote | End | Interrupt | Install | Uninstall

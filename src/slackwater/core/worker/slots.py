@@ -15,12 +15,14 @@ from slackwater.core.worker.files import Files
 from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.libraries import Libraries
+from slackwater.core.worker.live import Live
 from slackwater.core.worker.parents import Parents
 from slackwater.core.worker.setup import SetUp
 from slackwater.core.worker.slot_effects import (
     End,
     Ended,
     Interrupt,
+    Promote,
     Respawn,
     SlotEvent,
     Spoilt,
@@ -30,6 +32,7 @@ from slackwater.core.worker.staying import Staying
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import session_of
+from slackwater.protocol.live import Hold
 from slackwater.protocol.memory import ToGate
 from slackwater.protocol.tasks import File, ForgetFile, Input
 
@@ -93,6 +96,7 @@ class Slots:
         self.parents = self._parents.living  # they run no tasks, and fork those that do
         self._setup = SetUp(self._parents, self.files, self._replace_all)
         self.libraries = Libraries(self, self._parents, self._setup, ledger)
+        self.live = Live(self, self._parents, store)
         self._ledger = ledger
         self._store = store
         self._effects = effects
@@ -124,7 +128,7 @@ class Slots:
             return None
         if self.staying.keepers and (keeper := self.staying.slot_for(job)):
             return keeper if keeper.is_idle else None
-        return self.idle()
+        return self.live.idle_for(job)
 
     def add_spare(self) -> None:
         spare = self._parents.start(self._setup.template, is_parent=False)
@@ -138,10 +142,6 @@ class Slots:
     def share_imports(self, modules: list[str]) -> None:
         """From now on, task processes are forked from one that has imported these."""
         self._setup.imports = tuple(dict.fromkeys([*self._setup.imports, *modules]))
-
-    def drop_unused_parent(self) -> bool:
-        """Frees a live object that no running task uses. False if there is none."""
-        return False
 
     def interrupt(self, slot: Slot) -> None:
         """Makes the running task unwind. It ends as CANCELLED, unless it has ended already."""
@@ -159,6 +159,7 @@ class Slots:
             case Ended():
                 self._release_retired(self.at(event.slot))
                 self._parents.has_died(self.at(event.slot))
+                self.live.end_retired()
             case Spoilt():
                 self._setup.spoilt(event.repeat)
 
@@ -173,6 +174,7 @@ class Slots:
     def tick(self, blocked: bool, paused: bool) -> None:
         """`blocked` says that a task is waiting for memory."""
         self._catch_up()
+        self.live.tick(blocked or paused)
         for slot in self.everyone:
             if slot.interrupted is not None and slot.interrupted is slot.job:
                 self.interrupt(slot)
@@ -215,21 +217,45 @@ class Slots:
             if slot is self._setup.base:
                 message.sets_up = True
                 self._setup.began()
+            self.live.place(slot, slot.job, message.inputs or [])
         self._effects.append(Tell(slot.index, message))
 
     def respawn(self, slot: Slot) -> None:
         """Replaces a task process. A parent is given up instead."""
         if not slot.is_parent:
-            self._start(slot, self._setup.template)
+            self.start(slot, self.live.origin_for(slot))
         else:
             self._setup.lost(slot)
+            self.live.lost(slot)
             self._parents.end(slot)
 
+    def start(self, slot: Slot, holder: Slot | None) -> None:
+        """Replaces a task process by a fork of this holder, or else by a plain one."""
+        self._start(slot, holder or self._setup.template)
+
+    def outdate(self, slot: Slot) -> None:
+        """Replaces a task process as soon as it has no task."""
+        slot.outdated = True
+        if slot.job is None:
+            self.respawn(slot)
+
     def create(self, index: int, origin: Slot | None, is_parent: bool) -> Slot:
-        """Only for Parents, as are `end` and `release`."""
+        """Only for Parents, as are `hand_over`, `end` and `release`."""
         fresh_size = FRESH_FORK if origin else FRESH_PROCESS
         parent = Slot(index, is_parent, fresh_size=fresh_size, memory=self._ledger.for_process())
         self._start(parent, origin)
+        return parent
+
+    def hand_over(self, slot: Slot, index: int) -> Slot:
+        parent = Slot(index, True, Phase.PREPARING, slot.held, memory=slot.memory, held=slot.held)
+        parent.origin, parent.origins, parent.recounting = (
+            slot.origin,
+            slot.origins,
+            slot.recounting,
+        )
+        slot.memory, slot.origins, slot.fresh_size = self._ledger.for_process(), [], FRESH_FORK
+        self._effects.append(Promote(slot.index, index))
+        self.prepare(parent, Hold())
         return parent
 
     def end(self, parent: Slot) -> None:
@@ -242,9 +268,10 @@ class Slots:
     def _start(self, slot: Slot, origin: Slot | None) -> None:
         self._retire(slot)
         self.libraries.replaced(slot)
+        self.live.replaced(slot)
         slot.origin = origin
         slot.origins += filter(None, [origin])
-        self.allow(slot, max(slot.allowance, slot.fresh_size))
+        self.allow(slot, max(slot.allowance, slot.fresh_size, 0 if origin else FRESH_PROCESS))
         self._effects.append(Respawn(slot.index, origin.index if origin else None))
 
     def _retire(self, slot: Slot) -> None:
@@ -267,10 +294,9 @@ class Slots:
         slot.retired = None
 
     def _replace_all(self) -> None:
+        self.live.retire_all()
         for slot in self.all:
-            slot.outdated = True
-            if slot.job is None:
-                self.respawn(slot)
+            self.outdate(slot)
 
     def _catch_up(self) -> bool:
         """True while tasks must wait for plugins."""
@@ -303,12 +329,14 @@ class Slots:
                 self._parents.release_unshared()
         self.vacate(slot)
         slot.shrunk = True
+        self.live.rested(slot)
 
     def vacate(self, slot: Slot) -> None:
         if slot in self.seceded:
             self.seceded.remove(slot)
         self.unpin(slot)
         self.drop_output(slot)
+        slot.outdated |= slot.job is not None and self.live.task_ended(slot, slot.job)
         slot.phase, slot.job, slot.shrunk = Phase.IDLE, None, False
         if slot.outdated:
             self.respawn(slot)

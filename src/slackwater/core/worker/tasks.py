@@ -17,6 +17,7 @@ from slackwater.protocol import slots as process
 from slackwater.protocol import tasks as link
 from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_of
 from slackwater.protocol.libraries import Importing
+from slackwater.protocol.live import Loaded, Stale
 from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
 from slackwater.protocol.workers import FromWorker, Health
 
@@ -82,6 +83,14 @@ class Tasks:
                 self._slots.unpin(slot)
             case Importing():
                 self._slots.libraries.importing(slot, message.module)
+            case Loaded():
+                if (job := slot.job) and not self._slots.live.loaded(slot, message):
+                    self._retry(job)
+            case Stale():
+                job = slot.job
+                self._slots.respawn(slot)
+                if job is not None:
+                    self._retry(job)
             case process.InputsCopied():
                 self._slots.unpin(slot)
             case process.Secede():
@@ -250,6 +259,8 @@ class Tasks:
         # What was left behind is a low estimate, so the rest is held against the whole cap.
         if may_fit and left_behind > usable // 16 and size - left_behind + pinned < cap:
             self._start_again(slot, job, "earlier tasks had left too much in its process")
+        elif may_fit and size < usable and self._slots.live.give_way(slot):
+            self._start_again(slot, job, "it did not fit beside a value that tasks were sharing")
         elif may_fit and pinned > usable // 16 and size < usable and not job.stepwise:
             job.from_disk = True
             self._start_again(slot, job, "it did not fit beside the stored copies of its inputs")

@@ -40,6 +40,7 @@ static int64_t inherited; /* what this process still shares with its parent */
 static int64_t lent;      /* what it had when it last forked, */
 static int64_t replaced;  /* and how much of that it has since left to its forks */
 static int64_t doubt, faults, surveyed_faults, surveyed_at, survey_took, forked_at;
+static int64_t held_for_forks; /* shared memory that only this process is charged for */
 static int huge_pages_off;
 
 static int64_t now_us(void) {
@@ -142,10 +143,10 @@ int is_over(void) { return total() > page->limit; }
 static int is_sampled(void) { return pending > page->largest / 32; }
 
 static void publish(int64_t next) {
-    int64_t sure = resident - inherited + replaced + issued + surge + next;
+    int64_t sure = resident + held_for_forks - inherited + replaced + issued + surge + next;
     int64_t unsure = MAX(pending - next, 0);
     me->resident = resident;
-    me->touched = resident - inherited;
+    me->touched = resident + held_for_forks - inherited;
     me->lent = lent - replaced;
     me->freed = 0;
     me->wanted = sure + unsure;
@@ -244,7 +245,10 @@ EXPORT int slackwater_begin_storing(void) {
 
 EXPORT int64_t slackwater_pending(void) { return page->tight ? 0 : pending; }
 
+EXPORT void slackwater_hold(int64_t size) { held_for_forks += size; }
+
 static void begin(void) {
+    held_for_forks = 0;
     credit = issued = arriving = inherited = lent = replaced = doubt = faults = surveyed_faults = 0;
     measure(0);
     pending = surge = 0;

@@ -1,0 +1,28 @@
+"""What a worker and a task process say about inputs that stay loaded: see core/worker/live.py."""
+
+from __future__ import annotations
+
+from slackwater.config.limits import KIB, MIB
+from slackwater.protocol.base import Message
+
+COSTLY_BYTES = 16 * KIB  # to parse or copy: about 0.2 ms
+LARGE_VALUE = 4 * MIB  # as stored: from this size, processes may share one loaded copy
+
+
+class Loaded(Message):
+    """Comes before the task's own code runs, if it has large inputs that are new or on offer.
+
+    The answer is Granted, to go on, or Hold.
+    """
+
+    costly: list[int]  # the keys of those that it keeps, and has not inherited
+    fresh: bool  # it has only just loaded one of them
+    forkable: bool
+
+
+class Hold(Message):
+    """Leave the task to a fork. This process is a parent from now on, and answers with Idle."""
+
+
+class Stale(Message):
+    """A value that it inherited has been changed. It runs nothing more, even a task that it has."""

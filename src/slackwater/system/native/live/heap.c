@@ -1,0 +1,154 @@
+/* Lays out a large value, as it loads, for the forks that will read it.
+ *
+ * Its objects go in huge pages, which makes a fork twenty times as fast. Its numbers go in chunks
+ * of their own. Reading a number writes to its reference count, so each fork would soon have a
+ * copy of them all. Once they are never freed that count means nothing, and forks can share it.
+ */
+#include "watch.h"
+
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#define CHUNK ((uintptr_t)2 << 20)
+#define SLAB (16 * CHUNK)
+#define MOST_CHUNKS (((uintptr_t)1 << 48) / CHUNK)
+#define FREED ((void *)1) /* in place of a type */
+#define COLLAPSE 25       /* MADV_COLLAPSE */
+
+struct allocator {
+    void *context, *(*malloc)(void *, size_t), *calloc, *(*realloc)(void *, void *, size_t);
+    void (*free)(void *, void *);
+};
+struct arenas { void *context, *(*allocate)(void *, size_t), *free; };
+extern void PyMem_GetAllocator(int, struct allocator *), PyMem_SetAllocator(int, struct allocator *);
+extern void PyObject_GetArenaAllocator(struct arenas *), PyObject_SetArenaAllocator(struct arenas *);
+enum { OBJECTS = 2 };
+
+struct block { union { intptr_t references; struct block *next; }; void *type; };
+struct chunk { struct chunk *older; struct block *freed; uintptr_t size, used, live; };
+struct slab { char *next, *end; };
+
+static struct allocator python;
+static struct arenas python_arenas;
+static struct chunk *newest, *filling[2];
+static uint64_t *ours; /* a bit for each CHUNK of the address space */
+static int is_loading;
+
+static void *reserve(size_t size) {
+    void *start = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON | MAP_NORESERVE, -1, 0);
+    return start == MAP_FAILED ? NULL : start;
+}
+
+static void *take(struct slab *slab, size_t size) {
+    if (slab->next + size > slab->end) {
+        char *start = size <= SLAB ? reserve(SLAB + CHUNK) : NULL;
+        if (!start) return NULL;
+        slab->next = start + -(uintptr_t)start % CHUNK, slab->end = slab->next + SLAB;
+        madvise(slab->next, SLAB, MADV_HUGEPAGE);
+    }
+    return (slab->next += size) - size;
+}
+
+static void *allocate_arena(void *context, size_t size) {
+    static struct slab slab;
+    return (is_loading ? take(&slab, size) : NULL) ?: python_arenas.allocate(context, size);
+}
+
+static struct chunk *chunk_of(void *block) {
+    uintptr_t index = (uintptr_t)block / CHUNK;
+    return index < MOST_CHUNKS && ours[index / 64] >> index % 64 & 1 ? (void *)(index * CHUNK) : NULL;
+}
+
+/* A float takes 24 bytes, and an int of up to 90 bits 28, 32 or 36. */
+static void *allocate(void *context, size_t size) {
+    static struct slab slab;
+    if (!is_loading || size < 24 || size > 36 || size % 4) return python.malloc(context, size);
+    struct chunk *chunk = filling[size > 32];
+    if (!chunk || !(chunk->freed || chunk->used + chunk->size <= CHUNK)) {
+        if (!(chunk = take(&slab, CHUNK))) return python.malloc(context, size);
+        *chunk = (struct chunk){newest, NULL, size > 32 ? 48 : 32, sizeof *chunk};
+        ADD(ours, (uintptr_t)chunk / CHUNK);
+        newest = filling[size > 32] = chunk;
+    }
+    struct block *block = chunk->freed;
+    if (block) chunk->freed = block->next;
+    else block = (void *)chunk + (chunk->used += chunk->size) - chunk->size;
+    chunk->live++;
+    return block;
+}
+
+static void release(void *context, void *given) {
+    struct chunk *chunk = chunk_of(given), **link = &newest;
+    struct block *block = given;
+    if (!chunk) return python.free(context, given);
+    block->next = chunk->freed, block->type = FREED, chunk->freed = block;
+    if (--chunk->live || chunk == filling[0] || chunk == filling[1]) return;
+    while (*link != chunk) link = &(*link)->older;
+    *link = chunk->older;
+    ours[(uintptr_t)chunk / CHUNK / 64] ^= 1ULL << (uintptr_t)chunk / CHUNK % 64;
+    munmap(chunk, CHUNK);
+}
+
+static void *reallocate(void *context, void *block, size_t size) {
+    struct chunk *chunk = chunk_of(block);
+    if (!chunk) return python.realloc(context, block, size);
+    void *moved = python.malloc(context, size);
+    if (moved) memcpy(moved, block, size < chunk->size ? size : chunk->size), release(context, block);
+    return moved;
+}
+
+EXPORT void heap_set_loading(int loading) {
+    if (!ours && (ours = reserve(MOST_CHUNKS / 8))) {
+        PyMem_GetAllocator(OBJECTS, &python);
+        PyMem_SetAllocator(OBJECTS, &(struct allocator){python.context, allocate, python.calloc, reallocate, release});
+        PyObject_GetArenaAllocator(&python_arenas);
+        PyObject_SetArenaAllocator(&(struct arenas){python_arenas.context, allocate_arena, python_arenas.free});
+    }
+    is_loading = loading;
+}
+
+#define EACH_BLOCK(chunk) \
+    for (struct block *block = (void *)(chunk + 1); (void *)block < (void *)chunk + chunk->used; \
+         block = (void *)block + chunk->size) \
+        if (block->type != FREED)
+
+/* A block in one of Python's own free lists has no count, or a link in its place. */
+static int has_only_numbers(struct chunk *chunk, void **types) {
+    EACH_BLOCK(chunk) {
+        void **type = types;
+        while (*type && *type != block->type) type++;
+        if (!*type || block->references < 1 || block->references >> 31) return 0;
+    }
+    return 1;
+}
+
+static int share(struct chunk *chunk, int file, off_t offset, intptr_t immortal) {
+    static struct slab slab;
+    void *copy = take(&slab, CHUNK);
+    long how = MAP_SHARED | MAP_FIXED; /* past the gate, which would charge each fork for it */
+    if (!copy || ftruncate(file, offset + CHUNK)) return 0;
+    if (syscall(SYS_mmap, copy, CHUNK, PROT_READ | PROT_WRITE, how, file, offset) == -1) return 0;
+    *(char *)copy = 0; /* only a range that has a page already is collapsed */
+    madvise(copy, CHUNK, COLLAPSE);
+    EACH_BLOCK(chunk) block->references = immortal;
+    memcpy(copy, chunk, CHUNK);
+    return mremap(copy, CHUNK, CHUNK, MREMAP_MAYMOVE | MREMAP_FIXED, chunk) != MAP_FAILED;
+}
+
+/* Moves the chunks that hold only these `types` to a file in memory, and tells `charge` of each. */
+EXPORT void heap_share_numbers(int file, void **types, intptr_t immortal, void (*charge)(int64_t)) {
+    off_t size = 0;
+    filling[0] = filling[1] = NULL;
+    for (struct chunk **link = &newest, *chunk; (chunk = *link);) {
+        if (!has_only_numbers(chunk, types)) {
+            link = &chunk->older;
+            continue;
+        }
+        *link = chunk->older;
+        if (!share(chunk, file, size, immortal)) return;
+        size += CHUNK;
+        charge(CHUNK);
+    }
+}

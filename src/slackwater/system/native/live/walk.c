@@ -1,0 +1,101 @@
+#include "watch.h"
+
+#include <stddef.h>
+
+/* The layouts are those of Python 3.11 to 3.14. */
+typedef struct { intptr_t references; void *type; } Object;
+typedef struct { Object head; intptr_t length; Object **items; } List;
+typedef struct { Object head; intptr_t fill, used, mask; void *table; } Set;
+typedef int Traverse(Object *, int (*)(Object *, void *), void *);
+
+extern Object *PyObject_GenericGetDict(Object *, void *), *PyObject_CallFunctionObjArgs(Object *, ...);
+extern int PyList_Append(List *, Object *);
+extern long long PyLong_AsLongLong(Object *);
+extern void Py_DecRef(Object *), *PyType_GetSlot(void *, int);
+extern __attribute__((weak)) int PyDict_AddWatcher(void *), PyDict_Watch(int, Object *);
+enum { TP_TRAVERSE = 71, DICT_DEALLOCATED = 5 };
+
+/* A kind of object, as in task/live/kinds.py: these flags, its size, and where its weak references are. */
+enum { FIXED = 1, BODY = 2, LIST = 4, SET = 8, DICT = 16, ATTRIBUTES = 32, MANAGED = 64, OTHER = 128 };
+#define SIZE_OF(kind) ((kind) >> 8 & 0xFFFFFF)
+#define WEAK_AT(kind) ((kind) >> 32)
+
+struct walk {
+    struct watch *watch;
+    List *members, *leaves, *others;
+    Object *classify;
+    int keeps_leaves;
+    struct { void *type; int64_t kind; } kinds[64];
+};
+
+/* Before Python 3.12, each dict has a version among its own words instead. */
+static int64_t dict_changes;
+
+static int count_change(int event) { return dict_changes += event != DICT_DEALLOCATED, 0; }
+
+EXPORT int64_t watch_dict_changes(void) { return dict_changes; }
+
+static int watch_dict(Object *dict) {
+    static int watcher = -1;
+    if (!PyDict_AddWatcher) return 0;
+    if (watcher < 0 && (watcher = PyDict_AddWatcher(count_change)) < 0) return -1;
+    return PyDict_Watch(watcher, dict);
+}
+
+static int64_t kind_of(struct walk *walk, Object *object) {
+    __auto_type known = &walk->kinds[mix((uintptr_t)object->type, 0) % 64];
+    if (known->type == object->type) return known->kind;
+    Object *answer = PyObject_CallFunctionObjArgs(walk->classify, object->type, NULL);
+    if (!answer) return -1;
+    known->type = object->type, known->kind = PyLong_AsLongLong(answer);
+    Py_DecRef(answer);
+    return known->kind;
+}
+
+/* A member is kept alive, so that no new object can take its address. */
+static int visit(Object *object, void *given) {
+    struct walk *walk = given;
+    int64_t kind = kind_of(walk, object);
+    if (kind <= 0) return kind ? -1 : walk->keeps_leaves ? PyList_Append(walk->leaves, object) : 0;
+    if (kind != FIXED || object->references > 1) { /* or else it can't be met again */
+        int known = watch_mark(walk->watch, HEADS, (uintptr_t)&object->type, 8);
+        if (known) return known < 0 ? -1 : 0;
+    }
+    return PyList_Append(kind & OTHER ? walk->others : walk->members, object);
+}
+
+static int expand(struct walk *walk, Object *object) {
+    int64_t kind = kind_of(walk, object), weak = WEAK_AT(kind), failed = 0;
+    uintptr_t at = (uintptr_t)object;
+    struct watch *watch = walk->watch;
+    List *list = (List *)object;
+    Set *set = (Set *)object;
+    if (kind < 0) return -1;
+    if (kind & ATTRIBUTES) {
+        Object *attributes = PyObject_GenericGetDict(object, NULL);
+        if (!attributes) return -1;
+        failed |= visit(attributes, walk);
+        Py_DecRef(attributes);
+    }
+    if (kind & MANAGED) failed |= watch_mark(watch, HEADS, at - 24, 8); /* its dict's address */
+    if (kind & BODY) failed |= watch_mark(watch, HEADS, at + 16, (weak ?: SIZE_OF(kind)) - 16);
+    if (weak) failed |= watch_mark(watch, HEADS, at + weak + 8, SIZE_OF(kind) - weak - 8);
+    if (kind & LIST) failed |= watch_mark(watch, TABLES, (uintptr_t)list->items, 8 * list->length);
+    if (kind & SET) failed |= watch_mark(watch, TABLES, (uintptr_t)set->table, 16 * (set->mask + 1));
+    if (kind & DICT) failed |= watch_dict(object);
+    Traverse *traverse = PyType_GetSlot(object->type, TP_TRAVERSE);
+    walk->keeps_leaves = kind != FIXED && (kind & 0xFF) != (BODY | DICT);
+    return failed < 0 ? -1 : traverse ? traverse(object, visit, walk) : 0;
+}
+
+/* Marks all that is reached from `count` objects. What `classify` calls OTHER goes in `others`. */
+EXPORT int watch_walk(struct watch *watch, List *members, List *leaves, List *others,
+                      Object *classify, Object **roots, int64_t count) {
+    struct walk walk = {watch, members, leaves, others, classify, 1};
+    intptr_t next = members->length;
+    for (int64_t i = 0; i < count; i++)
+        if (roots[i] && visit(roots[i], &walk)) return -1;
+    while (next < members->length)
+        if (expand(&walk, members->items[next++])) return -1;
+    return 0;
+}

@@ -1,0 +1,56 @@
+/* Tells whether a Python value has changed, from the words of memory that make it up.
+ *
+ *   walk.c     marks those words, which never include a reference count
+ *   words.c    keeps the marks, and a digest of each page's marked words
+ *   written.c  finds the pages that were written to, as only those need comparing
+ *
+ * heap.c is here too, and lays such a value out for forks.
+ *
+ * The Python side is task/live/watch.py. One build serves every Python, so it uses no Python header.
+ */
+#define _GNU_SOURCE
+#include <stdint.h>
+
+#define EXPORT __attribute__((visibility("default")))
+#define WORDS 512 /* in a page here, whatever the kernel's are */
+#define PAGES 512 /* in a region */
+#define PAGE_BYTES (8 * WORDS)
+#define REGION_BYTES ((uintptr_t)PAGE_BYTES * PAGES)
+#define GROUPS (PAGES / 64)
+
+/* Objects themselves, and the memory that they point to, which is there only while they do. */
+enum layer { HEADS, TABLES, LAYERS };
+
+typedef uint64_t Pages[GROUPS]; /* a bit for each */
+
+struct region {
+    uintptr_t base;
+    Pages used[LAYERS], suspect;
+    uint64_t digests[LAYERS][PAGES], marks[LAYERS][PAGES][WORDS / 64];
+};
+
+struct watch {
+    int64_t pages, count, checks, faults, forks;
+    int inherited; /* from a parent that is still there */
+    int protected; /* the kernel notes writes to its pages */
+    int cleared;   /* the suspects were protected before the last check, which they passed */
+    struct region **regions, *latest; /* in order of address */
+    struct watch *next;
+};
+
+#define EACH_REGION(watch) \
+    for (struct region **each = (watch)->regions, *region; \
+         each < (watch)->regions + (watch)->count && (region = *each); each++)
+/* `bits` is an expression of `group`. */
+#define EACH_PAGE(bits) \
+    for (int group = 0; group < GROUPS; group++) \
+        for (uint64_t left = (bits), page; left && (page = 64 * group + __builtin_ctzll(left), 1); \
+             left &= left - 1)
+#define USED (region->used[HEADS][group] | region->used[TABLES][group])
+#define ADD(pages, page) ((pages)[(page) / 64] |= 1ULL << (page) % 64)
+
+extern struct watch *watches;
+
+struct region *find_region(struct watch *watch, uintptr_t address);
+EXPORT int watch_mark(struct watch *watch, enum layer layer, uintptr_t start, int64_t size);
+uint64_t mix(uint64_t word, uint64_t place);

@@ -1,0 +1,1 @@
+"""Inputs that stay loaded from task to task, because loading them is costly."""

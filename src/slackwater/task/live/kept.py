@@ -1,0 +1,149 @@
+"""The values that a process keeps loaded. No task is given one that an earlier task has changed."""
+
+from __future__ import annotations
+
+import gc
+import time
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+from slackwater.protocol.live import LARGE_VALUE
+from slackwater.protocol.slots import Placed
+from slackwater.task import staying
+from slackwater.task.live.loading import CHEAP, load_if_costly
+from slackwater.task.mapping import ArenaMap
+
+if TYPE_CHECKING:
+    from slackwater.task.live.watch import Watch
+
+MOST_KEPT = 16
+KEEP_SECONDS = 60.0
+FORK_SECONDS = 0.05  # a check that takes longer costs more than a new fork and its first task
+
+Name = tuple[int, int, tuple[str, ...]]  # a key, a checksum, and the uploaded code that loaded it
+
+
+@dataclass(slots=True)
+class _Value:
+    value: Any
+    watch: Watch | None  # None if a change can't be seen, so that any use counts as one
+    is_large: bool
+    used_at: float
+    uses: int = 0
+    in_doubt: bool = False  # user code has run since it was last found intact
+    is_lent: bool = False  # and was given it
+    inherited: bool = False  # it can't be freed, and only a new fork can undo a change
+
+    def is_intact(self) -> bool:
+        watch = self.watch
+        if watch is None or (self.inherited and watch.pickling_seconds > FORK_SECONDS):
+            return not (self.in_doubt and self.is_lent)
+        if self.in_doubt and not watch.is_intact():
+            return False
+        self.in_doubt = self.is_lent = False
+        return True
+
+
+class Kept:
+    def __init__(self, descriptor: int, arena: ArenaMap) -> None:
+        self.code: tuple[str, ...] = ()
+        self._descriptor = descriptor
+        self._arena = arena
+        self._values: dict[Name, _Value] = {}
+        self._spoilt: list[_Value] = []  # freeing these would copy all of their pages
+
+    def __bool__(self) -> bool:
+        """Whether it has values that may have to be freed."""
+        return not all(each.inherited for each in self._values.values())
+
+    @property
+    def must_end(self) -> bool:
+        """An inherited value has been changed, and the process has nothing that must stay."""
+        return bool(self._spoilt) and not staying.has_results()
+
+    def has(self, placed: Placed) -> bool:
+        return bool(self._values) and self._check(self._name(placed))
+
+    def owns(self, placed: Placed) -> bool:
+        return self.has(placed) and not self._values[self._name(placed)].inherited
+
+    def lend(self, placed: Placed) -> Any:
+        """Something that it `has`."""
+        kept = self._values[self._name(placed)]
+        kept.is_lent, kept.used_at = True, time.monotonic()
+        kept.uses += 1
+        return kept.value
+
+    def load(self, placed: Placed) -> bool:
+        """False if it is not worth keeping."""
+        stored = self._arena.read(placed.offset, placed.size)
+        if (value := load_if_costly(self._descriptor, placed, stored)) is CHEAP:
+            return False
+        kept = _Value(value, watch_for(value), placed.size >= LARGE_VALUE, time.monotonic())
+        self._values[self._name(placed)] = kept
+        return True
+
+    def make_way(self, inputs: Collection[Placed]) -> None:
+        """Drops the values that the task with these inputs, and later ones, seem not to want."""
+        wanted, oldest = set(map(self._name, inputs)), time.monotonic() - KEEP_SECONDS
+        spare = [n for n, kept in self._values.items() if not kept.inherited and n not in wanted]
+        spare.sort(key=lambda name: -self._values[name].used_at)
+        for place, name in enumerate(spare):
+            kept = self._values[name]
+            if place >= MOST_KEPT or kept.used_at < oldest or (kept.is_large and kept.uses < 2):
+                del self._values[name]
+
+    def doubt(self) -> None:
+        """User code is about to run. It may reach any value, through a global."""
+        for kept in self._values.values():
+            kept.in_doubt = True
+
+    def check(self, everything: bool = False) -> None:
+        """Of the values that were lent, so that the next task need not wait for it."""
+        for name in [name for name, kept in self._values.items() if kept.is_lent or everything]:
+            self._check(name)
+
+    def drop(self) -> None:
+        self._values = {name: kept for name, kept in self._values.items() if kept.inherited}
+        gc.collect()
+
+    def bequeath(self, inputs: Collection[Placed]) -> None:
+        """Keeps the large ones among these for good, as this process becomes a parent."""
+        wanted = set(map(self._name, inputs))
+        for name, kept in list(self._values.items()):
+            if kept.is_large and name in wanted and not kept.inherited:
+                kept.inherited = True
+                if kept.watch is not None:
+                    kept.watch.make_permanent()
+            elif not kept.inherited:
+                del self._values[name]
+
+    def after_fork(self) -> None:
+        for kept in self._values.values():
+            if kept.watch is not None:
+                kept.watch.inherit()
+
+    def _name(self, placed: Placed) -> Name:
+        return placed.key, placed.checksum, self.code
+
+    def _check(self, name: Name) -> bool:
+        if (kept := self._values.get(name)) is None or kept.is_intact():
+            return kept is not None
+        del self._values[name]
+        if kept.inherited:
+            self._spoilt.append(kept)
+        return False
+
+
+def watch_for(value: Any) -> Watch | None:
+    from slackwater.task.live.watch import Watch  # few processes need it
+
+    for trusts_classes in True, False:  # a member that can't be pickled is a handle or a lock
+        try:
+            return Watch(value, trusts_classes)
+        except MemoryError:
+            raise
+        except Exception:
+            continue
+    return None

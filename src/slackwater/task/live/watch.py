@@ -1,0 +1,136 @@
+"""Tells whether a loaded value has changed, in a small part of the time that loading it takes.
+
+Containers, instances and arrays are watched as words of memory, by native/watch. Objects that
+keep their state elsewhere are pickled again, with their large parts watched and left out.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import functools
+import sys
+import time
+import types
+import weakref
+from collections.abc import Hashable
+from typing import Any
+
+from slackwater.program import is_importable
+from slackwater.task.live import opaque
+from slackwater.task.live.kinds import classify, is_array
+from slackwater.task.live.native import library
+
+_HEADS, _TABLES = 0, 1
+_ARRAY_FIELDS = 52  # from data to flags, in numpy's PyArrayObject_fields
+
+
+class Watch:
+    """Keeps the value's members alive. Raises whatever pickling one of them raises."""
+
+    def __init__(self, value: Any, trusts_classes: bool = True) -> None:
+        """Unless it `trusts_classes`, those that do their own pickling are asked to."""
+        self._native = native = library()
+        self._watch: int = native.watch_new()
+        weakref.finalize(self, native.watch_free, self._watch)
+        self._classify = functools.cache(functools.partial(classify, trusted=trusts_classes))
+        self._members: list[Any] = []
+        self._leaves: list[Any] = []
+        self._others: list[Any] = []
+        self._opaque: list[Any] = []
+        self._parts: dict[Hashable, Any] = {}  # of opaque objects, that are watched
+        self._walk(value)
+        self._survey()
+        started = time.thread_time()
+        self._digest = opaque.digest(self._opaque, self._parts)
+        self.pickling_seconds = time.thread_time() - started  # in each check
+        native.watch_seal(self._watch)
+        self._dict_changes = native.watch_dict_changes()
+
+    def make_permanent(self) -> None:
+        """The members are then never freed, which saves the lists of them."""
+        for members in self._members, self._leaves:
+            ctypes.c_ssize_t.from_address(id(members) + object.__basicsize__).value = 0
+        self._members, self._leaves = [], []
+
+    def inherit(self) -> None:
+        """Comes first thing in a fork, of a process in which the value was intact."""
+        self._native.watch_inherit(self._watch)
+
+    def is_intact(self) -> bool:
+        """Once it has said no, it must not be asked again."""
+        native = self._native
+        if native.watch_dict_changes() != self._dict_changes:
+            return False
+        native.watch_find_written(self._watch)
+        if not native.watch_is_intact(self._watch, _HEADS):
+            return False
+        try:
+            if opaque.digest(self._opaque, self._parts) != self._digest:
+                return False
+        except Exception:
+            return False
+        # Last, because their memory may be gone if anything else has changed.
+        return bool(native.watch_is_intact(self._watch, _TABLES))
+
+    def _walk(self, *roots: Any) -> None:
+        self._walk_from((ctypes.py_object * len(roots))(*roots), len(roots))
+
+    def _walk_from(self, table: Any, count: int) -> None:
+        lists = self._members, self._leaves, self._others
+        self._native.watch_walk(self._watch, *lists, self._classify, table, count)
+
+    def _survey(self) -> None:
+        while self._others:
+            known = len(self._opaque)
+            while self._others:
+                self._members.append(other := self._others.pop())
+                self._look_into(other)
+            self._add_parts(self._opaque[known:])
+
+    def _look_into(self, other: Any) -> None:
+        kind = type(other)
+        if is_array(other):
+            self._watch_array(other)
+        elif kind is bytearray:
+            self._mark(_HEADS, id(other) + 16, bytearray.__basicsize__ - 24)  # not its exports
+            if other:
+                start = ctypes.addressof(ctypes.c_char.from_buffer(other))
+                self._mark(_TABLES, start, len(other))
+        elif kind is types.FunctionType:
+            if not is_importable(other):
+                names = other.__code__.co_names & other.__globals__.keys()
+                self._walk(other.__closure__, other.__defaults__, other.__kwdefaults__, vars(other))
+                self._walk(*map(other.__globals__.get, names))
+        elif kind is types.BuiltinMethodType:
+            self._walk(other.__self__)
+        elif (kind.__module__, kind.__name__) == ("sklearn.tree._tree", "Tree"):
+            self._mark(_HEADS, id(other) + 16, kind.__basicsize__ - 16)
+            self._walk(other.__getstate__())  # views of its own memory
+        else:
+            self._opaque.append(other)
+
+    def _watch_array(self, array: Any) -> None:
+        data, _, shape, strides = (ctypes.c_size_t * 4).from_address(id(array) + 16)
+        self._mark(_HEADS, id(array) + 16, _ARRAY_FIELDS)
+        self._mark(_TABLES, shape, 8 * array.ndim)
+        self._mark(_TABLES, strides, 8 * array.ndim)
+        if array.flags.forc:
+            self._mark(_TABLES, data, array.nbytes)
+        elif array.size:
+            start, end = sys.modules["numpy"].lib.array_utils.byte_bounds(array)
+            self._mark(_TABLES, start, end - start)
+        if array.dtype.kind == "O" and array.flags.forc:
+            self._walk_from(ctypes.c_void_p(data), array.size)
+        elif array.dtype.kind == "O":
+            self._walk(array.tolist())
+        elif array.dtype.names:  # which can be renamed in place
+            self._walk(array.dtype)
+
+    def _mark(self, layer: int, start: int, size: int) -> None:
+        self._native.watch_mark(self._watch, layer, start, size)
+
+    def _add_parts(self, objects: list[Any]) -> None:
+        for name, part in opaque.lasting_parts(objects).items():
+            if name not in self._parts:
+                self._parts[name] = part
+                self._walk(opaque.contents(part))
