@@ -181,12 +181,15 @@ class SchedulerWatch:
             if record.alive:
                 held = record.held.get(key)
                 recorded = held.holders.get(record) if held and held.holders else None
-                if recorded != (heard := self._heard[record].get(key)):
+                heard = self._heard[record].get(key)
+                if recorded != heard and (key, heard) not in record.struck:
                     text = f"{record.name} has copy {heard} of key {key}, recorded as {recorded}"
                     raise Violation(f"promise 4: {text}")
         self._touched.clear()
 
     def _judge_strike(self, result: records.Result, worker: records.Worker) -> None:
+        if self._cluster.recovering:
+            raise Violation(f"promise 1: {worker.name} must free {result} before recovery ends")
         holders = result.holders or {}
         only_on_workers = result.data is None and not result.literal
         real = worker.alive and self._heard[worker].get(result.key) == holders[worker]

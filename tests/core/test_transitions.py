@@ -135,8 +135,8 @@ def test_a_move_that_is_not_in_the_table_is_refused():
     rig = Rig("a")
     result = rig.made()
     assert QUEUED not in transitions.ALLOWED[DONE]
-    with pytest.raises(AssertionError, match="can't"):
-        rig.engine.states.queue(result.task)
+    with pytest.raises(KeyError):
+        rig.engine.states.queue([result.task])
 
 
 @pytest.mark.parametrize(

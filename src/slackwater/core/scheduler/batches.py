@@ -40,6 +40,7 @@ class _NewResults(dict[int, Result]):
     def __missing__(self, key: int) -> Result:
         if (result := self._find(key)) is None:
             raise KeyError(key)
+        self[key] = result
         return result
 
 
@@ -128,7 +129,7 @@ class Batches:
         for key in orphans:
             self._failures.orphan(tasks[key])
         for keys, wanted in ((submit.hold, False), (submit.want, True)):
-            for result in filter(None, map(cluster.result, keys)):
+            for result in filter(None, (results.get(key) or cluster.result(key) for key in keys)):
                 hold(result, wanted)
         self._lifecycle.added(tasks.values())
         self._placement.shared(sorted(shared, key=attrgetter("key")))

@@ -114,8 +114,10 @@ class Claims:
                 self._failures.clear(task)
             self._generations.accept(task, held.checksum)
             self._states.recall(task, stop=False)
-            result.stays = held.stays
-            self._lifecycle.finish(task, worker, held.copy, held.size)
+            cluster.mark_staying(result, held.stays)
+            result.size = held.size
+            cluster.record(result, worker, held.copy)
+            self._states.finish(task)
         if held.on_disk:
             cluster.spilled(result, worker, True)
 

@@ -189,6 +189,8 @@ class Engine:
         self.placement.steal()
         self.delivery.advance()
         self.arbiter.advance()
+        if self.cluster.struck and not (behind or self.busy):
+            self.cluster.send_frees()
 
     def validate(self) -> None:
         """Checks the invariants, unless work that would restore them is still queued."""
@@ -203,6 +205,7 @@ class Engine:
             self.outcomes.start_reserved(self.gangs.tick())
             self.accounts.tick()
             self.saving.tick()
+            cluster.send_frees()
             self.orders.tick(cluster.weakened.values())
             self.manager.changed.extend(cluster.weakened.values())
             cluster.weakened.clear()

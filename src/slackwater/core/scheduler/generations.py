@@ -6,6 +6,8 @@ that was made from the old generation is redone, unless a user already has some 
 
 from __future__ import annotations
 
+from operator import attrgetter
+
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
@@ -16,10 +18,11 @@ from slackwater.protocol.base import Cause, Failure, basis_of
 
 DISPUTED = -1  # in place of a checksum, so that no copy matches: users have seen two generations
 _CHECKSUM = int(Fact.CHECKSUM)
+_checksum_of = attrgetter("checksum")
 
 
 def made_from_current_inputs(task: Task, basis: int) -> bool:
-    checksums = [dep.checksum for dep in task.deps]
+    checksums = list(map(_checksum_of, task.deps))
     return basis == basis_of(checksums) and 0 not in checksums
 
 

@@ -161,7 +161,7 @@ class Intake:
         if not session_of(min(keys)) == session_of(max(keys)) == session.number:
             raise _Refusal("a task has a key of another client's")
         reused = specs[0].key in self._durable.batches or len(keys) < len(specs)
-        if reused or any(map(self._cluster.tasks.__contains__, keys)):
+        if reused or self._cluster.tasks.has_any(keys):
             raise _Refusal("two tasks have the same key")
         groups = len(submit.groups)
         for spec in specs:

@@ -14,6 +14,7 @@ from slackwater.core.state.records import (
     FORGOTTEN,
     IDLE,
     QUEUED,
+    RESERVING,
     RUNNING,
     WAITING,
     Result,
@@ -39,6 +40,9 @@ def validate(cluster: Cluster) -> None:
     active = Counter(task.group for task in tasks if task.active)
     for group in {task.group for task in tasks}:
         assert group.active == active[group], f"{group.report.name} miscounts its active tasks"
+    runnable = Counter(task.group.job for task in tasks if RESERVING <= task.state <= RUNNING)
+    for job in {task.group.job for task in tasks}:
+        assert job.runnable == runnable[job], f"job {job.id} miscounts its runnable tasks"
     _check_workers(cluster)
 
 

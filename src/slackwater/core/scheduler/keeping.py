@@ -38,8 +38,12 @@ class Keeping:
         self._working: set[User] = set()
         self._surveyed = float("-inf")
 
+    @property
+    def is_crowded(self) -> bool:
+        return self._cluster.stored > CROWDED * self._cluster.capacity
+
     def may_bind(self, user: User) -> bool:
-        return bool(user.kept_quota) or self._cluster.stored > CROWDED * self._cluster.capacity
+        return bool(user.kept_quota) or self.is_crowded
 
     def is_small(self, user: User) -> bool:
         return self.kept[user] <= SMALL_USER * self._cluster.capacity

@@ -165,15 +165,6 @@ class Lifecycle:
         self._ancestors_left = sys.maxsize
         self.added(self._cluster.tasks.values())
 
-    def finish(
-        self, task: Task, worker: Worker, copy: int, size: int, data: bytes | None = None
-    ) -> None:
-        """Takes a result of the current generation, for a task that is not finished."""
-        result = task.result
-        result.size, result.data = size, data
-        self._cluster.record(result, worker, copy)
-        self._states.finish(task)
-
     def requeue(self, task: Task) -> None:
         """A queued or running task did not end where it was, and goes elsewhere if still needed."""
         if task.needed:
@@ -236,27 +227,30 @@ class Lifecycle:
                 self._states.wait(task, stack)
 
     def _check(self, unchecked: deque[Task]) -> None:
-        states = self._states
+        """Moves on the waiting tasks whose inputs are all ready."""
+        states, ready = self._states, dict[Task, None]()
         for task in some_of(unchecked):
             if task.state != WAITING:
                 continue
             deps, left = task.deps, task.unchecked
-            while left and deps[left - 1].ready:
+            while left and (dep := deps[left - 1]).ready:
                 left -= 1
             task.unchecked = left
-            if left and (failure := deps[left - 1].task.failure) is not None:
+            if left and (failure := dep.task.failure) is not None:
                 self._failures.inherit(task, failure)
             elif left:
-                states.wait_for(task, deps[left - 1])
-            elif task.exchange is None and task.reserves:
-                self._reserve(task)
+                states.wait_for(task, dep)
             elif task.exchange is None:
-                states.queue(task)
+                if (task.options is not None or self._cluster.any_stays) and task.reserves:
+                    self._reserve(task)
+                else:
+                    ready[task] = None  # it may be listed twice
             elif all(dep.ready for dep in deps):
                 states.run(task)
             else:  # one was lost after it had been checked
                 task.unchecked = len(deps)
                 unchecked.append(task)
+        states.queue([task for task in ready if task.state == WAITING])
 
     def _reserve(self, task: Task) -> None:
         homes, allowed = keepers(task), self._cluster.find_workers(tied_to(task))
@@ -271,13 +265,23 @@ class Lifecycle:
             self._states.reserve(task)
 
     def _release_some(self) -> None:
-        unneeded, inputs = self._states.unneeded, 0
+        states, strike, inputs = self._states, self._cluster.strike, 0
+        unneeded = states.unneeded
         for _ in range(chores.TASKS_AT_ONCE):
             if not unneeded or inputs >= chores.INPUTS_AT_ONCE:
                 return
             result = unneeded.popleft()
-            if not result.refs:
-                inputs += len(result.task.deps)
+            if result.refs:
+                continue
+            task = result.task
+            if result.ready and result.holders and not result.literal:
+                for worker in list(result.holders):
+                    strike(result, worker)
+                states.release(task)
+                if not result.children:
+                    self._forgetting.consider(task)
+            else:
+                inputs += len(task.deps)
                 self._release(result)
 
     def _release(self, result: Result) -> None:

@@ -86,25 +86,27 @@ class Outcomes:
         self.start(assignments)
 
     def done(self, worker: Worker, done: link.Done) -> None:
-        cluster, task = self._cluster, worker.task(done.key)
-        if task is None:
-            self._done_unasked(worker, done)
-        elif not made_from_current_inputs(task, done.basis):
-            cluster.discard(worker, done.key, done.copy)
-            self._lifecycle.requeue(task)
-        else:
-            if done.key in worker.seceded:  # most of its time was spent without a slot
-                done.seconds = min(done.seconds, task.group.seconds)
-            self._count(task, done)
-            if self._generations.accept(task, done.checksum, done.meaning):
-                task.result.stays, data = done.stays, None if done.stays else done.data
-                self._lifecycle.finish(task, worker, done.copy, done.size, data)
-                self._history.recent.append((done.key, done.checksum, done.basis))
-                self._manager.changed.append(task.result)
-                if task.result.watched:
-                    self._saving.changed[task.group.session] = task.result
-            else:
-                cluster.discard(worker, done.key, done.copy)
+        cluster, key = self._cluster, done.key
+        if (task := worker.assigned.get(key)) is None:
+            if (task := worker.seceded.get(key)) is None:
+                return self._done_unasked(worker, done)
+            done.seconds = min(done.seconds, task.group.seconds)  # most of it took no slot
+        if not made_from_current_inputs(task, done.basis):
+            cluster.discard(worker, key, done.copy)
+            return self._lifecycle.requeue(task)
+        self._count(task, done)
+        if not self._generations.accept(task, done.checksum, done.meaning):
+            return cluster.discard(worker, key, done.copy)
+        result = task.result
+        result.size, result.data = done.size, None if done.stays else done.data
+        if done.stays or result.stays:
+            cluster.mark_staying(result, done.stays)
+        cluster.record(result, worker, done.copy)
+        self._states.finish(task)
+        self._history.recent.append((key, done.checksum, done.basis))
+        self._manager.changed.append(result)
+        if result.watched:
+            self._saving.changed[task.group.session] = result
 
     def erred(self, worker: Worker, erred: link.Erred) -> None:
         if (task := worker.task(erred.key)) is None:
@@ -168,7 +170,6 @@ class Outcomes:
     def _count(self, task: Task, done: link.Done) -> None:
         group, totals = task.group, self._cluster.totals
         group.learn(done.seconds, done.size)
-        self._room.progressed(group)
         if done.scratch or done.writes_inputs:
             group.scratch = max(group.scratch, done.scratch)
             group.writes_inputs |= done.writes_inputs

@@ -52,6 +52,7 @@ class Room:
         self._held_back: dict[Job, _HeldBack] = {}
         self._refusals: dict[Group, tuple[float, set[str]]] = {}  # since when, and by whom
         self._stranded: dict[Group, tuple[float, float]] = {}  # first and latest wait for room
+        self._finished: dict[Group, int] = {}  # of those, when they were last found without room
         self._all_full_for = 0.0
         self._keeping = Keeping(cluster)
         self._admitted: set[Task] = set()  # by `Keeping` in this cycle, as they were let through
@@ -60,7 +61,9 @@ class Room:
     def hold_back(self, assignments: list[Assignment]) -> None:
         """Takes back those of these new assignments that there is no room for."""
         keeping = self._keeping
-        limited = [a for a in assignments if keeping.may_bind(a[0].group.session.principal)]
+        limited = assignments
+        if not keeping.is_crowded:
+            limited = [each for each in limited if each[0].group.session.principal.kept_quota]
         if not limited:
             return
         self._survey()
@@ -79,15 +82,10 @@ class Room:
         """About how many of its tasks wait for room."""
         return len(self._held_back[job].keys) if job in self._held_back else 0
 
-    def progressed(self, group: Group) -> None:
-        """One of its tasks has found room."""
-        if self._stranded or self._refusals:
-            self._stranded.pop(group, None)
-            self._refusals.pop(group, None)
-
     def may_retry(self, task: Task, worker: Worker) -> bool:
         """A worker had no room for a task. If it may try again, it is steered to the others."""
         cluster = self._cluster
+        self._note_shortage(task.group)
         first, refusers = self._refusals.setdefault(task.group, (cluster.now, set()))
         refusers.add(worker.name)
         others = (
@@ -106,6 +104,7 @@ class Room:
     def tick(self, elapsed: float) -> None:
         self._refusals = {group: each for group, each in self._refusals.items() if group.active}
         self._held_back = {job: each for job, each in self._held_back.items() if job.active}
+        self._finished = {group: count for group, count in self._finished.items() if group.active}
         self._admitted.clear()
         if self._held_back:
             self._survey()
@@ -117,6 +116,13 @@ class Room:
     @property
     def _scarce(self) -> bool:
         return self._cluster.stored > NEARLY_FULL * self._cluster.capacity
+
+    def _note_shortage(self, group: Group) -> None:
+        """Starts a group's clocks again if one of its tasks has found room meanwhile."""
+        if self._finished.get(group) != group.report.tasks:
+            self._finished[group] = group.report.tasks
+            self._stranded.pop(group, None)
+            self._refusals.pop(group, None)
 
     def _survey(self) -> None:
         if self._keeping.survey():
@@ -263,6 +269,7 @@ class Room:
         self._stranded = {g: at for g, at in self._stranded.items() if at[1] > now - timeout}
         for task, workers in self._placement.parked():
             if workers and all(worker.health.out_of_room for worker in workers):
+                self._note_shortage(task.group)
                 first, _ = self._stranded.get(task.group, (now, now))
                 self._stranded[task.group] = first, now
                 if now - first > timeout:

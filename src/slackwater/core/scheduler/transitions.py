@@ -55,7 +55,8 @@ ALLOWED: dict[int, set[int]] = {
     FAILED: {IDLE, DONE, FORGOTTEN},
     FORGOTTEN: set(),
 }
-_RUNNABLE = [int(RESERVING <= state <= RUNNING) for state in range(len(ALLOWED))]
+# Every change of state is `task.state = _TO[new][task.state]`, so a forbidden one is a KeyError.
+_TO = [{old: new for old in ALLOWED if new in ALLOWED[old]} for new in sorted(ALLOWED)]
 
 CROWD = 4_000  # tasks to check, past which new ones queue behind what follows from running work
 
@@ -67,13 +68,6 @@ class Exchanges(Protocol):
 
     def end(self, task: Task) -> None:
         """It is no longer running or finished."""
-
-
-def _move(task: Task, state: int) -> None:
-    assert state in ALLOWED[task.state], f"{task} can't go to state {state}"
-    if change := _RUNNABLE[state] - _RUNNABLE[task.state]:
-        task.group.job.runnable += change
-    task.state = state
 
 
 class Transitions:
@@ -108,8 +102,9 @@ class Transitions:
 
     def wait(self, task: Task, idle_inputs: list[Task]) -> None:
         """An idle task is needed. Those of its inputs that are idle too are added to the list."""
-        _move(task, WAITING)
-        self._count_active(task, +1)
+        task.state = _TO[WAITING][task.state]
+        task.group.active += 1
+        task.group.job.active += 1
         task.unchecked = len(task.deps)
         awaited, doomed = None, False
         for dep in task.deps:
@@ -137,33 +132,38 @@ class Transitions:
     def wait_again(self, task: Task) -> None:
         """A task that keeps its inputs starts over, by having them checked."""
         if task.state == DONE:
-            self._count_active(task, +1)
-        self._leave(task)
-        _move(task, WAITING)
+            task.group.active += 1
+            task.group.job.active += 1
+        self.set_aside(task, WAITING)
         task.unchecked = len(task.deps)
         self.unchecked.append(task)
 
-    def queue(self, task: Task) -> None:
-        _move(task, QUEUED)
-        self._placement.add([task])
+    def queue(self, tasks: list[Task]) -> None:
+        for task in tasks:
+            task.state = _TO[QUEUED][task.state]
+            task.group.job.runnable += 1
+        self._placement.add(tasks)
 
     def reserve(self, task: Task) -> None:
-        _move(task, RESERVING)
+        task.state = _TO[RESERVING][task.state]
+        task.group.job.runnable += 1
         if not task.is_rank:
             self._reservations.add(task)
 
     def grant(self, task: Task) -> None:
         """It has what it reserved, and a place in its worker's window."""
-        _move(task, QUEUED)
+        task.state = _TO[QUEUED][task.state]
 
     def set_aside(self, task: Task, state: int) -> None:
-        """An active task becomes MISSING or HELD_BACK."""
+        """A task that keeps its inputs becomes WAITING, MISSING or HELD_BACK."""
         self._leave(task)
-        _move(task, state)
+        task.group.job.runnable -= RESERVING <= task.state <= RUNNING
+        task.state = _TO[state][task.state]
 
     def run(self, task: Task) -> None:
-        _move(task, RUNNING)
+        task.state = _TO[RUNNING][task.state]
         if task.exchange is not None:
+            task.group.job.runnable += 1
             for dep in task.deps:
                 self._exchanges_of.setdefault(dep, {})[task] = None
             self.exchanges.start(task)
@@ -171,7 +171,8 @@ class Transitions:
     def adopt(self, task: Task, worker: Worker) -> None:
         """A task turns out to be running on this worker already."""
         (self._reservations.grant if task.reserves else self._placement.adopt)(task, worker)
-        _move(task, RUNNING)
+        task.group.job.runnable += task.state == WAITING
+        task.state = _TO[RUNNING][task.state]
 
     def secede(self, task: Task, worker: Worker) -> None:
         """A running task gives up its slot, and keeps its resources."""
@@ -185,14 +186,14 @@ class Transitions:
 
     def finish(self, task: Task) -> None:
         """Its results become ready. The caller has put their sizes and copies on record."""
-        if task.exchange is not None:
-            self._count_active(task, -1)
-        elif IDLE < task.state < DONE:
-            self._leave_worker(task)
-            self._let_inputs_go(task)
-            self._count_active(task, -1)
-        _move(task, DONE)
-        for result in task.results:
+        state, exchange = task.state, task.exchange
+        if IDLE < state < DONE:
+            self._deactivate(task)
+            if exchange is None:
+                self._leave_worker(task)
+                self._let_inputs_go(task)
+        task.state = _TO[DONE][state]
+        for result in (task.result,) if exchange is None else exchange.results:
             result.ready = True
             if waiters := result.waiters:
                 result.waiters = None
@@ -205,22 +206,27 @@ class Transitions:
             if not (result.refs or self._cluster.recovering):
                 self.unneeded.append(result)
 
+    def release(self, task: Task) -> None:
+        """The usual case of `idle`: it is finished, and its one result is no longer needed."""
+        task.state = _TO[IDLE][task.state]
+        self._withdraw(task.result)
+
     def idle(self, task: Task) -> None:
         """Any copies of its result stay on record until the caller strikes them."""
         self._end(task)
-        _move(task, IDLE)
+        task.state = _TO[IDLE][task.state]
 
     def fail(self, task: Task) -> None:
         """The caller has recorded the failure."""
         self._end(task)
-        _move(task, FAILED)
+        task.state = _TO[FAILED][task.state]
         for result in task.results:
             self.notify(result)
 
     def forget(self, task: Task) -> None:
         if task.state == DONE:
             self._leave(task)  # only a literal is still finished by now
-        _move(task, FORGOTTEN)
+        task.state = _TO[FORGOTTEN][task.state]
 
     def unshare(self, literal: Result) -> None:
         """A literal has lost its copies on workers, though it stays ready."""
@@ -234,12 +240,11 @@ class Transitions:
 
     def _end(self, task: Task) -> None:
         active = IDLE < task.state < DONE
-        keeps_inputs = active or (task.state == DONE and task.exchange is not None)
         self._leave(task)
-        if keeps_inputs:
+        if active or (task.state == DONE and task.exchange is not None):
             self._let_inputs_go(task)
         if active:
-            self._count_active(task, -1)
+            self._deactivate(task)
 
     def _leave(self, task: Task) -> None:
         """Undoes what is particular to being queued, running or finished."""
@@ -278,11 +283,13 @@ class Transitions:
             if not dep.refs:
                 self.unneeded.append(dep)
 
-    def _count_active(self, task: Task, change: int) -> None:
+    def _deactivate(self, task: Task) -> None:
         group = task.group
         job = group.job
-        group.active += change
-        job.active += change
+        group.active -= 1
+        job.active -= 1
+        if task.state >= RESERVING:
+            job.runnable -= 1
         if not job.active:
             job.ended = self._cluster.now
 

@@ -37,6 +37,7 @@ class Cluster:
         self.settings = settings
         self.now = self.started = now
         self.recovering = False
+        self.any_stays = False  # until then, no task's inputs are searched for a result that stays
         self.tasks: KeyMap[Task] = KeyMap()
         self.further_results: KeyMap[Result] = KeyMap()  # all but each task's first
         self.meanings: dict[int, Meaning] = {}
@@ -65,6 +66,7 @@ class Cluster:
         self.decisions: deque[tuple[float, str, str, str, str]] = deque(maxlen=REMEMBERED_DECISIONS)
         self.on_decision: Callable[[str, str, str], None] = lambda action, worker, reason: None
         self.worker_mail: dict[Worker, None] = {}
+        self.struck: dict[Worker, None] = {}  # have copies to free, which can wait for other mail
         self.client_mail: dict[Session, None] = {}
         self._least_large = 0
 
@@ -99,6 +101,10 @@ class Cluster:
         worker.outbox.append(message)
         self.worker_mail[worker] = None
 
+    def send_frees(self) -> None:
+        self.worker_mail.update(self.struck)
+        self.struck.clear()
+
     def reply(self, session: Session, message: ToClient) -> None:
         if session.connected:
             session.outbox.append(message)
@@ -128,6 +134,10 @@ class Cluster:
         latest = self.workers.get(worker.name, worker)
         return latest if latest.process == worker.process else worker
 
+    def mark_staying(self, result: Result, stays: bool) -> None:
+        result.stays = stays
+        self.any_stays |= stays
+
     def record(self, result: Result, worker: Worker, copy: int) -> None:
         """From here on the copy counts: promise 1."""
         if result.holders is None:
@@ -146,7 +156,8 @@ class Cluster:
         """Takes a copy off the record for good, and has it deleted."""
         assert result.holders is not None
         key, size = result.key, result.size
-        self.discard(worker, key, result.holders.pop(worker))
+        worker.struck.append((key, result.holders.pop(worker)))
+        self.struck[worker] = None
         del worker.held[key]
         if key in worker.on_disk:
             worker.on_disk.remove(key)

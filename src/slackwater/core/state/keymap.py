@@ -55,6 +55,10 @@ class KeyMap(MutableMapping[int, V]):
             for key, value in items.items():
                 self[key] = value
 
+    def has_any(self, keys: set[int]) -> bool:
+        numbers = {key >> PAGE_BITS for key in keys}
+        return not all(self._pages.get(number, {}).keys().isdisjoint(keys) for number in numbers)
+
     def values(self) -> Iterator[V]:  # type: ignore[override]
         return chain.from_iterable(map(dict.values, self._pages.values()))
 

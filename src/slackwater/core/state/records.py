@@ -135,10 +135,7 @@ class Task(Struct, gc=False, eq=False):
         """Whether it needs more of a worker than a slot, so that it can't be queued or stolen."""
         if (options := self.options) is not None and (options.gang or options.resources):
             return True
-        for dep in self.deps:  # noqa: SIM110  (a generator would cost more than the search)
-            if dep.stays:
-                return True
-        return False
+        return any(dep.stays for dep in self.deps)
 
     @property
     def needed(self) -> bool:
