@@ -212,6 +212,8 @@ class Worker:
         self._step()
 
     def _step(self) -> None:
+        if self._stopped.done():
+            return
         self._slots.before_step()
         ready = self._machine.ready(time.monotonic())
         if ready.greeting is not None:

@@ -8,7 +8,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, Room, next_inputs
-from slackwater.core.worker.slots import Phase, Slot, Slots
+from slackwater.core.worker.slots import FRESH_FORK, Phase, Slot, Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
@@ -67,6 +67,8 @@ class Grants:
         line, store = [], self._store
         for slot in self._slots.everyone:
             job = slot.job
+            if slot.is_parent and slot.hunger is not None:
+                self._pay_for_forks(slot, slot.hunger)
             staged = job is not None and job.staged_at == store.losses
             if job and staged and have_arrived(store, job):
                 self._serve_inputs(slot, job)  # before anyone can push them out again
@@ -76,6 +78,17 @@ class Grants:
                 slot.waiting_since = slot.waiting_since or store.now
                 line.append(slot)
         return sorted(line, key=_rank)
+
+    def _pay_for_forks(self, parent: Slot, need: NeedMemory) -> None:
+        """A fork counts as its parent's for a moment, although its own slot has reserved for it."""
+        everyone = self._slots.everyone
+        forks = [
+            each for each in everyone if each.origin is parent and each.phase is Phase.STARTING
+        ]
+        if 0 < need.wanted - parent.allowance <= FRESH_FORK * len(forks):
+            parent.memory.record(need.wanted)
+            parent.note_growth(need, self._store.now)
+            self._slots.tell(parent, Allow(parent.allowance, parent.tight))
 
     def _serve(self, slot: Slot, line: list[Slot]) -> Room:
         """NOW means that something has changed, so that the line must be looked at again."""
@@ -149,6 +162,8 @@ class Grants:
 
     def _extra(self, slot: Slot, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
+        if slot.job is None and slot.is_idle:  # a parent stays charged for it even after its end
+            return 0
         ledger, shares = self._ledger, 2 * len(self._slots.all)
         growth = need.wanted - slot.allowance
         likely = max(slot.expected - need.wanted, (need.wanted - need.loose - slot.base) // 4)
@@ -251,12 +266,13 @@ class Grants:
         self._slots.tell(slot, granted)
 
 
-def _age(slot: Slot) -> tuple[int, float, int]:
-    """The oldest is least. A task that has been ousted counts as older than any that has not."""
-    return -slot.job.ousted if slot.job else 0, slot.started, slot.index
+def _age(slot: Slot) -> tuple[bool, int, float, int]:
+    """The oldest is least. A task that can't start again counts as oldest, then an ousted one."""
+    job = slot.job
+    return bool(job and not job.run.once), -job.ousted if job else 0, slot.started, slot.index
 
 
-def _rank(slot: Slot) -> tuple[bool, bool, tuple[int, float, int]]:
+def _rank(slot: Slot) -> tuple[bool, bool, tuple[bool, int, float, int]]:
     storing = isinstance(slot.need, process.NeedOutput) or (
         slot.hunger is not None and slot.hunger.stage is Stage.STORING
     )

@@ -127,4 +127,10 @@ def next_inputs(slot: Slot) -> list[int]:
 
 
 def _is_about_to_rest(slot: Slot) -> bool:
-    return slot.phase not in (Phase.IDLE, Phase.RUNNING) and slot.hunger is None
+    return slot.phase not in (Phase.IDLE, Phase.RUNNING) and not _waits_for_memory(slot)
+
+
+def _waits_for_memory(slot: Slot) -> bool:
+    """Itself, or because the process that is to fork it does."""
+    origin = slot.origin if slot.phase is Phase.STARTING else None
+    return slot.hunger is not None or (origin is not None and _waits_for_memory(origin))

@@ -1,0 +1,187 @@
+"""When a queued task starts, and who gets memory when running tasks want more than there is."""
+
+from slackwater.config.limits import MIB
+from slackwater.core.worker import effects, events
+from slackwater.core.worker.slot_effects import Respawn, Tell
+from slackwater.protocol import slots as process
+from slackwater.protocol.base import Cause
+from slackwater.protocol.libraries import Importing
+from slackwater.protocol.memory import Allow, Holding, NeedMemory, Recount
+from slackwater.protocol.tasks import Done, Erred, Input, Run
+from tests.core.node import CHECKSUM, Node
+
+FRESH = 10
+
+
+class Busy(Node):
+    """A worker of 1,000 MiB whose task processes the test plays too. Sizes are in MiB."""
+
+    def __init__(self, slots):
+        super().__init__(memory_limit=1000 * MIB, slots=slots)
+        self.held, self.orders = {}, []
+        for slot in range(slots):
+            self.comes_up(slot)
+        self.take(Respawn)
+
+    def says(self, slot, *messages):
+        self.tell(*(events.SlotSaid(slot, message) for message in messages))
+        while told := self.take(Tell):
+            self.orders += told
+            for each in told:
+                if isinstance(each.message, Recount):
+                    self._holds(each.slot, trims=each.message.keep is not None)
+                elif isinstance(each.message, process.Shrink):
+                    self.comes_up(each.slot, self.held[each.slot][0])
+
+    def comes_up(self, slot, size=FRESH):
+        self.held[slot] = size, 0
+        self.says(slot, Holding(size * MIB, 0), process.Idle())
+
+    def run(self, key, scratch=0, inputs=(), **more):
+        self.now += 0.001
+        inputs = [Input(copy.key, copy.size, CHECKSUM) for copy in inputs]
+        self.tell(Run(key, 0, b"", inputs, 1, 0, scratch * MIB, False, 0, **more))
+        self.says(0)
+
+    def grows(self, slot, size):
+        """Whether the task in a slot is let grow to this size now."""
+        self.now += 0.001
+        self.says(slot, NeedMemory(size * MIB, size * MIB))
+        account = self.machine.slots.at(slot)
+        while account.job and not (account.hunger or self.has(slot, size)):  # it was woken
+            self.says(slot, NeedMemory(size * MIB, size * MIB))
+        if granted := self.has(slot, size):
+            self.held[slot] = size, 0
+        return granted
+
+    def has(self, slot, size):
+        return self.machine.slots.at(slot).allowance >= size * MIB
+
+    def finishes(self, slot, loose=0):
+        peak, self.held[slot] = self.held[slot][0], (FRESH + loose, loose)
+        holding = Holding((FRESH + loose) * MIB, peak * MIB, loose * MIB)
+        self.says(slot, holding, process.Result(1, CHECKSUM, 0.1, b"x"))
+
+    @property
+    def running(self):
+        return [slot.job.run.key for slot in self.machine.slots.all if slot.job]
+
+    def _holds(self, slot, trims):
+        size, loose = self.held[slot]
+        self.held[slot] = size, loose = (size - loose, 0) if trims else (size, loose)
+        self.tell(events.SlotSaid(slot, Holding(size * MIB, 0, loose * MIB)))
+
+
+def test_tasks_start_together_only_if_their_expected_peaks_fit():
+    node = Busy(slots=3)
+    for key in (1, 2, 3):
+        node.run(key, scratch=400)
+    assert node.running == [1, 2]
+    node.finishes(0)
+    assert sorted(node.running) == [2, 3]
+
+
+def test_a_small_task_passes_one_that_must_wait_for_an_older_task_anyway():
+    node = Busy(slots=3)
+    for key, scratch in (1, 600), (2, 600), (3, 0):
+        node.run(key, scratch)
+    assert node.running == [1, 3]
+
+
+def test_a_task_starts_once_its_input_is_back_from_the_disk():
+    node = Busy(slots=1)
+    copy = node.spill(node.acquire(50 * MIB, key=9))
+    node.run(1, inputs=[copy])
+    assert not node.running and node.take(effects.Read)
+    node.tell(events.Loaded(copy, intact=True))
+    assert node.running == [1]
+
+
+def test_a_growing_task_waits_while_results_are_spilled_and_then_goes_on():
+    node = Busy(slots=1)
+    copies = [node.acquire(100 * MIB, key) for key in range(11, 19)]
+    node.run(1)
+    assert not node.grows(0, 500)
+    assert set(node.finish_writes()) < set(copies)
+    assert node.has(0, 500) and not node.take(Respawn)
+
+
+def test_freed_heap_is_given_back_before_any_result_is_spilled():
+    node = Busy(slots=2)
+    node.acquire(200 * MIB, key=9)
+    node.run(1)
+    node.run(2)
+    node.finishes(1, loose=500)
+    assert node.grows(0, 600) and not node.take(effects.Write)
+
+
+def test_what_a_task_needed_is_reported_without_the_heap_that_it_left():
+    node = Busy(slots=1)
+    node.run(1)
+    node.grows(0, 310)
+    node.finishes(0, loose=300)
+    assert node.take(Done)[0].scratch == 300 * MIB
+
+
+def test_a_younger_task_leaves_room_for_an_older_one_that_is_still_growing():
+    node = Busy(slots=2)
+    node.run(1)
+    node.run(2)
+    assert node.grows(0, 450) and not node.grows(1, 450)
+    assert node.grows(0, 580)
+    node.finishes(0)
+    assert node.has(1, 450) and not node.take(Respawn)
+
+
+def test_but_not_for_one_that_has_stopped_growing():
+    node = Busy(slots=2)
+    node.run(1)
+    node.run(2)
+    assert node.grows(0, 450) and not node.grows(1, 450)
+    node.wait(1)
+    assert node.grows(1, 450)
+
+
+def deadlock(**second):
+    node = Busy(slots=2)
+    node.run(1)
+    node.run(2, **second)
+    for slot in (0, 1):
+        node.wait(1)
+        assert node.grows(slot, 450)
+    for slot in (0, 1, 0, 1):
+        if node.running == [1, 2]:
+            node.grows(slot, 700)
+    return node
+
+
+def test_when_every_running_task_waits_the_youngest_starts_again():
+    node = deadlock()
+    assert node.running == [1] and node.machine.jobs[2].restarts == 1
+
+
+def test_unless_it_cannot_start_again():
+    assert deadlock(once=True).running == [2]
+
+
+def test_a_task_that_can_fit_nowhere_fails_at_once_and_spills_nothing():
+    node = Busy(slots=1)
+    node.acquire(100 * MIB, key=9)
+    node.run(1)
+    node.grows(0, 1100)
+    assert node.take(Erred)[0].failure.cause is Cause.MEMORY and not node.take(effects.Write)
+
+
+def test_a_fork_is_not_held_up_by_the_tasks_that_wait_for_its_predecessors_memory():
+    node = Busy(slots=3)
+    for key in (1, 2):
+        node.run(key)
+    node.says(1, Importing("pandas"))
+    node.comes_up(3)
+    node.comes_up(3, 100)
+    assert node.grows(1, 100) and node.grows(0, 790)
+    node.says(1, Holding(100 * MIB, 0), process.Result(1, CHECKSUM, 0.1, b"x"))
+    assert node.take(Respawn)[-1] == Respawn(1, parent=3)
+    assert not node.grows(0, 850)
+    node.says(3, NeedMemory(101 * MIB, 101 * MIB))
+    assert node.orders[-1] == Tell(3, Allow(101 * MIB))
