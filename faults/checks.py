@@ -10,13 +10,14 @@ from itertools import pairwise
 from faults.copies import check_copies
 from faults.names import check_names
 from faults.observer import DEFAULTS, MARGIN_SECONDS
-from faults.plan import CLIENTS, FORGETTING, RESTARTING, Fault, Plan
+from faults.plan import FORGETTING, RESTARTING, Fault, Plan
 from faults.record import Injected, Link, Outcome, Record, Violation
 from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
 from slackwater.protocol.base import session_of
 
 ONCE_ONLY = ("calm", "restart", "drain", "handover", "takeover")  # profiles that lose no result
+SILENT_SECONDS = 30.0  # from a lock's holder, after which those who wait are told
 PROBE_HEARTBEATS = 3  # that a paused worker may send before it has refused an offer
 # Jobs that are handed part of an unseeded result, and may rightly learn that it can't be remade.
 MAY_DIVERGE = ("seen_fit", "written", "use_original", "original")
@@ -27,7 +28,7 @@ def check(record: Record) -> None:
     for each in (_answers, _names, _memory, _executions, _logs, check_copies):
         record.violations += each(record)
     for link in record.links:
-        if link.peer not in CLIENTS and link.said:
+        if not link.of_client and link.said:
             record.violations += [*_pauses(record, link), *_eviction(record, link)]
 
 
@@ -84,6 +85,8 @@ def _excuses(record: Record, outcome: Outcome, before: list[Injected]) -> set[st
         allowed.add("ClusterError")  # the name has changed since this state folder was written
     if any(each.detail.startswith("blobs/") for each in before) and not outcome.copies:
         allowed.add("DataLost")  # a value that no worker had fetched yet
+    if outcome.kind == "locked" and any(fault.seconds > SILENT_SECONDS for fault in faults):
+        allowed.add("HolderSilent")
     return allowed
 
 
@@ -180,6 +183,7 @@ def _eviction(record: Record, link: Link) -> Iterator[Violation]:
     replaced = any(
         other.peer == link.peer and other.said and other.said[0].passed <= link.ended
         for other in record.links[link.number + 1 :]
+        if not other.of_client
     )
     if silent < DEFAULTS.worker_timeout - 2 * HEARTBEAT_SECONDS and not replaced:
         yield Violation("evicted", f"{link} at {record.when(link.ended)}, after {silent:.1f} s")
@@ -190,7 +194,7 @@ def _listened(record: Record, link: Link, start: float, end: float) -> float:
     heard = sorted(
         said.passed
         for said in record.said
-        if said.up and start <= said.passed < end and said.link.peer not in CLIENTS
+        if said.up and start <= said.passed < end and not said.link.of_client
         if said.link.scheduler == link.scheduler
     )
     gaps = (gap for gap in pairwise(heard) if gap[1] - gap[0] < 2 * HEARTBEAT_SECONDS)

@@ -147,8 +147,11 @@ class Injector:
         await self._cut(fault, [SCHEDULER, *CLIENTS, *self._cluster.nodes])
 
     async def part_peers(self, fault: Fault) -> None:
-        ways = [(fault.victim, other) for other in self._cluster.nodes]
-        self.lasting.enter_context(self._network.cut(ways))
+        nodes, router = self._cluster.nodes, self._cluster.router
+        if router:
+            self.lasting.enter_context(router.dropping(fault.victim, "peers", nodes))
+        else:
+            self.lasting.enter_context(self._network.cut([(fault.victim, each) for each in nodes]))
 
     async def drop_packets(self, fault: Fault) -> None:
         assert self._cluster.router

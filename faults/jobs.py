@@ -49,6 +49,7 @@ class Job:
     clients: int = 1
     folder: str = ""  # one that clients and workers share, if there is any
     originals: Sequence[Original] = ()
+    address: str = ""  # for further clients
 
     def __post_init__(self) -> None:
         self.random = Random(self.seed)

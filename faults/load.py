@@ -94,7 +94,7 @@ class Loader:
     def _job(self, client: Client, name: str, seed: int) -> Job:
         load = self._load
         sizes = load.nodes, len(load.addresses)
-        return Job(client, name, seed, *sizes, load.folder, self._originals)
+        return Job(client, name, seed, *sizes, load.folder, self._originals, load.addresses[0])
 
     def _work(self, index: int, client: Client) -> None:
         load = self._load

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from faults import behaviour, jobs, saved, tables
+from faults import behaviour, jobs, saved, tables, together
 from faults.jobs import Kind
 
 HEAVY: list[Kind] = [jobs.nightly, jobs.nightly, jobs.nightly, jobs.storm]
@@ -16,8 +16,13 @@ HABITS: list[Kind] = [
     *(behaviour.stateful, behaviour.hot_object, behaviour.growing, behaviour.uploaded),
     *(behaviour.written, behaviour.abandoned, behaviour.fired, behaviour.cancelled),
 ]
+TOGETHER: list[Kind] = [
+    *(together.locked, together.queued, together.variable, together.nested) * 2,
+    *(together.iterated, together.set_up, together.guest),
+]
 _MOVES: list[Kind] = [tables.join, tables.shuffle, tables.group_by, tables.rechunk]
-NEED_FOLDER = (behaviour.written, behaviour.fired)  # one that clients and workers share
+# These need a folder that clients and workers share.
+NEED_FOLDER = (behaviour.written, behaviour.fired, together.locked)
 
 MIXES: dict[str, list[list[Kind]]] = {
     "graphs": [HEAVY, LIGHT * 3 + HABITS, HABITS],
@@ -27,6 +32,7 @@ MIXES: dict[str, list[list[Kind]]] = {
         [*_MOVES, tables.bag_groups, tables.bag_groups, jobs.storm],
         LIGHT + HABITS,
     ],
+    "together": [[*TOGETHER, jobs.nightly, jobs.nightly], TOGETHER, TOGETHER + HABITS],
     "large": [
         [jobs.large_results],
         [jobs.large_copies],

@@ -15,12 +15,12 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from msgspec.msgpack import Decoder, encode
+from msgspec.msgpack import Decoder, decode, encode
 
-from faults.plan import CLIENTS, SCHEDULER
+from faults.plan import SCHEDULER
 from faults.record import Link, Record, Said
 from slackwater.config.limits import KIB, PAGE
-from slackwater.net.handshake import GREETING, PREAMBLE, PROOF_BYTES, Purpose
+from slackwater.net.handshake import GREETING, PREAMBLE, PROOF_BYTES, TICKET, Flags, Purpose
 from slackwater.net.links import format_address, parse_address
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message
@@ -133,8 +133,9 @@ class Network:
                 down = _Flow((target, source), far_reader, writer, asyncio.Queue())
                 self._flows |= {up, down}
                 try:
-                    if PREAMBLE.unpack(preamble)[2] == Purpose.CONTROL:
-                        await self._carry_control(up, down, address)
+                    _, _, purpose, flags, _ = PREAMBLE.unpack(preamble)
+                    if purpose == Purpose.CONTROL:
+                        await self._carry_control(up, down, address, Flags(flags))
                     else:
                         await asyncio.gather(self._carry_data(up), self._carry_data(down))
                 finally:
@@ -154,12 +155,12 @@ class Network:
         await self._passable(flow.way)
         flow.writer.close()
 
-    async def _carry_control(self, up: _Flow, down: _Flow, scheduler: str) -> None:
+    async def _carry_control(self, up: _Flow, down: _Flow, scheduler: str, flags: Flags) -> None:
         link = Link(len(self._record.links), up.way[0], scheduler)
         self._record.links.append(link)
         self._links[link] = down
         await asyncio.gather(
-            self._listen(link, up, [PROOF_BYTES]),
+            self._listen(link, up, [TICKET.size * (Flags.HAS_TICKET in flags) + PROOF_BYTES]),
             self._listen(link, down, [GREETING.size, PROOF_BYTES]),
             self._deliver(up),
             self._deliver(down),
@@ -168,13 +169,15 @@ class Network:
     async def _listen(self, link: Link, flow: _Flow, handshake: list[int]) -> None:
         """Reads on during a cut, so that the record has when each thing was said."""
         up = flow.way[1] == SCHEDULER
-        decoder = _DECODERS[link.peer in CLIENTS, up]
         with contextlib.suppress(OSError, asyncio.IncompleteReadError):
             for size in handshake:
                 flow.parcels.put_nowait((await self._read(flow, size), []))
             while True:
                 size = int.from_bytes(await flow.reader.readexactly(4), "little")
-                messages = decoder.decode(await self._read(flow, size))
+                frame = await self._read(flow, size)
+                if up and not link.said:
+                    link.of_client = decode(frame)[0][0] == clients.ClientHello.__name__
+                messages = _DECODERS[link.of_client, up].decode(frame)
                 now = time.monotonic()
                 for message in messages:
                     await self._readdress(link.peer, message)

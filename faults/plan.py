@@ -12,11 +12,12 @@ STANDBYS = ("s0", "s1", "s2")  # the schedulers of a cluster that has several
 ETCD = ("e0", "e1", "e2")
 CLIENTS = ("c0", "c1", "c2")
 # The seconds in which faults begin, for each kind of work: enough for several of its jobs.
-FAULT_SECONDS = {"graphs": 6, "oversized": 6, "large": 6, "tables": 15, "wide": 30}
+FAULT_SECONDS = {"graphs": 6, "oversized": 6, "large": 6, "tables": 15, "together": 10, "wide": 30}
 MOST_TASK_KILLS = 2  # a third crash of one task may be blamed on it
 FIRST_LARGE_SEED = 1_000_000  # from here on, nodes, results and graphs are large
 FIRST_WIDE_SEED = 2_000_000  # from here on, workers have 8 to 32 slots, and parts are 128 MiB
 FIRST_STANDBY_SEED = 3_000_000  # from here on, nodes are small again, and there are standbys
+FIRST_TOGETHER_SEED = 4_000_000  # from here on, jobs use locks, queues, plugins and tasks of tasks
 LARGE_CAPS = (1024, 1280, 1536)
 
 # Some promises show only when their fault comes alone. Other seeds are "mixed".
@@ -37,6 +38,10 @@ PROFILES = {
     19: "routed",
 }
 STANDBY_PROFILES = ("takeover", "split", "old-disks", "succession")
+TOGETHER_PROFILES = (
+    *("calm", "remembering", "restart", "remembering", "takeover"),
+    *("harmless", "remembering", "split", "routed", "succession"),
+)
 ROUTED = ("outage", "routed", *STANDBY_PROFILES)  # a network namespace a machine, and no proxies
 MIXED = {
     "kill": 6,
@@ -124,14 +129,13 @@ class Plan:
 
     @property
     def routed(self) -> bool:
-        return self.profile in ROUTED
+        # The proxies can't tell which worker asks for an exchange's sections.
+        return self.profile in ROUTED or (self.profile, self.work) == ("lasting-cut", "tables")
 
 
 def make_plan(seed: int) -> Plan:
     random = Random(seed)
-    profile = PROFILES.get(seed % PROFILE_PERIOD, "mixed")
-    if seed >= FIRST_STANDBY_SEED:
-        profile = STANDBY_PROFILES[seed % len(STANDBY_PROFILES)]
+    profile = _profile(seed)
     work = _work(seed, profile)
     nodes = _nodes(random, profile, work)
     faults = [_fault(random, kind, nodes, work) for kind in _kinds(random, profile)]
@@ -145,7 +149,17 @@ def make_plan(seed: int) -> Plan:
     return Plan(seed, profile, nodes, sorted(faults, key=lambda fault: fault.at), work, standbys)
 
 
+def _profile(seed: int) -> str:
+    if seed >= FIRST_TOGETHER_SEED:
+        return TOGETHER_PROFILES[seed % len(TOGETHER_PROFILES)]
+    if seed >= FIRST_STANDBY_SEED:
+        return STANDBY_PROFILES[seed % len(STANDBY_PROFILES)]
+    return PROFILES.get(seed % PROFILE_PERIOD, "mixed")
+
+
 def _work(seed: int, profile: str) -> str:
+    if seed >= FIRST_TOGETHER_SEED:
+        return "together"
     if profile == "full":
         return "oversized"
     if FIRST_LARGE_SEED <= seed < FIRST_STANDBY_SEED:
@@ -169,6 +183,9 @@ def _kinds(random: Random, profile: str) -> list[str]:
         "damaged-copy": ["damage-spill", random.choice(("terminate", "retire"))],
         "routed": [*random.choices(_WITHOUT_PROXIES, k=3), "drop-packets"],
     }.get(profile, [])
+    if profile == "remembering":  # no lock can keep its promise once its state folder is lost
+        remembering = [kind for kind in MIXED if kind not in FORGETTING]
+        kinds = random.choices(remembering, [MIXED[kind] for kind in remembering], k=8)
     while kinds.count("kill-task") > MOST_TASK_KILLS:
         kinds.remove("kill-task")
     return kinds
@@ -192,7 +209,7 @@ def _nodes(random: Random, profile: str, work: str) -> list[NodePlan]:
     for index in range(count):
         cap = random.choice((128, 160, 192, 256))
         slots = random.randint(1, 2) if cap == 256 else 1
-        if work == "tables":  # pandas and Arrow take over 100 MiB of each task process
+        if work in ("tables", "together"):  # for pandas and Arrow, or for tasks that wait
             cap += 160 * slots
         cramped = profile == "full" or (profile == "mixed" and index == 0 and random.random() < 0.5)
         host = f"127.0.0.{2 + index % machines}"

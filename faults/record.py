@@ -29,6 +29,7 @@ class Link:
     said: list[Said] = field(default_factory=list, repr=False)
     ended: float = math.inf
     ended_by: str = ""  # "peer", "scheduler" or "reset"
+    of_client: bool = False  # a task's client has its worker as `peer`
 
     def __str__(self) -> str:
         return f"{self.peer}#{self.number}"

@@ -190,9 +190,11 @@ async def _await_tidy(cluster: Cluster) -> None:
     kinds = {injected.fault.kind for injected in record.injected}
     if forgot := kinds.intersection(FORGETTING):  # an old folder brings back ended sessions
         deadline += DEFAULTS.client_grace
+    if kinds and record.plan.work == "together":  # a task's client may have died with it
+        deadline += DEFAULTS.client_grace
     if kinds.intersection((*RESTARTING, *TAKEOVERS, "kill-client")):
         deadline += SWEEP_SECONDS
-    if "drop-packets" in kinds:
+    if kinds.intersection(("drop-packets", "part-peers")):
         deadline += SHUNNED_SECONDS
     while True:
         status = await cluster.observer.ask("status")

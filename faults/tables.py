@@ -6,6 +6,8 @@ once the clients have closed, and row order counts. The tasks here are pickled b
 
 from __future__ import annotations
 
+import contextlib
+import functools
 import operator
 import sys
 from collections.abc import Callable
@@ -19,6 +21,7 @@ import dask.bag as db
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
+from dask._expr import Expr
 
 from faults.jobs import Answer, Job, digest_of
 from slackwater.bench.workload import digest
@@ -28,6 +31,18 @@ cloudpickle.register_pickle_by_value(sys.modules[__name__])
 Build = Callable[[Random, str | None], Any]  # a collection, given its shuffle method
 PARTITIONS = (3, 8, 20, 40)  # past 32, Dask's own shuffle takes two stages
 KEYS = 50_000
+
+
+def _unlock_properties(kind: Any) -> None:
+    """Before Python 3.12 each cached property has a lock, on which two clients can deadlock."""
+    for each in vars(kind).values():
+        if isinstance(each, functools.cached_property):
+            vars(each)["lock"] = contextlib.nullcontext()
+    for subclass in kind.__subclasses__():
+        _unlock_properties(subclass)
+
+
+_unlock_properties(Expr)
 
 
 def _rows(index: int, seed: int, most: int, skewed: bool) -> Any:

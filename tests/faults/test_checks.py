@@ -19,6 +19,7 @@ class Story:
         self.now = 0.0
         self.record.links = [Link(i, peer, "s") for i, peer in enumerate(("c0", "a", "b"))]
         self.client, self.a, self.b = self.record.links
+        self.client.of_client = True
         tasks = [
             clients.TaskSpec(SOURCE, "source", 0, [], b""),
             clients.TaskSpec(ANSWER, "answer", 0, [SOURCE], b""),
