@@ -35,6 +35,40 @@ def test_blocks_that_wait_for_a_reduction_are_not_spilled(rows):
     assert stage.totals.bytes_spilled < 600 * 8 * MIB // 20
 
 
+def families(client, count, size):
+    """Each task has six large inputs of its own."""
+    tasks = []
+    for _ in range(count):
+        inputs = [client.task("input", size=size, seconds=0.02) for _ in range(6)]
+        tasks += [*inputs, client.task("use", inputs, seconds=0.02)]
+    client.submit(tasks, wanted := tasks[6::7])
+    yield from client.wait(wanted)
+    client.release(wanted)
+
+
+def test_many_slots_make_no_more_inputs_than_fit_until_they_are_used():
+    stage = Stage(0)
+    for name in "ab":
+        stage.add_worker(name, memory_limit=2048 * MIB, slots=16)
+    stage.run_for(1.1)
+    stage.play(lambda client: families(client, 40, 48 * MIB))
+    assert stage.totals.bytes_spilled < 40 * 6 * 48 * MIB // 10
+
+
+def test_a_later_job_reads_each_part_before_it_is_spilled():
+    def program(client):
+        parts = [client.task("part", size=8 * MIB) for _ in range(600)]
+        client.submit(parts, parts)
+        means = [client.task("mean", [part], seconds=0.001) for part in parts]
+        client.submit(means, means)
+        yield from client.wait(means)
+        client.release(parts + means)
+
+    stage = warmed_stage()
+    stage.play(program)
+    assert stage.totals.bytes_read_back < stage.totals.bytes_spilled // 10
+
+
 def test_workers_go_on_past_a_straggler():
     stage = warmed_stage()
     stage.add_client(lambda client: anomalies(client, 5, 140, slow_mean=60))

@@ -28,7 +28,8 @@ from slackwater.graph.gathering import Gathering
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
 from slackwater.graph.nodes import name_of
-from slackwater.graph.ordering import Cycle, order
+from slackwater.graph.ordering import Cycle, Sizes, order
+from slackwater.graph.sizes import chunk_bytes, node_bytes
 from slackwater.graph.topology import Topology
 from slackwater.program import CARRIED, Expression
 from slackwater.protocol.clients import Options
@@ -60,10 +61,12 @@ def compile_graph(
         if isinstance(graph, HighLevelGraph):
             graph = HLGExpr(dsk=graph, output_keys=list(keys))
         by_key: Annotations = {}
+        chunks: dict[str, float] = {}
         namesake = keys[0] if keys else "empty"
         is_collection = not isinstance(graph, Mapping)
         if is_collection:
             namesake = first_output(graph) or namesake
+            chunks = chunk_bytes(graph)
             graph, by_key = materialise(graph, keys)
         gathering = Gathering(graph, keys) if gather and is_collection else None
         keys = keys if gathering is None else gathering.keys
@@ -74,7 +77,8 @@ def compile_graph(
             topology, teams = Topology(plan.graph, keys, known), plan.teams
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
         name, layout = group_of(namesake), Layout(topology, teams)
-        return Compiled(name, topology, keys, choices, kinds, reserve, gathering, layout)
+        sizes = node_bytes(topology, chunks) if chunks else None
+        return Compiled(name, topology, keys, choices, kinds, reserve, gathering, layout, sizes)
 
 
 @contextmanager
@@ -102,6 +106,7 @@ class Compiled:
         reserve: Reserve,
         gathering: Gathering | None,
         exchanges: Layout,
+        sizes: Sizes | None,
     ) -> None:
         self.steps = int(topology.live.sum())
         self.name, self.gathering = name, gathering
@@ -116,8 +121,9 @@ class Compiled:
 
         chains = fuse(topology.edges, topology.live, topology.outputs, exchanges.apart(kinds))
         computed = topology.outputs[topology.live[topology.outputs]]
+        sizes = None if sizes is None else sizes[chains.last]
         try:
-            sequence = np.asarray(order(chains.edges, compact(chains.chain[computed])))
+            sequence = np.asarray(order(chains.edges, compact(chains.chain[computed]), sizes))
         except Cycle as cycle:
             raise self._cycle_error(chains.last[cycle.members].tolist(), chains.previous) from None
         last_nodes = exchanges.reorder(chains.last[sequence])

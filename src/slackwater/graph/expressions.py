@@ -22,7 +22,7 @@ def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, A
         graph = ensure_dict(expr.__dask_graph__(), copy=True)
     fuse_columns(expr, graph, wanted)
     annotations: Annotations = {}
-    for part in _layered_parts(expr):
+    for part in layered_parts(expr):
         written = part.hlg
         if not any(layer.annotations for layer in written.layers.values()):
             continue
@@ -37,11 +37,11 @@ def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, A
 
 def first_output(expr: Any) -> Hashable | None:
     """A key of the user's own, where Dask asks for that of a step that it has added."""
-    outputs = (flatten(list(part.output_keys or ())) for part in _layered_parts(expr))
+    outputs = (flatten(list(part.output_keys or ())) for part in layered_parts(expr))
     return next(chain.from_iterable(outputs), None)
 
 
-def _layered_parts(expr: Any) -> Iterator[Any]:
+def layered_parts(expr: Any) -> Iterator[Any]:
     stack, seen = [expr], set()
     while stack:
         part = stack.pop()

@@ -22,6 +22,7 @@ CROSSED_USES = 4  # a task whose inputs all have this many users is unlikely to 
 ALIVE_A_SUM = 3  # parts of a reduction that are waiting at a time
 
 _NEW, _OPEN, _DONE = range(3)
+Sizes = NDArray[np.float64]
 
 
 class Cycle(Exception):
@@ -29,14 +30,25 @@ class Cycle(Exception):
         self.members = members
 
 
-def order(edges: Edges, outputs: Iterable[int]) -> array[int]:
-    """Returns the nodes that `outputs` need, each after its inputs. Raises Cycle."""
+def order(edges: Edges, outputs: Iterable[int], sizes: Sizes | None = None) -> array[int]:
+    """Returns the nodes that `outputs` need, each after its inputs. Raises Cycle.
+
+    `sizes` has the bytes of each node's result, or NaN where that isn't known.
+    """
     uses, inputs = edges.uses(), edges.reversed().uses()
     depth = np.asarray(_depths(edges, compact(inputs)))
     deepest_first = edges.where(np.argsort(-depth[edges.needed], kind="stable"))
     starts, needed = deepest_first.by_owner()
 
-    user_starts, users = _worth_hurrying(edges, uses, inputs).reversed().by_owner()
+    hurried = _worth_hurrying(edges, uses, inputs)
+    counts = np.bincount(edges.needed[hurried], minlength=edges.size)
+    leads = (counts > 1) & (counts < WIDELY_SHARED)
+    if sizes is not None:
+        reducing = _reducing(edges, inputs, sizes)
+        hurried |= reducing
+        leads[edges.needed[reducing]] = True
+    starts_detours = leads.tobytes()
+    user_starts, users = edges.where(hurried).reversed().by_owner()
     state, result = bytearray(edges.size), array("i")
     cursor = starts[:-1]  # each node's inputs before this one are done
 
@@ -85,14 +97,26 @@ def order(edges: Edges, outputs: Iterable[int]) -> array[int]:
                 stack.append(needed[cursor[node]])
             else:
                 take([node])
-                if 1 < user_starts[node + 1] - user_starts[node] < WIDELY_SHARED:
+                if starts_detours[node]:
                     for user in users[user_starts[node] : user_starts[node + 1]]:
                         if state[user] == _NEW:
                             take(detour(user)[::-1])
     return result
 
 
-def _worth_hurrying(edges: Edges, uses: NDArray[np.intp], inputs: NDArray[np.intp]) -> Edges:
+def _reducing(edges: Edges, inputs: NDArray[np.intp], sizes: Sizes) -> NDArray[np.bool_]:
+    """The edges into tasks whose every input is larger than all that is made from it.
+
+    However many they are, as in `x.T @ x` with many columns of blocks, running them frees memory.
+    """
+    made = np.bincount(edges.needed, (sizes / np.maximum(inputs, 1))[edges.owners], edges.size)
+    other_inputs = edges.where(~(made < sizes)[edges.needed]).reversed().uses()
+    return (other_inputs == 0)[edges.owners]
+
+
+def _worth_hurrying(
+    edges: Edges, uses: NDArray[np.intp], inputs: NDArray[np.intp]
+) -> NDArray[np.bool_]:
     """The edges along which finishing the input is a reason to run its user next."""
     wide = uses >= WIDELY_SHARED
     narrow = ~wide[edges.needed]
@@ -102,7 +126,7 @@ def _worth_hurrying(edges: Edges, uses: NDArray[np.intp], inputs: NDArray[np.int
     narrow_inputs = edges.where(narrow).reversed().uses()
     frees = (narrow_inputs > 0) & (uses <= 1)
     worthwhile = narrow | splits | frees[edges.owners]
-    return edges.where(worthwhile & ~_crossing(edges, uses, narrow_inputs > 1)[edges.owners])
+    return worthwhile & ~_crossing(edges, uses, narrow_inputs > 1)[edges.owners]
 
 
 def _crossing(edges: Edges, uses: NDArray[np.intp], joins: NDArray[np.bool_]) -> NDArray[np.bool_]:

@@ -150,9 +150,9 @@ class Pacing:
         if not is_relayed and growth(task) * worker.slots <= task.group.seconds * SPILL_RATE:
             return 0
         first, freed, fitting = task.key, 0, room // task.group.size
-        for each in worker.assigned.values():
-            if each.group.session is session and 0 < (use := last_use(each.result)) < task.key:
-                first, freed = min(first, use), freed + each.group.size
+        for sent in worker.assigned.values():
+            if sent.group.session is session and 0 < (use := last_use(sent.result)) < task.key:
+                first, freed = min(first, use), freed + sent.group.size
         for each in islice(reversed(worker.held.values()), max(fitting // 2, LATEST_RESULTS)):
             if each.group.session is session and 0 < (use := last_use(each)) < task.key:
                 first, freed = min(first, use), freed + each.size
