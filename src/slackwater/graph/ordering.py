@@ -111,7 +111,7 @@ def _reducing(edges: Edges, inputs: NDArray[np.intp], sizes: Sizes) -> NDArray[n
     """
     made = np.bincount(edges.needed, (sizes / np.maximum(inputs, 1))[edges.owners], edges.size)
     other_inputs = edges.where(~(made < sizes)[edges.needed]).reversed().uses()
-    return (other_inputs == 0)[edges.owners]
+    return np.equal(other_inputs[edges.owners], 0)
 
 
 def _worth_hurrying(
@@ -126,7 +126,7 @@ def _worth_hurrying(
     narrow_inputs = edges.where(narrow).reversed().uses()
     frees = (narrow_inputs > 0) & (uses <= 1)
     worthwhile = narrow | splits | frees[edges.owners]
-    return worthwhile & ~_crossing(edges, uses, narrow_inputs > 1)[edges.owners]
+    return np.where(_crossing(edges, uses, narrow_inputs > 1)[edges.owners], False, worthwhile)
 
 
 def _crossing(edges: Edges, uses: NDArray[np.intp], joins: NDArray[np.bool_]) -> NDArray[np.bool_]:
