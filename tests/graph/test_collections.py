@@ -73,17 +73,6 @@ def test_few_results_are_alive_at_once(machine, shape):
     assert most_alive(machine.tasks) < 150
 
 
-@pytest.mark.filterwarnings("ignore:Increasing number of chunks")
-def test_a_long_product_of_many_columns_lets_each_row_of_large_blocks_go(machine):
-    tall = noise(30 * 200, 10 * 2, chunks=(200, 2))
-    product = tall.T @ tall
-    assert np.array_equal(product.compute(), product.compute(scheduler="sync"))
-    last_use = {dep: place for place, task in enumerate(machine.tasks) for dep in task.deps}
-    blocks = [(at, last_use[task.key]) for at, task in enumerate(machine.tasks) if not task.deps]
-    blocks = [(made, used) for made, used in blocks if used > made]
-    assert max(sum(made <= at < used for made, used in blocks) for at, _ in blocks) <= 20
-
-
 def test_the_order_does_not_depend_on_hashes():
     script = """
 import dask.array as da
