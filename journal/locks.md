@@ -25,10 +25,14 @@ order, so one that waits for a queue would hold up all the client's others.
 So each step leaves a durable receipt, and a repeat gets the same answer. The client settles the
 receipt once it has the answer, or undoes it after Ctrl-C. A lease is just a receipt that has not
 been settled, and an item that has been taken keeps its row until then. All six classes are built
-from seven such steps.
+from a few such steps.
 
 A wrong first version let "timed out" wait for the disk while the client reconnected and asked
 again. The old answer then ended the new request, whose lease nobody would release. Answers now die
 with their connection.
 
-FIGURES
+| Milliseconds, one run each on a busy machine | Slackwater | Dask, which keeps nothing on disk |
+|---|---|---|
+| Acquire and release | 1.7 | 0.8 |
+| Put and get | 1.3 | 0.6 |
+| A task that takes one lock, on four workers | 0.8 | 1.0 |

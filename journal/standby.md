@@ -23,7 +23,19 @@ takeover is only the wait for workers, and one pass over the tasks.
 `benchmarks/takeover.py`: 3 million tasks, 1,000 workers that pretend, 10 ms a task, three etcd
 members, all on one 32-core machine that was about half busy with other work.
 
-FIGURES
+| Leader frozen at this share of the job | First and median worker has a task again | Recomputed |
+|---|---|---|
+| 40% | 5.7 and 5.8 s | 0 |
+| 62% | 6.2 and 6.6 s | 0 |
+| 90% | 6.0 and 6.4 s | 0 |
+
+About 3 s of that is the lease, and in the first run 1.2 s was the pass over the tasks. On a small
+real cluster a takeover took 3.1 to 3.6 s, 6.0 s when etcd's own leader froze too, and 0.5 s after
+SIGTERM.
+
+Clean runs, alternately, with the scheduler as the bottleneck: 71.0 and 63.1 s alone, and 67.1 and
+67.4 s with a standby. That difference is inside the noise. A profile puts shipping and etcd at 2.4%
+of the leader's time, without TLS. The standby used 9 s of CPU to the leader's 61.
 
 ## What went wrong
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from slackwater import Client
+from slackwater import Client, LocalCluster
 from slackwater.cli import main, tables
 from slackwater.net.tokens import find_token, published_token, token_path
 from tests.deploy.processes import descendants, eventually, free_port, is_running
@@ -144,6 +144,30 @@ def test_up_and_nodes_restart_retire_drain_and_clean_up(start, say, tmp_path, mo
     eventually(lambda: not any(map(is_running, started)))
     assert sorted(path.name for path in tmp_path.rglob("*")) == ["log", "tmp"]
     assert "Traceback" not in (tmp_path / "log").read_text()
+
+
+def test_nodes_that_start_again_in_one_folder_recompute_nothing(start, tmp_path):
+    with LocalCluster(n_workers=0) as cluster, Client(cluster, set_as_default=False) as client:
+        flags = (
+            "--nodes",
+            1,
+            "--name",
+            "n",
+            "--memory-limit",
+            "256MiB",
+            "--spill-dir",
+            tmp_path / "d",
+        )
+        nodes = start("nodes", cluster.scheduler_address, *flags)
+        noise = client.submit(os.urandom, 100_000)
+        seen = noise.result()
+        nodes.terminate()
+        assert nodes.wait(60) == 0
+        nodes = start("nodes", cluster.scheduler_address, *flags)
+        assert client.submit(bytes, noise).result() == seen
+        nodes.send_signal(signal.SIGINT)
+        nodes.wait(60)
+    assert not [path for path in (tmp_path / "d").rglob("*")]
 
 
 def test_nodes_that_are_refused_stop_with_one_line(start, cluster, tmp_path, monkeypatch):

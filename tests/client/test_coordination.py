@@ -13,6 +13,7 @@ import pytest
 from dask.base import tokenize
 
 from slackwater import Client, ClusterError, LocalCluster
+from slackwater.cli import main
 from slackwater.client.coordination import Event, Lock, MultiLock, Queue, Semaphore, Variable
 
 
@@ -33,6 +34,17 @@ def test_a_lock_has_one_holder(client, other):
     assert mine.acquire(timeout=30) and mine.release() and not mine.locked()
     copy = pickle.loads(pickle.dumps(mine))
     assert copy.name == mine.name and tokenize(copy) == tokenize(mine) != tokenize(Lock())
+
+
+def test_an_operator_lists_and_clears_what_is_in_use(cluster, client, other, capsys):
+    def shared(*arguments):
+        status = main(["shared", "--address", cluster.scheduler_address, *arguments])
+        return status, capsys.readouterr().out
+
+    Lock("stuck", other).acquire(), Variable("old", client).set(1)
+    assert f"lock 'stuck': held by {client.name}'s process {os.getpid()} on" in shared()[1]
+    assert "stuck" not in shared("--clear", "lock", "stuck")[1]
+    assert [shared("--clear", "variable 'old'")[0] for _ in range(2)] == [0, 1]
 
 
 def test_semaphores_and_multi_locks_count_their_holders(client, other):
@@ -110,11 +122,7 @@ def test_functions_run_beside_the_scheduler_in_a_process_that_lasts(cluster, oth
             time.sleep(0.02)
         return not os.path.exists(f"/proc/{pid}")
 
-    from slackwater.client.sidecar import RunningOnScheduler
-
-    def run(*args):
-        return RunningOnScheduler.run_on_scheduler(other, *args)
-
+    run = other.run_on_scheduler
     first = run(os.getpid)
     assert run(os.getppid) == cluster.scheduler_process.pid and run(os.getpid) == first
     with pytest.raises(ZeroDivisionError):

@@ -128,3 +128,23 @@ def test_a_users_token_admits_that_user_and_no_worker(play):
             await running.call(clients.ClientHello(3, "ann"), user_token("another cluster's", 5))
 
     play(story)
+
+
+def test_one_users_clients_share_one_turn_to_submit(play, monkeypatch):
+    async def story(running):
+        users = {1: "ann", 2: "ann", 3: "bob"}
+        links = {n: await running.call(clients.ClientHello(n, user)) for n, user in users.items()}
+        for channel in links.values():
+            await expect(channel, clients.Ack(0))
+        monkeypatch.setattr(driver, "HEAVY_SECONDS", -1)
+        monkeypatch.setattr(running.scheduler, "_unread_for", lambda: 60)  # the length of a rest
+        for number, channel in links.items():
+            keys = range(number << 32, (number << 32) + driver.BULK_TASKS + 1)
+            tasks = [clients.TaskSpec(key, "task", 0, [], b"") for key in keys]
+            channel.send([clients.Submit(1, 1, "job", 0, ["group"], tasks, [])])
+            if number != 2:
+                await expect(channel, clients.Ack(1))
+        with pytest.raises(TimeoutError):
+            await expect(links[2], clients.Ack(1), seconds=0.3)
+
+    play(story)

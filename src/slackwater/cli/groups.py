@@ -9,6 +9,7 @@ import os
 import signal
 import time
 from dataclasses import asdict, replace
+from pathlib import Path
 
 from slackwater.cli import CommandError, standbys
 from slackwater.cli.locate import find_scheduler
@@ -74,9 +75,13 @@ def nodes(options: argparse.Namespace) -> None:
     )
     terminated: list[int] = []
     signal.signal(signal.SIGTERM, lambda number, _: terminated.append(number))
-    with contextlib.closing(Supervisor(settings.spill_dir)) as supervisor:
-        for index in range(count):
-            node_group.start_node(supervisor, address, settings, index, environment)
+    with contextlib.ExitStack() as stack:
+        folders = [_lasting_folder(settings.spill_dir, index) for index in range(count)]
+        for lasting in filter(None, folders):
+            stack.callback(_remove_if_empty, lasting)
+        supervisor = stack.enter_context(contextlib.closing(Supervisor(settings.spill_dir)))
+        for index, folder in enumerate(folders):
+            node_group.start_node(supervisor, address, settings, index, environment, folder=folder)
         while supervisor.names() and not terminated:
             time.sleep(POLL_SECONDS)
             supervisor.check()
@@ -86,3 +91,13 @@ def nodes(options: argparse.Namespace) -> None:
             if time.monotonic() > deadline:
                 raise CommandError(f"{len(supervisor.names())} workers did not drain in time")
             time.sleep(POLL_SECONDS)
+
+
+def _lasting_folder(spill_dir: str, index: int) -> Path | None:
+    """The same at the next start, so that its worker can offer what is in it."""
+    return Path(spill_dir, f"{os.uname().nodename}-{index}").absolute() if spill_dir else None
+
+
+def _remove_if_empty(folder: Path) -> None:
+    with contextlib.suppress(OSError):
+        folder.rmdir()

@@ -120,6 +120,10 @@ def build_parser() -> Parser:
     user.add_argument("--state-quota", metavar="SIZE", help=meaning)
     user.add_argument("--kept-quota", metavar="SIZE", help="the same, for its results on workers")
 
+    shared = question("shared", "list the locks, events, variables and queues that are in use")
+    shared.set_defaults(module="shared")
+    shared.add_argument("--clear", metavar="NAME", nargs="+", help="empty it, or end its leases")
+
     commands.add_parser("demo", help="run a nightly job on a local cluster, and check it")
     commands.add_parser("bench", help="compare with dask.distributed on this machine")
     return parser

@@ -35,7 +35,7 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
     count = nodes.default_count(worker) if count is None else count
     nodes.check_count(count)
     worker = nodes.with_memory_share(worker, count or machine.cores())
-    ports = free_ports(first.port, standbys + 2 * ETCD_MEMBERS)
+    ports = free_ports(first.port, standbys)
     machine.raise_file_limit()
     with contextlib.ExitStack() as stack:
         supervisor = stack.enter_context(contextlib.closing(Supervisor(worker.spill_dir)))
@@ -46,9 +46,9 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
         environment = nodes.child_environment(
             {TOKEN_VARIABLE: token, "SLACKWATER_LOG_LEVEL": str(logging.root.level)}
         )
-        etcd = first.etcd or start_etcd(supervisor, state, ports[1 + standbys :])
+        etcd = first.etcd or start_etcd(supervisor, state, _etcd_ports(state, first.port))
         host, addresses = machine.reachable_name(first.host), []
-        for index, port in enumerate(ports[: 1 + standbys]):
+        for index, port in enumerate(ports):
             settings = replace(
                 first,
                 port=port,
@@ -69,6 +69,16 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
         print("Give clients and `slackwater status` all of those. Ctrl-C stops all.", flush=True)
         while any(name.startswith("scheduler") for name in supervisor.names()):
             time.sleep(POLL_SECONDS)
+
+
+def _etcd_ports(state: Path, first: int) -> list[int]:
+    """The same at every start, since etcd's data names its members' ports."""
+    record = state / "etcd-ports"
+    if not record.exists():
+        state.mkdir(mode=0o700, parents=True, exist_ok=True)
+        chosen = free_ports(first, MOST_STANDBYS + 2 * ETCD_MEMBERS)[-2 * ETCD_MEMBERS :]
+        record.write_text(" ".join(map(str, chosen)))
+    return list(map(int, record.read_text().split()))
 
 
 def start_etcd(supervisor: Supervisor, folder: Path, ports: list[int]) -> str:

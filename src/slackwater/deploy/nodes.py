@@ -6,6 +6,7 @@ import os
 import sys
 from collections.abc import Mapping
 from dataclasses import replace
+from pathlib import Path
 
 from slackwater.config.limits import MIB, MIN_MEMORY_LIMIT
 from slackwater.config.settings import SettingError, WorkerSettings
@@ -57,13 +58,14 @@ def start_node(
     index: int,
     environment: Mapping[str, str],
     restart: bool = True,
+    folder: Path | None = None,
 ) -> str:
-    """Starts worker number `index`, and returns its name."""
+    """Starts worker number `index`, and returns its name. Its folder is temporary by default."""
     own = replace(
         settings,
         name=f"{settings.name}-{index}" if settings.name else str(index),
         port=settings.port and settings.port + index,
-        spill_dir=str(supervisor.folder / f"spill-{index}"),
+        spill_dir=str(folder or supervisor.folder / f"spill-{index}"),
     )
     supervisor.start(own.name, ["worker", address, *as_flags(own)], environment, restart)
     return own.name

@@ -82,7 +82,11 @@ class Clear(Message):
     name: str
 
 
-Step = Acquire | Set | Append | Read | Take | Count | Clear
+class List(Message):
+    pass
+
+
+Step = Acquire | Set | Append | Read | Take | Count | Clear | List
 
 
 class Coordinate(Message):
@@ -93,9 +97,16 @@ class Coordinate(Message):
     seconds: float | None = None  # to wait at most
 
 
+class InUse(Record):
+    name: str
+    items: int
+    holders: list[str]
+
+
 class Outcome(Record):
     done: bool = True  # or else the time ran out, or the holder is silent
     count: int = 0
     items: list[Item] = []
     has_receipt: bool = False
     silent_holder: str = ""  # describes it
+    listed: list[InUse] = []

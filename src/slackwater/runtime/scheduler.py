@@ -12,7 +12,9 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from functools import partial
+from math import inf
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 import uvloop
 from msgspec.msgpack import Decoder
@@ -54,6 +56,7 @@ HELLO_SECONDS = 60.0
 PING_SECONDS = 2.0
 CLIENT_SILENCE_PINGS = 15
 HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as it took
+BULK_TASKS = 100  # in a frame, past which a user's clients take turns, and so share one rest
 READING_SECONDS = 0.008  # of workers' reports, in one turn of the loop
 SWEEP_SECONDS = 60.0
 FEW_TASKS = 20_000  # with which a full garbage collection is quick
@@ -147,7 +150,8 @@ class Scheduler:
         self._relay = Relay(self._handle, journal, token)
         self._errands = Errands()
         self._workers: set[Channel] = set()
-        self._silence: dict[Channel, int] = {}  # of each client, in pings
+        self._silence: dict[Channel, float] = {}  # of each client, in pings
+        self._turns = WeakValueDictionary[str, asyncio.Lock]()  # by user
         self._unread: OrderedDict[Channel, float] = OrderedDict()  # since when reports have waited
         self._mailed: set[Channel] = set()  # workers, since their last turn for a ping
         self._unpinged: list[Channel] = []
@@ -262,20 +266,28 @@ class Scheduler:
         self._mailed.discard(channel)
 
     async def _serve_client(self, channel: Channel, hello: clients.ClientHello) -> None:
-        messages: list[clients.FromClient] = [hello]
         try:
+            await self._hear_client(channel, [hello])
+            user = self._handle(events.FindUser(channel))
+            turn = self._turns.setdefault(user, asyncio.Lock())
             while not self._stopped.done():
-                self._silence[channel] = 0
-                began = time.thread_time()
-                self._handle(events.ClientSpoke(channel, messages, channel.ticket))
-                # However fast a client submits, workers and other clients get most of the time,
-                # and nearly all of it while workers queue.
-                if (spent := time.thread_time() - began) > HEAVY_SECONDS:
-                    await asyncio.sleep(spent + max(self._backlog, self._unread_for()))
                 messages = await channel.receive(clients.FROM_CLIENT)
+                tasks = sum(len(each.tasks) for each in messages if type(each) is clients.Submit)
+                self._silence[channel] = -inf  # its pings are not read while it waits its turn
+                async with turn if tasks > BULK_TASKS else contextlib.nullcontext():
+                    await self._hear_client(channel, messages)
         finally:
             self._silence.pop(channel, None)
             self._handle(events.Closed(channel))
+
+    async def _hear_client(self, channel: Channel, messages: list[clients.FromClient]) -> None:
+        """However fast a user submits, workers and other users get most of the time, and nearly
+        all of it while workers queue."""
+        self._silence[channel] = 0
+        began = time.thread_time()
+        self._handle(events.ClientSpoke(channel, messages, channel.ticket))
+        if (spent := time.thread_time() - began) > HEAVY_SECONDS:
+            await asyncio.sleep(spent + max(self._backlog, self._unread_for()))
 
     def _wake(self) -> None:
         """Deciding waits until all that arrives in this turn of the loop is in."""

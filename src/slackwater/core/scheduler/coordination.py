@@ -6,7 +6,7 @@ ended, or when a user clears it. Silence proves nothing, so it only fails those 
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
@@ -26,6 +26,9 @@ SUSPECT_SECONDS = 2.5  # of silence from a holder that is connected; a live clie
 SILENT_SECONDS = 30.0  # of silence from a holder, after which those who wait for it are told
 
 
+_Line = tuple[str, type]  # a name, and a kind of step
+
+
 class _Refusal(Exception):
     """Raised before anything of a step is committed."""
 
@@ -43,7 +46,7 @@ class _Waiter:
         return receipt_number(self.session.number, self.request)
 
     @property
-    def lines(self) -> list[Hashable]:
+    def lines(self) -> list[_Line]:
         """Where it waits its turn. Those who add to a list don't wait behind those who take."""
         step = self.step
         if isinstance(step, steps.Acquire):
@@ -66,7 +69,7 @@ class Coordination:
         self._shared = durable.shared
         self._quota = quota
         self._waiters: dict[int, _Waiter] = {}  # by the receipt that each would get
-        self._lines: dict[Hashable, dict[_Waiter, None]] = {}
+        self._lines: dict[_Line, dict[_Waiter, None]] = {}
         self._changed: dict[str, None] = {}  # names whose waiters may now be served
         self._silence: dict[int, float] = {}  # in seconds, of sessions that have leases
 
@@ -150,10 +153,9 @@ class Coordination:
                 for number, lease in leases.items()
                 if self._silence.get(session_of(number), 0) > SILENT_SECONDS
             ]
-            if len(silent) >= step.limit and (process := silent[0].process):
-                host = process.place.partition(" ")[0]
+            if len(silent) >= step.limit:
                 described.append(
-                    f"the {name} is held by {silent[0].user}'s process {process.pid} on {host}, "
+                    f"the {name} is held by {_holder_of(silent[0])}, "
                     f"which has been silent for over {SILENT_SECONDS:g} s"
                 )
         return described[0] if len(names) - len(described) < step.needed and described else ""
@@ -185,10 +187,7 @@ class Coordination:
             del self._lines[line][waiter]
             if not self._lines[line]:
                 del self._lines[line]
-        step = waiter.step
-        self._changed |= dict.fromkeys(
-            step.names if isinstance(step, steps.Acquire) else [step.name]
-        )
+            self._changed[line[0]] = None
 
     def _is_first(self, waiter: _Waiter, name: str) -> bool:
         return next(iter(self._lines.get((name, type(waiter.step)), [waiter]))) is waiter
@@ -198,6 +197,8 @@ class Coordination:
         step, shared, user = waiter.step, self._shared, waiter.session.user
         if isinstance(step, steps.Acquire):
             return self._acquire(waiter, step)
+        if isinstance(step, steps.List):
+            return Outcome(listed=[*map(self._in_use, sorted({*shared.lists, *shared.leases}))])
         rows = shared.lists.get(step.name, ())
         if waiter.lines and not self._is_first(waiter, step.name):
             return None
@@ -237,6 +238,10 @@ class Coordination:
             return None
         lease = StoredReceipt(waiter.session.user, free[: step.needed], step.limit, step.process)
         return self._record(waiter, lease)
+
+    def _in_use(self, name: str) -> steps.InUse:
+        holders = map(_holder_of, self._shared.leases.get(name, {}).values())
+        return steps.InUse(name, len(self._shared.lists.get(name, ())), list(holders))
 
     def _check_room(self, waiter: _Waiter, item: Item) -> None:
         if (size := len(item.data)) > MAX_ITEM_BYTES:
@@ -289,6 +294,11 @@ class Coordination:
         elif receipt.added in shared.listed:
             self._durable.commit(Shelf.ITEM, receipt.added, None)
         self._durable.commit(Shelf.RECEIPT, number, None)
+
+
+def _holder_of(lease: StoredReceipt) -> str:
+    assert lease.process is not None
+    return f"{lease.user}'s process {lease.process.pid} on {lease.process.place.partition(' ')[0]}"
 
 
 def _item_of(stored: StoredItem) -> Item:

@@ -121,6 +121,11 @@ class IsWorker(Event[bool]):
 
 
 @dataclass(slots=True)
+class FindUser(Event[str]):
+    link: Link
+
+
+@dataclass(slots=True)
 class CheckTicket(Event[bool]):
     ticket: int
 

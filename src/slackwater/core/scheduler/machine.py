@@ -80,6 +80,7 @@ class SchedulerMachine:
             events.FindOrphans: self._find_orphans,
             events.CountTasks: lambda _: len(cluster.tasks),
             events.IsWorker: lambda event: event.address in cluster.addresses,
+            events.FindUser: lambda event: getattr(links.sessions.get(event.link), "user", ""),
             events.CheckTicket: lambda event: self.clients.accepts(event.ticket),
             events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
             events.FindSuspects: self._find_suspects,

@@ -1,0 +1,39 @@
+"""`slackwater shared`: the locks, events, variables and queues that are in use."""
+
+from __future__ import annotations
+
+import argparse
+
+import msgspec
+
+from slackwater.cli import CommandError
+from slackwater.cli.questions import _connected, _printed_as_json
+from slackwater.observe.text import printable
+from slackwater.protocol import coordination as steps
+
+
+def shared(options: argparse.Namespace) -> None:
+    with _connected(options) as client:
+
+        def do(step: steps.Step) -> steps.Outcome:
+            return msgspec.convert(client.session.coordinate(step, None)[1].result(), steps.Outcome)
+
+        if name := " ".join(options.clear or ()):
+            found = [
+                each.name for each in do(steps.List()).listed if _bare(each.name) == _bare(name)
+            ]
+            if not found:
+                raise CommandError(f"nothing in use is called {name!r}; see `slackwater shared`")
+            do(steps.Clear(found[0]))
+        listed = do(steps.List()).listed
+    if not _printed_as_json(options, [msgspec.structs.asdict(each) for each in listed]):
+        for each in listed:
+            what = (
+                f"held by {', '.join(each.holders)}" if each.holders else f"{each.items:,} value(s)"
+            )
+            print(printable(f"{each.name}: {what}"))
+
+
+def _bare(name: str) -> str:
+    """A shell takes the quotes off a name that is pasted into it."""
+    return name.replace("'", "").replace('"', "").strip()
