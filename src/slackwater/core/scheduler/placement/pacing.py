@@ -31,7 +31,11 @@ from slackwater.core.state.records import Result, Session, Task, Worker
 
 def last_use(result: Result) -> int:
     """The key of a result's last user, or 0 if it is kept for users that are not yet known."""
-    return result.dependents[-1].key if result.dependents and not result.holds else 0
+    if result.holds or not result.dependents:
+        return 0
+    user = result.dependents[-1]
+    # An exchange reads its blocks until the last of its own results has been used.
+    return user.key if user.exchange is None else last_use(user.results[-1])
 
 
 def saves_a_read(task: Task, worker: Worker) -> bool:
