@@ -147,8 +147,8 @@ def deadlock(**second):
     node.run(1)
     node.run(2, **second)
     for slot in (0, 1):
-        node.wait(1)
         assert node.grows(slot, 450)
+        node.now += 0.6
     for slot in (0, 1, 0, 1):
         if node.running == [1, 2]:
             node.grows(slot, 700)

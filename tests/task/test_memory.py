@@ -230,3 +230,39 @@ def test_the_arena_is_left_out_of_core_dumps(worker):
             )
 
     assert "dd" in worker.run(flags).split()
+
+
+def test_freed_heap_is_reused_without_asking_and_is_not_counted_as_the_tasks(worker):
+    def task():
+        return len([np.ones(SIZE // 4, "B") for _ in range(4)])
+
+    worker.run(task)
+    assert worker.gate.lower(worker.process.pid).loose == pytest.approx(SIZE, abs=4 * MIB)
+    assert worker.run(task, grant=16 * MIB) == 4 and not worker.waits
+
+
+def test_freed_heap_never_stands_in_the_way_of_a_block_that_fits(worker):
+    worker.run(lambda: setattr(os, "pinned", [bytearray(SIZE // 2), bytearray(MIB)][1]))
+    worker.most = worker.held - SIZE // 2 + 2 * SIZE + 8 * MIB
+    assert worker.run(lambda: len(b"x" * 2 * SIZE)) == 2 * SIZE
+
+
+def test_zeros_from_used_heap_are_zeros(worker):
+    def task():
+        for size in (SIZE // 4, SIZE // 2 + 5, SIZE // 8 + 1):
+            np.ones(SIZE // 4, "B")
+            assert not np.zeros(size, "B").any()
+
+    assert worker.run(task) is None
+
+
+def test_what_a_parent_frees_is_still_counted_while_its_fork_has_it(worker):
+    def task():
+        block = bytearray(b"1") * SIZE
+        if not os.fork():
+            time.sleep(60)
+        del block
+        time.sleep(0.01)
+
+    worker.run(task)
+    assert worker.gate.lower(worker.process.pid, thoroughly=True).size > SIZE

@@ -216,7 +216,7 @@ class Grants:
         ledger, store = self._ledger, self._store
         short = whole_pages(size) - ledger.available
         if short > 0 and size + slot.held < self._most_for(slot):
-            if self._reclaimer.take_back(short):
+            if self._reclaimer.take_back(short, slot):
                 return Room.SOON
             if size > ledger.usable // 8 and self._others_may_free(size, short):
                 return Room.SOON

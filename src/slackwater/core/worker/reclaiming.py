@@ -72,6 +72,7 @@ class Reclaimer:
     def take_back(self, short: int, own: Slot | None = None) -> bool:
         """The first of the means alone. True while memory may still come from it."""
         everyone, least = self._slots.everyone, min(short, self._slots.share // 8)
+        urgent = own is not None and own.job is not None
         resting = [s for s in everyone if s.is_idle and s is not own and s.loose >= LEAST_LOOSE]
         if resting:
             return self._ask(max(resting, key=lambda slot: slot.loose), keep=0)
@@ -83,7 +84,7 @@ class Reclaimer:
                 loose = slot.hunger.loose if slot.hunger else slot.loose
                 if loose >= LEAST_LOOSE:
                     self._ask(slot, keep=0)
-            elif slot.allowance - slot.expected >= least and self._is_due(slot, RECOUNT_SECONDS):
+            elif _lent(slot, urgent) >= least and self._is_due(slot, RECOUNT_SECONDS):
                 self._ask(slot, keep=slot.expected)
         return any(slot.recounting for slot in everyone)
 
@@ -124,6 +125,13 @@ def next_inputs(slot: Slot) -> list[int]:
     if slot.job is None or not isinstance(slot.need, NeedInputs):
         return []
     return [slot.job.run.inputs[position].key for position in slot.need.positions]
+
+
+def _lent(slot: Slot, urgent: bool) -> int:
+    """What a running task could do without: for now if `urgent`, or else for good."""
+    return slot.allowance - (
+        min(slot.held + slot.loose, slot.expected) if urgent else slot.expected
+    )
 
 
 def _is_about_to_rest(slot: Slot) -> bool:

@@ -257,7 +257,7 @@ class Tasks:
         left_behind, pinned = slot.base - slot.fresh_size, sum(each.size for each in slot.pinned)
         may_fit = not self._obstacle()
         # What was left behind is a low estimate, so the rest is held against the whole cap.
-        if may_fit and left_behind > usable // 16 and size - left_behind + pinned < cap:
+        if may_fit and left_behind > usable // 32 and size - left_behind + pinned < cap:
             self._start_again(slot, job, "earlier tasks had left too much in its process")
         elif may_fit and size < usable and self._slots.live.give_way(slot):
             self._start_again(slot, job, "it did not fit beside a value that tasks were sharing")

@@ -54,5 +54,8 @@ EXPORT void free(void *block) {
 
 EXPORT int malloc_trim(size_t pad) {
     if (is_root) page->loose = 0;
-    return NEXT(malloc_trim)(pad);
+    trimmed = 1;
+    int released = NEXT(malloc_trim)(pad);
+    trimmed = 1;
+    return released;
 }
