@@ -29,9 +29,10 @@ def missing_bytes(inputs: Iterable[Result], worker: Worker) -> int:
     )
 
 
-def growth(task: Task) -> int:
-    """The bytes that a task is expected to add to memory, less those that it lets go."""
-    return task.group.size - sum(dep.size for dep in task.deps if dep.refs == 1)
+def growth(task: Task, worker: Worker) -> int:
+    """The bytes that a task is expected to add to memory, less those that it lets go there."""
+    freed = (dep for dep in task.deps if dep.refs == 1 and dep.key not in worker.on_disk)
+    return task.group.size - sum(dep.size for dep in freed)
 
 
 def _is_crossing(task: Task, largest: Result) -> bool:
@@ -129,7 +130,7 @@ class Locality:
 
     def _emptier(self, task: Task, largest: Result, filling: Worker) -> Worker | None:
         """An idle worker with more room, for a task that adds more to memory than it would copy."""
-        if growth(task) <= largest.size // 4:
+        if growth(task, filling) <= largest.size // 4:
             return None
         emptiest = min(islice(self._idle.workers, SAMPLE), key=lambda each: each.load)
         if emptiest.load >= filling.load - FILLING / 2:

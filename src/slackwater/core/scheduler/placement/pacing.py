@@ -17,6 +17,7 @@ from slackwater.core.scheduler.placement.tuning import (
     FILLING,
     FULL,
     LATEST_RESULTS,
+    LEAST_AHEAD,
     LEAST_DEPTH,
     PACED_SIZE,
     PATIENCE_SECONDS,
@@ -76,12 +77,14 @@ class Pacing:
 
     def overfills_window(self, task: Task, worker: Worker) -> bool:
         """Whether a task would take too much memory to be sent beyond the least window."""
-        if len(worker.assigned) < LEAST_DEPTH * worker.slots:
+        ahead = len(worker.assigned) - worker.slots
+        if ahead < LEAST_AHEAD * worker.slots:
             return False
-        for dep in task.deps:
-            if not dep.holders and dep.data is None:
-                return True  # it would be gathered from many workers long before it is needed
+        if ahead >= worker.slots and any(not d.holders and d.data is None for d in task.deps):
+            return True  # it would be gathered from many workers long before it is needed
         room = worker.health.room
+        if not task.group.size:  # not known yet, so its inputs stand in
+            return sum(d.size for d in task.deps if not d.hot) * ahead > WINDOW_ROOM * room > 0
         return self._is_large(task, worker) and _coming(task, worker) > WINDOW_ROOM * room
 
     def delays(self, task: Task, worker: Worker) -> bool:
@@ -151,7 +154,8 @@ class Pacing:
             return 0
         # What is made for a second hop would be written twice, and read back in small pieces.
         is_relayed = task.options is not None and task.options.team and not task.deps
-        if not is_relayed and growth(task) * worker.slots <= task.group.seconds * SPILL_RATE:
+        is_slow = growth(task, worker) * worker.slots <= task.group.seconds * SPILL_RATE
+        if is_slow and not is_relayed:
             return 0
         first, freed, fitting = task.key, 0, room // task.group.size
         for sent in worker.assigned.values():
