@@ -78,7 +78,7 @@ def test_frozen_workers_are_named_until_they_return(watched, ana, visit):
         expect(page.locator("#workers tbody tr").first).to_contain_text(f"{name}lost silent")
     expect(findings).to_be_empty()
     with frozen(one, other):
-        expect(findings).to_contain_text("No worker has been heard for")
+        expect(findings).to_contain_text(re.compile("2 workers silent for .* all of them"))
     expect(findings).to_be_empty()
 
 

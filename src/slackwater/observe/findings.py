@@ -84,13 +84,9 @@ def _silences(status: Status) -> list[str]:
     found = []
     if silent := [worker for worker in status.workers if worker.silent]:
         seconds = seconds_text(min(worker.silent for worker in silent))
+        found.append(f"{_some([worker.name for worker in silent], f'silent for {seconds}')}.")
         if len(silent) == len(status.workers):
-            found.append(
-                f"No worker has been heard for {seconds}. "
-                "They are frozen, or the scheduler is cut off from them."
-            )
-        else:
-            found.append(f"{_some([each.name for each in silent], 'silent')} for {seconds}.")
+            found[-1] += " That is all of them: they are frozen, or the scheduler is cut off."
     by_reason = defaultdict(list)
     for worker in reversed(status.lost):
         by_reason[worker.reason].append(worker)

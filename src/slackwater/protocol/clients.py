@@ -100,6 +100,7 @@ class Submit(Change):
     release: list[int] = []  # then let go of these
     files: int = FORMAT_1_FILES  # set by the scheduler: the newest uploaded file that it sees
     user: str = ""  # set by the scheduler
+    age: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the client began on this job
 
 
 class Want(Change):

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import json
 import logging
 import os
 import time
@@ -12,6 +11,8 @@ from array import array
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+
+import msgspec
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import Cause, Output
@@ -59,7 +60,7 @@ class Recorder(logging.Handler):
                     self._sampled(run.group if run else 0, stack, each)
                 return True
             case Output(stream="log" | "worker-log" as stream):
-                record = json.loads(message.text)
+                record = msgspec.json.decode(message.text)
                 text = "\n".join(filter(None, [record["msg"], record["exc_text"]]))
                 self.note(record["levelno"], f"{record['name']}: {text}")
                 return stream == "worker-log"

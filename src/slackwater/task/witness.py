@@ -28,8 +28,9 @@ from slackwater.system.linux import memfd_create
 from slackwater.task.link import Link
 
 # A short job needs frequent samples, and a long one has plenty without them.
-FIRST_INTERVAL, LAST_INTERVAL, SLOWING = 0.01, 0.1, 1.02
-SEND_SECONDS = 1.0
+FIRST_INTERVAL, LAST_INTERVAL, SLOWING = 0.01, 0.25, 1.02
+SEND_SECONDS = 1.0  # between a long task's messages
+EAGER_INTERVAL = 0.02  # until then every sample is sent at once, for whoever is watching
 IDLE_SECONDS = 2.0  # without a task, after which the sampler sleeps until the next
 DEEPEST = 60  # frames; the middle of a deeper stack is left out
 MOST_LOGGED = 256 * KIB  # by one task
@@ -116,7 +117,7 @@ class _Sampler:
                     else:
                         self._seconds[self._stack()] += now - looked
                         interval = min(interval * SLOWING, LAST_INTERVAL)
-                        if now - max(sent, self._began) > SEND_SECONDS or interval < 0.02:
+                        if now - max(sent, self._began) > SEND_SECONDS or interval < EAGER_INTERVAL:
                             sent = now
                             self._send()
                 looked = now

@@ -142,7 +142,9 @@ class Batches:
     def _job(self, session: Session, submit: Submit) -> Job:
         if (job := session.jobs.get(submit.job)) is None:
             name, now = f"{session.number}-{submit.job}", self._cluster.now
-            job = Job(name, submit.job, submit.job_name, session, now, submit.job_steps, ended=now)
+            started = now - submit.age
+            job = Job(name, submit.job, submit.job_name, session, started, submit.job_steps)
+            job.ended = now
             session.jobs[submit.job] = self._cluster.jobs[name] = job
         return job
 

@@ -60,7 +60,7 @@ class Reports:
             [type(policy).__name__ for policy in self._engine.manager.policies],
             cluster.totals,
             [self._worker_view(worker) for worker in cluster.workers.values()],
-            [job_view(job, cluster.now) for job in self._notable_jobs()],
+            [job_view(job, cluster) for job in self._notable_jobs()],
             [self._result_view(t) for t in nlargest(SHOWN, largest.values(), lambda t: t.size)],
             [self._result_view(t) for t in nlargest(SHOWN, hot, lambda t: t.waiter_count)],
             [views.Decision(*decision) for decision in latest],
@@ -109,9 +109,8 @@ class Reports:
 
     def jobs_of(self, session: Session, since: float) -> list[str]:
         """Those that failed come first, and then the longest."""
-        now = self._cluster.now
         jobs = [job for job in session.jobs.values() if is_running(job) or job.ended >= since]
-        jobs.sort(key=lambda job: (job.error is None, -job_view(job, now).seconds))
+        jobs.sort(key=lambda job: (job.error is None, -job_view(job, self._cluster).seconds))
         return [job.id for job in jobs]
 
     def recipe(self, key: int, origin: bool) -> tuple[bytes, list[tuple[str, int]]]:

@@ -38,13 +38,15 @@ def charged_for_copy(result: Result) -> Group:
     return result.dependents[-1].group
 
 
-def job_view(job: Job, now: float) -> JobView:
+def job_view(job: Job, cluster: Cluster) -> JobView:
     running, total = is_running(job), max(job.declared, job.received)
+    if cluster.recovering:  # no task is active until that is over
+        running = bool(job.live and not job.outcome and job.finished < total)
     outcome = job.outcome or ("cancelled" if job.finished < job.received else "finished")
     state = "running" if running else "failed" if job.error else outcome
     return JobView(
         *(job.id, job.name, job.session.user, state, job.started),
-        (now if running else job.ended) - job.started,
+        (cluster.now if running else job.ended) - job.started,
         total,
         total if state == "finished" else min(job.finished, total),
         job.held,

@@ -35,7 +35,7 @@ class Accounts:
         cluster: Cluster,
         history: History,
         held_back: Callable[[Job], int],
-        paced_slots: Callable[[], Counter[Session]] = Counter,
+        paced_slots: Callable[[], Counter[Session]],
     ) -> None:
         """`held_back` counts a job's tasks that wait for the cluster to have room, and
         `paced_slots` the slots that are left empty until a session's results have been used."""
@@ -64,7 +64,11 @@ class Accounts:
 
     def tick(self) -> None:
         if self._read_back:
-            self._restore()
+            self._restore()  # again, since recovery has made its jobs end anew
+            for name, stored in self._read_back.items():
+                if stored.job not in self._cluster.jobs:
+                    self._history.replace(Shelf.JOB, name, None)
+            self._read_back.clear()
         if self._cluster.now >= self._next_look:
             self._look()
 
@@ -73,6 +77,7 @@ class Accounts:
         long_ago = cluster.now - LOST_SECONDS
         for worker in list(takewhile(lambda each: each.time < long_ago, cluster.lost.values())):
             del cluster.lost[worker.name]
+        self._restore()  # for the time being, while the cluster recovers
         if cluster.recovering or self._read_back or cluster.now < self._next_sweep:
             return
         self._next_sweep = cluster.now + 5 * SECONDS_A_JOB * len(cluster.jobs)
@@ -92,7 +97,7 @@ class Accounts:
 
     def report(self, job: Job) -> Report:
         self._book()
-        return report_of(self._account(job), self._cluster.now)
+        return report_of(self._account(job), self._cluster)
 
     def _account(self, job: Job) -> Account:
         return self._accounts.get(job) or self._accounts.setdefault(job, Account(job))
@@ -159,12 +164,9 @@ class Accounts:
             account.changed, account.saved = False, now
 
     def _restore(self) -> None:
-        cluster, rows, self._read_back = self._cluster, self._read_back, {}
-        for name, stored in rows.items():
-            if (job := cluster.jobs.get(stored.job)) is None:
-                self._history.replace(Shelf.JOB, name, None)
-            else:
-                self._account(job).restore(stored, cluster.started)
+        for stored in self._read_back.values():
+            if job := self._cluster.jobs.get(stored.job):
+                self._account(job).restore(stored, self._cluster.started)
 
     def _forget(self, job: Job) -> None:
         del self._cluster.jobs[job.id], job.session.jobs[job.number]

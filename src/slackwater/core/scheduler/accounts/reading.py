@@ -12,6 +12,7 @@ from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.accounts.account import REPORTED, WHOLE_JOB, Account, Levels
 from slackwater.core.scheduler.accounts.jobs import job_view, plain_name
 from slackwater.core.scheduler.accounts.timelines import Timelines
+from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Group, Job
 from slackwater.protocol.views import GroupReport, Report, SlotTime
 
@@ -22,10 +23,10 @@ SUMMED = (
 )
 
 
-def report_of(account: Account, now: float) -> Report:
-    job, series, view = account.job, account.series, job_view(account.job, now)
+def report_of(account: Account, cluster: Cluster) -> Report:
+    job, series, view = account.job, account.series, job_view(account.job, cluster)
     view.error = job.error
-    account.catch_up(now)
+    account.catch_up(cluster.now)
     series.reach(view.seconds)
     groups = _by_name(job, series)
     # What workers have yet to report must not pass for time in which nothing ran.
