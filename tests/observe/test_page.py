@@ -74,6 +74,8 @@ def test_frozen_workers_are_named_until_they_return(watched, ana, visit):
     (name, one), (_, other) = watched.workers.items()
     findings = page.locator("#findings")
     with frozen(one):
+        wait(ana.map(work.nap, range(8)))
+        assert ana.report()["cause"] == "silent"
         expect(findings).to_contain_text(re.compile(rf"1 worker lost .*\({name}\): silent for"))
         expect(page.locator("#workers tbody tr").first).to_contain_text(f"{name}lost silent")
     expect(findings).to_be_empty()

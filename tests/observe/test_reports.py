@@ -88,6 +88,7 @@ def test_the_sentence_names_what_made_a_job_slow(ana, ben, job, causes, words):
     [
         ([SlotTime(running=3, disk=5)] * 10, "disk"),
         ([SlotTime(running=5, copies=3)] * 10, "copies"),
+        ([SlotTime(running=4, disk=2, memory=1.5, copies=1.5)] * 10, "disk"),
         ([SlotTime(running=7, copies=1)] * 10, "running"),
         # Memory took more slot time than the straggler did, but less of the job's.
         ([SlotTime(running=1, memory=7)] * 3 + [SlotTime(running=1, idle=7)] * 7, "narrow"),

@@ -13,11 +13,12 @@ from math import fsum
 from slackwater.observe.text import count_text, seconds_text, size_text
 from slackwater.protocol.views import GroupReport, Report, SlotTime
 
-WAITS = ("memory", "disk", "copies", "turn", "dispatch")
+WAITS = ("memory", "disk", "copies", "turn", "silent", "dispatch")
 RUNNING = ("running", "narrow")
 MANY_TASKS = 100
 NARROW = 0.5  # of the cluster's slots; with fewer tasks than that, more slots would not help
-NOTABLE = 0.25  # of a job's time, for a wait to be named although tasks ran for longer
+# Shares of a job's time. Running is the main cause only if it took MOSTLY and nothing else NOTABLE.
+MOSTLY, NOTABLE, WORTH_A_WORD = 0.6, 0.25, 0.15
 TINY_SECONDS = 0.002  # in a task, below which handing it to a slot costs about as much
 SHORT_SECONDS = 0.1  # a shorter job is too brief to be sampled
 
@@ -53,7 +54,7 @@ def elapsed_by_cause(report: Report) -> dict[str, float]:
 
 
 def main_cause(report: Report) -> tuple[str, str]:
-    """A word from SENTENCES, or the job's state if its time is not the question; and a sentence."""
+    """A word from CAUSES, or the job's state if its time is not the question; and a sentence."""
     job, seconds = report.job, elapsed_by_cause(report)
     if job.error:
         what = f"{job.failed:,} tasks failed, first" if job.failed > 1 else "A task failed,"
@@ -62,12 +63,17 @@ def main_cause(report: Report) -> tuple[str, str]:
         return "cancelled", f"It was cancelled after {job.finished:,} of {job.tasks:,} tasks."
     if job.seconds < SHORT_SECONDS or not seconds:
         return "brief", f"It has taken only {seconds_text(job.seconds)}."
-    total = sum(seconds.values())
-    cause = max(seconds, key=seconds.__getitem__)
-    if cause == "running" and (rest := seconds.keys() - {"running"}):
-        worst = max(sorted(rest), key=seconds.__getitem__)
-        cause = worst if seconds[worst] >= NOTABLE * total else cause
-    return cause, f"{seconds[cause] / total:.0%} of its time went to {SENTENCES[cause](report)}"
+    shares = {cause: each / sum(seconds.values()) for cause, each in seconds.items()}
+    running = shares.pop("running", 0.0)
+    causes = sorted(shares, key=shares.__getitem__, reverse=True)
+    is_main = not causes or (running >= MOSTLY and shares[causes[0]] < NOTABLE)
+    causes.insert(0 if is_main else len(causes), "running")
+    shares["running"] = running
+    what, detail = CAUSES[causes[0]]
+    sentence = f"{shares[causes[0]]:.0%} of its time went to {what}{detail(report)}"
+    if causes[1:] and causes[1] != "running" and shares[causes[1]] >= WORTH_A_WORD:
+        sentence += f" Another {shares[causes[1]]:.0%} went to {CAUSES[causes[1]][0]}."
+    return causes[0], sentence
 
 
 def _shares(step: SlotTime, covered: float) -> dict[str, float]:
@@ -102,74 +108,80 @@ def _each(group: GroupReport) -> str:
 
 def _running(report: Report) -> str:
     group = _most(report, lambda group: max(group.seconds, group.slot_time.running))
-    return f"running tasks on a busy cluster, most of all {_each(group)}. More slots would help."
+    return f", most of all {_each(group)}. More slots would help."
 
 
 def _narrow(report: Report) -> str:
     narrow = {at for at, step in enumerate(report.timeline) if "narrow" in _shares(step, 1.0)}
-    group = _most(
-        report, lambda g: sum(min(x, 1) for at, x in enumerate(g.running) if at in narrow)
-    )
-    return (
-        f"running too few tasks at once to fill the cluster, most of all {_each(group)}. "
-        "Smaller or more even pieces would help; more slots would not."
-    )
+
+    def presence(group: GroupReport) -> float:
+        return sum(min(slots, 1) for at, slots in enumerate(group.running) if at in narrow)
+
+    group = _most(report, presence)
+    return f", most of all {_each(group)}. Smaller or more even pieces would help."
 
 
 def _memory(report: Report) -> str:
     group = _most(report, lambda group: group.slot_time.memory)
     whose = f", most of all for {group.name}" if group.slot_time.memory else ""
-    return f"waiting for memory{whose}. Smaller pieces or more memory for each slot would help."
+    return f"{whose}. Smaller pieces, or more memory for each slot, would help."
 
 
 def _disk(report: Report) -> str:
     group = _most(report, lambda group: group.bytes_spilled)
-    spilled = size_text(_total(report, "bytes_spilled"))
-    what = f"it spilled {spilled}, most of all {group.name}"
+    what = f"it spilled {size_text(_total(report, 'bytes_spilled'))}, most of all {group.name}"
     if not group.bytes_spilled:
         what = "results of other jobs were spilled or read back for it"
-    return f"waiting for the disk: {what}. More memory, or keeping less at once, would help."
+    return f": {what}. More memory, or keeping less at once, would help."
 
 
 def _copies(report: Report) -> str:
-    group = _most(report, lambda group: group.slot_time.copies)
-    return f"waiting for inputs to be copied between workers, most of all for {group.name}."
+    return f", most of all for {_most(report, lambda group: group.slot_time.copies).name}."
 
 
 def _tiny(report: Report) -> str:
     tasks = _total(report, "tasks")
     each = seconds_text(fsum(group.seconds for group in report.groups) / tasks)
-    return f"handing out {tasks:,} tasks of only {each} each. Fewer, larger ones would help."
+    return f": {tasks:,} tasks of {each} each. Fewer, larger ones would help."
 
 
 def _restarts(report: Report) -> str:
-    group = _most(report, lambda group: group.restarts)
-    return (
-        f"tasks that were stopped and started again ({_total(report, 'restarts'):,} times) "
-        f"because they did not fit in memory together, most of all {group.name}."
+    times, group = (
+        count_text(_total(report, "restarts"), "time"),
+        _most(report, lambda g: g.restarts),
     )
+    return f" ({times}) because they did not fit in memory together, most of all {group.name}."
 
 
 def _recomputing(report: Report) -> str:
-    tasks = count_text(_total(report, "recomputed"), "task")
-    return f"running {tasks} again, whose results had been lost or released."
+    return f" ({count_text(_total(report, 'recomputed'), 'task')})."
 
 
-SENTENCES: dict[str, Callable[[Report], str]] = {
-    "running": _running,
-    "narrow": _narrow,
-    "memory": _memory,
-    "disk": _disk,
-    "copies": _copies,
-    "tiny": _tiny,
-    "restarts": _restarts,
-    "recomputing": _recomputing,
-    "turn": lambda _: "waiting for its turn while other jobs had the slots.",
-    "dispatch": lambda _: (
-        "ready tasks that had not reached a slot: they were tied to busy or silent workers or "
-        "to resources, or the scheduler or a task process was not ready for them."
-    ),
-    "client": lambda _: "waiting for its client to prepare and submit tasks.",
-    "blocked": lambda _: "waiting, with no task ready, for the results of another job.",
-    "unserved": lambda _: "waiting while the cluster had no workers, or its scheduler restarted.",
+def _dispatch(report: Report) -> str:
+    return (
+        ": they were tied to busy workers or resources, "
+        "or the scheduler or a task process was not ready for them."
+    )
+
+
+def _no_more(report: Report) -> str:
+    return "."
+
+
+# Each has a name, and a function that goes on from there to the end of the sentence.
+CAUSES: dict[str, tuple[str, Callable[[Report], str]]] = {
+    "running": ("running tasks on a busy cluster", _running),
+    "narrow": ("running too few tasks at once to fill the cluster", _narrow),
+    "tiny": ("handing out tiny tasks", _tiny),
+    "memory": ("waiting for memory", _memory),
+    "restarts": ("tasks that were stopped and started again", _restarts),
+    "disk": ("waiting for the disk", _disk),
+    "copies": ("waiting for inputs to be copied between workers", _copies),
+    "turn": ("waiting for its turn while other jobs had the slots", _no_more),
+    "silent": ("waiting for workers that had stopped answering", _no_more),
+    "dispatch": ("ready tasks that had not reached a slot", _dispatch),
+    "recomputing": ("making results again that had been lost or released", _recomputing),
+    "blocked": ("waiting, with no task ready, for the results of another job", _no_more),
+    "client": ("waiting for its client to prepare and submit tasks", _no_more),
+    "unserved": ("waiting while the cluster had no workers, or no scheduler", _no_more),
 }

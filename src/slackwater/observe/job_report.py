@@ -23,6 +23,7 @@ USES = {  # field of SlotTime: label
     "disk": "waiting for disk",
     "copies": "waiting for copies",
     "turn": "waiting for a turn",
+    "silent": "on silent workers",
     "dispatch": "being dispatched",
     "client": "waiting for the client",
     "idle": "no task ready",

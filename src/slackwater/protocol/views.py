@@ -182,6 +182,7 @@ class SlotTime(Struct):
     disk: float = 0.0
     copies: float = 0.0
     turn: float = 0.0  # a task was ready, and other jobs had the slots
+    silent: float = 0.0  # its task was on a worker that had stopped answering
     dispatch: float = 0.0  # a task was ready and a slot was free, but they had not met
     client: float = 0.0  # no task was ready, and more were still to be submitted
     idle: float = 0.0  # no task was ready

@@ -79,7 +79,6 @@ class Engine:
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, placement, gangs)
         self.room = room = Room(cluster, states, lifecycle, placement)
         self.probes = Probes(cluster)
-        self.accounts = Accounts(cluster, history, room.held_back, placement.paced_slots)
         self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
         self.recovery = Recovery(cluster, lifecycle, generations, forgetting, claims)
         self.membership = members = Membership(
@@ -91,6 +90,9 @@ class Engine:
             placement,
             transfers,
             [arbiter.left, transfers.left, self.exchanges.left],
+        )
+        self.accounts = Accounts(
+            cluster, history, room.held_back, placement.paced_slots, members.silence
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
         self.orders = Orders(cluster, history, arbiter, members.reinstate)

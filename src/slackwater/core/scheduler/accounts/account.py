@@ -23,6 +23,7 @@ class Levels(NamedTuple):
     slots: int  # that the cluster has
     wanted: int  # that the job has tasks ready for
     held_back: int  # those of them for which memory is lacking
+    silent: int  # its tasks on workers whose heartbeat is overdue
     contested: int  # the most of them that other jobs can have taken
     streaming: int  # that it has no tasks for, while more are still to be submitted
 

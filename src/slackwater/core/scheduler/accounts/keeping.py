@@ -8,12 +8,13 @@ from itertools import islice, takewhile
 
 from msgspec.structs import replace
 
+from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.accounts.account import REPORTED, Account, Levels
 from slackwater.core.scheduler.accounts.jobs import is_running
 from slackwater.core.scheduler.accounts.reading import add_up, report_of
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import History, Shelf
-from slackwater.core.state.records import Job, Session
+from slackwater.core.state.records import Job, Session, Worker
 from slackwater.core.state.stored import StoredAccount
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.observing import GroupTime, Spent
@@ -23,6 +24,7 @@ REMEMBERED_JOBS = 1_000  # with no tasks left, and as many again that failed
 LOST_SECONDS = 3_600.0  # for which a lost worker is shown
 # Between looks, for each of these: about 200 times what it adds to the cost of one.
 SECONDS_A_JOB, SECONDS_A_RUNNING_JOB, SECONDS_A_WORKER = 2e-5, 4e-4, 2e-5
+OVERDUE_SECONDS = 1.5 * HEARTBEAT_SECONDS
 FIRST_SAVE_SECONDS = 0.5  # by when most small jobs are gone
 SAVE_SECONDS, SAVE_SHARE = 5.0, 0.05  # between saves: the longer of these, the latter of its age
 SAVES_AT_ONCE = 50
@@ -36,6 +38,7 @@ class Accounts:
         history: History,
         held_back: Callable[[Job], int],
         paced_slots: Callable[[], Counter[Session]],
+        silence: Callable[[Worker], float],
     ) -> None:
         """`held_back` counts a job's tasks that wait for the cluster to have room, and
         `paced_slots` the slots that are left empty until a session's results have been used."""
@@ -43,6 +46,8 @@ class Accounts:
         self._history = history
         self._held_back = held_back
         self._paced_slots = paced_slots
+        self._silence = silence
+        self._on_silent = Counter[Job]()  # tasks, at the last cycle
         self._accounts: dict[Job, Account] = {}
         self._running: list[Account] = []  # at the last look
         self._unbooked: dict[int, GroupTime] = {}  # all workers' since then, by group
@@ -77,6 +82,10 @@ class Accounts:
         long_ago = cluster.now - LOST_SECONDS
         for worker in list(takewhile(lambda each: each.time < long_ago, cluster.lost.values())):
             del cluster.lost[worker.name]
+        silent = (
+            w for w in cluster.workers.values() if w.assigned and self._silence(w) > OVERDUE_SECONDS
+        )
+        self._on_silent = Counter(t.group.job for w in silent for t in w.assigned.values())
         self._restore()  # for the time being, while the cluster recovers
         if cluster.recovering or self._read_back or cluster.now < self._next_sweep:
             return
@@ -117,7 +126,10 @@ class Accounts:
             held_back = wanted - min(job.runnable, slots) + paced.get(job.session, 0)
             contested = max(min(wanted, demand - slots), 0)
             streaming = slots - wanted if job.received < job.declared else 0
-            account.set_levels(Levels(slots, wanted, held_back, contested, streaming), since)
+            silent = self._on_silent.get(job, 0)
+            account.set_levels(
+                Levels(slots, wanted, held_back, silent, contested, streaming), since
+            )
             if not job.active and job.started <= cluster.started < now - STREAM_SECONDS:
                 # What it lacks had come and gone since its account was last saved.
                 job.finished, job.received = (

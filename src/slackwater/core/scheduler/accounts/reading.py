@@ -83,13 +83,13 @@ def _steps(series: Timelines, finished: float, unreported: float, least: int) ->
     ran = min(finished / missing, 1.0) if missing else 0.0
     steps = []
     for row, gap in zip(rows[::-1], gaps[::-1], strict=True):
-        slots, _, held_back, contested, streaming, _ = row[4:]
+        slots, _, held_back, silent, contested, streaming, _ = row[4:]
         step, gap = SlotTime(*row[:4]), max(gap, 0.0) * scale
         step.running, gap = step.running + gap * ran, gap * (1 - ran)
-        held_back = min(gap, held_back)
-        step.memory += held_back
-        step.turn = min(gap - held_back, contested)
-        step.dispatch = gap - held_back - step.turn
+        for use, most in (("silent", silent), ("memory", held_back), ("turn", contested)):
+            setattr(step, use, getattr(step, use) + min(gap, most))
+            gap -= min(gap, most)
+        step.dispatch = gap
         awaited = min(step.dispatch, unreported)
         step.running, step.dispatch = step.running + awaited, step.dispatch - awaited
         unreported -= awaited
