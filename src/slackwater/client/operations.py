@@ -48,14 +48,12 @@ class Operations(Connection):
     def scheduler_info(self, n_workers: int = -1, **unsupported: Any) -> dict[str, Any]:
         """Describes the cluster, and its first `n_workers` workers (all by default)."""
         refuse("scheduler_info", unsupported)
-        workers = {
-            url: worker | {"type": "Worker", "id": worker["name"], "nthreads": worker["slots"]}
-            for url, worker in self._workers().items()
-        }
+        workers = {url: worker | _as_in_dask(worker) for url, worker in self._workers().items()}
         return {
             "type": "Scheduler",
             "id": f"Scheduler-{self.link.welcome.instance}",
             "address": self.address,
+            "started": self.link.welcome.instance / 1e9,
             "services": {"dashboard": self.link.welcome.dashboard_port},
             "n_workers": len(workers),
             "total_threads": sum(worker["slots"] for worker in workers.values()),
@@ -178,6 +176,22 @@ class Operations(Connection):
             if (error := future.exception()) is not None:
                 raise error
         return {future.id: usable(future, session) for future in found}
+
+
+def _as_in_dask(worker: dict[str, Any]) -> dict[str, Any]:
+    return {
+        "type": "Worker",
+        "id": worker["name"],
+        "nthreads": worker["slots"],
+        "status": {"retiring": "closing_gracefully", "paused": "paused"}.get(
+            worker["state"], "running"
+        ),
+        "metrics": {
+            "memory": worker["overhead"] + worker["task_memory"] + worker["in_memory"],
+            "managed_bytes": worker["in_memory"] + worker["on_disk"],
+            "spilled_bytes": {"memory": worker["on_disk"], "disk": worker["on_disk"]},
+        },
+    }
 
 
 def _names_of(worker: dict[str, Any]) -> set[str]:

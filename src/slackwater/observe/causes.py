@@ -73,6 +73,8 @@ def main_cause(report: Report) -> tuple[str, str]:
     sentence = f"{shares[causes[0]]:.0%} of its time went to {what}{detail(report)}"
     if causes[1:] and causes[1] != "running" and shares[causes[1]] >= WORTH_A_WORD:
         sentence += f" Another {shares[causes[1]]:.0%} went to {CAUSES[causes[1]][0]}."
+    if running > shares[causes[0]]:
+        sentence += f" Tasks ran for {running:.0%}."
     return causes[0], sentence
 
 

@@ -196,7 +196,8 @@ class Reports:
 
     def describe(self, worker: Worker) -> dict[str, Any]:
         return {**asdict(worker.health), **asdict(self._worker_view(worker))} | {
-            "versions": worker.versions
+            "versions": worker.versions,
+            "resources": worker.resources,
         }
 
     def _worker_view(self, worker: Worker) -> views.WorkerView:
