@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import copy
 import itertools
-import time
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, ValuesView
 from concurrent.futures import CancelledError
 from contextlib import contextmanager, suppress
@@ -358,9 +357,8 @@ class Client(SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn):
         places = [index for index, item in enumerate(items) if is_dask_collection(item)]
         if places:
             with defaults.using(self):
-                began = time.monotonic()
                 plan = plan_collections([items[index] for index in places], optimize, persist)
-                futures = work.submit_graph(self, plan.graph, plan.keys, options, began)
+                futures = work.submit_graph(self, plan.graph, plan.keys, options)
             for index, build in zip(places, plan.builders, strict=True):
                 items[index] = build(futures)
         return items

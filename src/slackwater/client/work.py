@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import time
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future as Reply
@@ -39,7 +38,6 @@ class Job:
     def __init__(self, session: Session, number: int, name: str = "") -> None:
         self.session = session
         self.name, self.steps = name, 0
-        self.began = time.monotonic()
         self._number = number
         self._first_id = session.next_id
         self._held: set[int] = set()
@@ -96,7 +94,6 @@ class Job:
             want,
             hold,
             batch.release,
-            age=time.monotonic() - self.began,
         )
         if batch.uploads:
             self._await_uploads(UPLOAD_WINDOW_BYTES)
@@ -196,14 +193,9 @@ def submit_literals(
 
 
 def submit_graph(
-    client: Connection,
-    graph: Any,
-    keys: list[Hashable],
-    options: Options | None,
-    began: float | None = None,
+    client: Connection, graph: Any, keys: list[Hashable], options: Options | None
 ) -> dict[Hashable, Future[Any]]:
     with _graph_job(client, graph, keys, options, gather=False) as (job, compiled, _):
-        job.began = began or job.began
         futures = job.want(compiled.batches(), client)
         for key, lease in _existing(compiled, job.session).items():
             futures[key] = Future(key, lease, job.session, client)
