@@ -61,6 +61,7 @@ class Engine:
     ) -> None:
         self.cluster = cluster
         self.copies_settled = False  # an order may have been waiting for this; the owner resets it
+        self._saturated = False  # workers were left waiting for their turn to be given work
         self.transfers = transfers = Transfers(cluster)
         self.arbiter = arbiter = Arbiter(cluster, transfers)
         self.manager = manager = Manager(cluster, arbiter, policies, guard)
@@ -114,7 +115,7 @@ class Engine:
     @property
     def busy(self) -> bool:
         parts_busy = self.lifecycle.busy or self.placement.busy or self.reservations.busy
-        return parts_busy and not self.cluster.recovering
+        return (parts_busy or bool(self.cluster.struck)) and not self.cluster.recovering
 
     def worker_joined(self, hello: workers.Register) -> Worker:
         self.recovery.joined(hello)
@@ -185,14 +186,15 @@ class Engine:
         if self.cluster.recovering:
             return
         self.lifecycle.advance()
+        if not (behind or self._saturated):  # or else they go with the next work, or the next tick
+            self.cluster.send_frees()
         self.outcomes.start(self.placement.assignments(behind))
         if self.reservations.busy:
             self.outcomes.start_reserved(self.reservations.assignments())
         self.placement.steal()
         self.delivery.advance()
         self.arbiter.advance()
-        if self.cluster.struck and not (behind or self.busy):
-            self.cluster.send_frees()
+        self._saturated = self.placement.busy
 
     def validate(self) -> None:
         """Checks the invariants, unless work that would restore them is still queued."""
