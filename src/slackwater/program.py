@@ -14,7 +14,8 @@ import itertools
 import pickle
 import sys
 from collections.abc import Callable, Mapping, Sequence
-from types import BuiltinFunctionType, GeneratorType
+from contextvars import ContextVar
+from types import BuiltinFunctionType, CoroutineType, GeneratorType
 from typing import Any
 
 from slackwater.serialization import Bundle, Packed, deserialize
@@ -45,6 +46,8 @@ def _load_fresh(data: bytes) -> Any:
     return deserialize(memoryview(bytearray(data)))
 
 
+in_coroutine = ContextVar("in_coroutine", default=False)  # a task's own, whose client awaits
+latest_step = ""  # its name
 _cached: dict[bytes, Any] = {}
 _added_attributes: list[tuple[type, str]] = []
 
@@ -78,10 +81,21 @@ def _call(function: Callable[..., Any], arguments: list[Any], keywords: dict[str
     """
     before = [(kind, set(vars(kind))) for kind in pickled_classes()]
     try:
-        return function(*arguments, **keywords)
+        result = function(*arguments, **keywords)
+        return _awaited(result) if type(result) is CoroutineType else result
     finally:
         for kind, names in before:
             _added_attributes.extend((kind, name) for name in vars(kind).keys() - names)
+
+
+def _awaited(coroutine: Any) -> Any:
+    import asyncio  # few processes need it
+
+    token = in_coroutine.set(True)
+    try:
+        return asyncio.run(coroutine)
+    finally:
+        in_coroutine.reset(token)
 
 
 def keep_class_attributes() -> None:
@@ -111,6 +125,8 @@ class Step:
 
     def run(self, carried: Any, values: Mapping[int, Any]) -> Any:
         """`carried` is the previous step's result, and `values` has those of `inputs`."""
+        global latest_step
+        latest_step = self.name
         if type(carried) is _DRAINED:
             carried = copy.copy(carried)
         result = _evaluate(self._expression, carried, values)

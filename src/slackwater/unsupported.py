@@ -14,7 +14,6 @@ _COMMANDS = "`slackwater scheduler` and `slackwater worker`, or LocalCluster"
 ARGUMENTS = {
     "actor": _ACTORS,
     "actors": _ACTORS,
-    "fifo_timeout": "priority",
     "nanny": "the default: set-up reaches every task process",
     "security": _TOKEN,
     "serializers": "pickle's own hooks, such as __reduce__",
@@ -40,6 +39,14 @@ CLIENT_METHODS = {
     "subscribe_topic": _EVENTS,
     "unregister_scheduler_plugin": _PLUGIN,
     "unsubscribe_topic": _EVENTS,
+}
+
+WORKER_ATTRIBUTES = {
+    "data": "client.has_what(), or pass the future to the task",
+    "log_event": _EVENTS,
+    "loop": "a task defined with `async def`, which runs on a loop of its own",
+    "monitor": "client.report() or the dashboard",
+    "scheduler": "get_client()",
 }
 
 NAMES = {

@@ -10,7 +10,7 @@ from operator import neg
 import dask.array as da
 import pytest
 
-from slackwater import Client, Event, Lock, Queue, as_completed, wait
+from slackwater import Client, Event, Lock, Queue, as_completed, get_client, get_worker, wait
 
 
 def with_client(test):
@@ -93,3 +93,10 @@ def test_a_failure_to_connect_is_raised_by_await(cluster):
 
     with pytest.raises(OSError, match="token"):
         asyncio.run(connect())
+
+
+def test_a_task_may_be_a_coroutine_and_then_its_client_is_asynchronous(client):
+    async def task(number):
+        return get_worker().get_current_task(), await get_client().submit(neg, number)
+
+    assert client.submit(task, 1, key="mine").result() == ("mine", -1)

@@ -1,6 +1,7 @@
 """Code that imports from `distributed` reaches Slackwater, and a real client keeps working."""
 
 import gc
+import os
 import subprocess
 import sys
 import time
@@ -44,13 +45,38 @@ def test_its_functions_take_our_futures_and_give_our_client(default):
     assert type(dask.utils.get_scheduler_lock()) is dask.utils.SerializableLock
 
 
+def test_its_locks_and_its_functions_for_tasks_are_ours(cluster):
+    early = distributed.Lock("made before any client")
+
+    def task(semaphore):
+        with early, semaphore, distributed.worker_client() as inner:
+            free = distributed.Lock(early.name).acquire(blocking=False)
+            return free, inner.submit(lambda: distributed.get_worker().address).result()
+
+    with Client(cluster) as client:
+        free, address = client.submit(task, distributed.Semaphore(name="s")).result()
+        assert not free and address in client.nthreads()
+        future = client.submit(os._exit, 1)
+        assert isinstance(future, distributed.Future)
+        with pytest.raises(distributed.KilledWorker, match="ended its process"):
+            future.result()
+        with pytest.raises(NotImplementedError, match="get_task_stream; use"):
+            distributed.get_task_stream()
+
+
 def test_a_real_client_beside_ours_keeps_working(cluster):
-    options = {"processes": False, "n_workers": 1, "dashboard_address": None}
+    options = {
+        "processes": False,
+        "n_workers": 1,
+        "dashboard_address": "127.0.0.1:0",
+    }
     with distributed.Client(**options) as real, Client(cluster) as ours:
         theirs = real.submit(neg, 1)
         assert distributed.wait(theirs).done == {theirs}
         assert list(distributed.as_completed([theirs])) == [theirs]
-        distributed.Variable("x").set(1)
+        distributed.Variable("x", client=real).set(1)
+        assert real.submit(lambda: distributed.Variable("x").get()).result() == 1
+        assert real.submit(lambda: distributed.get_client().submit(neg, 2).key).result()
         assert distributed.get_client() is ours
         with pytest.raises(TypeError, match="together"):
             distributed.wait([theirs, ours.submit(neg, 1)])

@@ -78,6 +78,11 @@ def test_futures_within_objects_reach_tasks_as_futures(client):
     assert client.submit(dict, defaultdict(list, a=boxed.future)).result() == {"a": -1}
 
 
+def test_a_task_can_return_futures(client):
+    outer = client.map(lambda n: get_client().map(neg, [n, n + 10]), range(3))
+    assert client.gather(client.gather(outer)) == [[0, -10], [-1, -11], [-2, -12]]
+
+
 def test_a_socket_stays_in_its_process_until_it_is_released(client):
     def listen():
         server = socket.create_server(("127.0.0.1", 0))

@@ -62,6 +62,7 @@ def _pass_for_distributed(ours: Any) -> None:
     distributed = sys.modules["distributed"]
     stand_in_for(distributed.Future, ours.Future)
     stand_in_for(distributed.Client, ours.Client)
+    ours.KilledWorker.__bases__ = ours.ClusterError, distributed.KilledWorker  # for `except`
 
 
 def _divert_xarray(locks: Any) -> None:
@@ -76,11 +77,9 @@ def _default() -> Any:
 
 
 def _real_is_default() -> bool:
-    import dask
+    from slackwater.dask_compat.private import real_client_is_default
 
-    from slackwater.dask_compat.private import has_distributed_client
-
-    return dask.config.get("scheduler", None) == "dask.distributed" and has_distributed_client()
+    return real_client_is_default()
 
 
 def _is_ours_to_answer() -> bool:
@@ -147,7 +146,7 @@ def _worker_client(original: Original, *args: Any, **kwargs: Any) -> Iterator[An
             yield client
 
 
-def _make(name: str, *args: Any, **kwargs: Any) -> Any:
+def _make(name: str, /, *args: Any, **kwargs: Any) -> Any:
     """None leaves it to `distributed`."""
     systems = {type(each).__module__.partition(".")[0] for each in (*args, *kwargs.values())}
     if "distributed" in systems or _caller().startswith("distributed."):
@@ -156,7 +155,7 @@ def _make(name: str, *args: Any, **kwargs: Any) -> Any:
     return getattr(slackwater, name)(*args, **kwargs) if is_ours else None
 
 
-def _refuse(name: str, *args: Any, **kwargs: Any) -> None:
+def _refuse(name: str, /, *args: Any, **kwargs: Any) -> None:
     if _is_ours_to_answer():
         raise NotImplementedError(unsupported.refusal(name, unsupported.NAMES))
 

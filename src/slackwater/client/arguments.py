@@ -23,10 +23,13 @@ _HARMLESS: dict[str, tuple[object, ...]] = {
     "actor": (False,),
     "actors": (False,),
     "asynchronous": (False,),
-    "direct": (True,),
-    "direct_to_workers": (True,),
     "nanny": (False,),
 }
+# These only tune how dask.distributed does something, and can't change what comes of it.
+_TUNING = frozenset(
+    {"branching_factor", "connection_limit", "direct", "direct_to_workers", "fifo_timeout"}
+    | {"heartbeat_interval"}
+)
 CALL_ARGUMENTS = ("actor", "actors", "fifo_timeout")
 # Dask hands every scheduler these too, though they are meant for its optimisers and local
 # pools, or left over from xarray's writers. They can't change a result.
@@ -38,7 +41,7 @@ def refuse(method: str, arguments: dict[str, Any], only: Collection[str] | None 
     """Takes out each of `arguments` (or `only` those), and raises if it asks for anything."""
     for name in [name for name in arguments if only is None or name in only]:
         value = arguments.pop(name)
-        if value is not None and value not in _HARMLESS.get(name, ()):
+        if name not in _TUNING and value is not None and value not in _HARMLESS.get(name, ()):
             instead = f"; use {ARGUMENTS[name]}" if name in ARGUMENTS else ""
             raise TypeError(
                 f"Slackwater's {method} does not support the argument {name!r}{instead}"
@@ -48,7 +51,7 @@ def refuse(method: str, arguments: dict[str, Any], only: Collection[str] | None 
 def refuse_forwarded(method: str, arguments: dict[str, Any], through_dask: bool) -> None:
     """Dask's interface requires a scheduler to take any keyword, so strange ones only warn."""
     arguments = {name: value for name, value in arguments.items() if name not in _NOT_FOR_US}
-    refuse(method, arguments, [*_HARMLESS, *CALL_ARGUMENTS] if through_dask else None)
+    refuse(method, arguments, [*_HARMLESS, *_TUNING] if through_dask else None)
     for name in arguments:
         warnings.warn(f"Slackwater does not support the argument {name!r}", stacklevel=3)
 

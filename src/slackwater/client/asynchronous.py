@@ -18,6 +18,7 @@ from functools import partial, wraps
 from typing import Any, TypeVar
 
 from slackwater.client.arguments import Timeout, seconds
+from slackwater.program import in_coroutine
 
 T = TypeVar("T")
 
@@ -32,7 +33,7 @@ class MaybeAsynchronous:
     @property
     def asynchronous(self) -> bool:
         """Whether methods that wait give awaitables, when called from here."""
-        if not (self._for_coroutines or _syncing.get() is self):
+        if not (self._for_coroutines or _syncing.get() is self or in_coroutine.get()):
             return False
         try:
             return bool(asyncio.get_running_loop())

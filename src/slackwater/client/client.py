@@ -336,6 +336,11 @@ class Client(SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn):
         return futures_of(futures)
 
     @property
+    def futures(self) -> Mapping[Hashable, Future[Any]]:
+        """A future for each key that this client holds."""
+        return work.KnownKeys(self, self.session)
+
+    @property
     def scheduler(self) -> SchedulerHandle:
         return SchedulerHandle(self)
 

@@ -205,6 +205,10 @@ class Semaphore(_Leased):
     def _arguments(self) -> tuple[Any, ...]:
         return self.max_leases, self.name
 
+    def __setstate__(self, state: tuple[Hashable, int]) -> None:
+        """Loads one of dask.distributed's own, which was made before any client."""
+        self.name, self.max_leases = state
+
     def acquire(self, timeout: Timeout = None) -> bool:
         """False if the time runs out. Raises HolderSilent if no holder has been heard from."""
         return self._acquire(1, self.max_leases, True, timeout)
@@ -230,6 +234,10 @@ class Lock(_Leased):
     def acquire(self, blocking: bool = True, timeout: Timeout = None) -> bool:
         """False if the time runs out. Raises HolderSilent if the holder is not heard from."""
         return self._acquire(1, 1, blocking, timeout)
+
+    def __setstate__(self, name: Hashable) -> None:
+        """Loads one of dask.distributed's own, which was made before any client."""
+        self.name = name
 
     def locked(self) -> bool:
         """Whether anyone holds it."""

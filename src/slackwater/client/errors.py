@@ -16,6 +16,8 @@ class ClusterError(Exception):
 class KilledWorker(ClusterError):
     """A task kept ending the process that ran it."""
 
+    __init__, __str__ = Exception.__init__, Exception.__str__  # whatever its other bases are
+
 
 class TaskMemoryError(ClusterError, MemoryError):
     """A task fits under no worker's memory cap."""

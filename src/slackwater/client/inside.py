@@ -11,6 +11,7 @@ from threading import Lock
 from slackwater.client import coordination, defaults
 from slackwater.client.arguments import Timeout
 from slackwater.client.client import Client, default_client
+from slackwater.client.connection import Connection
 from slackwater.client.session import UNNUMBERED, pieces
 from slackwater.protocol.clients import Cancel
 from slackwater.task import worker
@@ -28,7 +29,7 @@ def lend_client(task: worker.Task) -> Client:
         access = task.ask_for_access()
         if _client is not None and not _serves(_client, access.token):
             if not _client.link.session.holds.keys_by_id():  # or else its futures keep it open
-                _client.close()
+                Connection.close(_client)  # which blocks, even in a coroutine
             _client = None
         if _client is None:
             _client = Client(access.scheduler, token=access.token, set_as_default=False)

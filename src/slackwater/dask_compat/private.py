@@ -6,6 +6,7 @@ import sys
 from collections.abc import Hashable
 from typing import Any
 
+import dask
 from dask._expr import Expr, HLGExpr, SingletonExpr
 from dask._task_spec import Dict, List, Set, Tuple, convert_legacy_task
 from dask._task_spec import _execute_subgraph as execute_subgraph
@@ -35,9 +36,14 @@ def column_operations() -> tuple[type, ...]:
     return () if frames is None else (frames.Elemwise, frames.Filter)
 
 
-def has_distributed_client() -> bool:
-    module = sys.modules.get("distributed.client")
-    return module is not None and module._get_global_client() is not None
+def real_client_is_default() -> bool:
+    """Whether a real client has become the default, or this is a real worker's task."""
+    if "distributed.worker" not in sys.modules:
+        return False
+    if sys.modules["distributed.worker"]._worker_cvar.get(None) is not None:
+        return True
+    has_client = sys.modules["distributed.client"]._get_global_client() is not None
+    return has_client and dask.config.get("scheduler", None) == "dask.distributed"
 
 
 def distributed_joblib_backend() -> Any:

@@ -9,8 +9,10 @@ from collections.abc import Callable
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
+from slackwater import program
 from slackwater.protocol.slots import Access, Identity, NeedAccess, Secede
 from slackwater.task.stopping import TaskCancelled
+from slackwater.unsupported import WORKER_ATTRIBUTES, refusal
 
 if TYPE_CHECKING:
     from slackwater.task.link import Link
@@ -32,6 +34,19 @@ class Worker:
         self.ip = identity.address.rpartition(":")[0].strip("[]")
         self.state = SimpleNamespace(nthreads=identity.slots)
         self.memory_manager = SimpleNamespace(memory_limit=identity.memory_limit)
+
+    def get_current_task(self) -> str:
+        """The running task's key, as text."""
+        if task is None:
+            raise ValueError("no task is running")
+        return program.latest_step
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> Any:
+            if name in WORKER_ATTRIBUTES:
+                raise AttributeError(refusal(name, WORKER_ATTRIBUTES, "Worker."))
+            return object.__getattribute__(self, name)
 
     def __repr__(self) -> str:
         return f"<Worker {self.address!r}, name: {self.name}>"
