@@ -24,65 +24,65 @@ from slackwater.protocol.views import Explanation, Report, Status, UserView
 
 
 def status(options: argparse.Namespace) -> None:
-    with _connected(options) as client:
+    with connected(options) as client:
         answer, link = client.ask("status"), client.dashboard_link
-    if not _printed_as_json(options, answer):
+    if not printed_as_json(options, answer):
         tables.show_status(msgspec.convert(answer, Status), link, options.all)
 
 
 def explain(options: argparse.Namespace) -> None:
     key = " ".join(options.key)  # a shell splits one that is not quoted
-    with _connected(options) as client:
+    with connected(options) as client:
         answer = client.ask("explain", name=key)
     if not answer:
         raise CommandError(f"the scheduler knows no task named {key!r}; give its whole key")
-    if not _printed_as_json(options, answer):
+    if not printed_as_json(options, answer):
         tables.show_explanations(msgspec.convert(answer, list[Explanation]))
 
 
 def retire(options: argparse.Namespace) -> None:
-    with _connected(options) as client:
+    with connected(options) as client:
         retired = client.ask("workers", names=[name.strip() for name in options.names])
         client.retire_workers([worker["address"] for worker in retired])
-    if not _printed_as_json(options, retired):
+    if not printed_as_json(options, retired):
         for worker in retired:
             print(f"Retired {printable(worker['name'])}")
 
 
 def cancel(options: argparse.Namespace) -> None:
     job = options.job.strip()
-    with _connected(options) as client:
+    with connected(options) as client:
         state = msgspec.convert(client.ask("report", job=job), Report).job.state
         if state != "running":
             raise CommandError(f"job {job} is not running; its state is {state}")
         client.ask("cancel_job", job=job)
-    if not _printed_as_json(options, {"cancelled": job}):
+    if not printed_as_json(options, {"cancelled": job}):
         print(f"Cancelled {printable(job)}")
 
 
 def report(options: argparse.Namespace) -> None:
-    with _connected(options) as client:
+    with connected(options) as client:
         answer = JobReport(client.ask("report", job=options.job.strip()))
-    if not _printed_as_json(options, answer):
+    if not printed_as_json(options, answer):
         print(answer)
 
 
 def user(options: argparse.Namespace) -> None:
     if options.action == "list":
-        with _connected(options) as client:
+        with connected(options) as client:
             answer = client.ask("users")
-        if not _printed_as_json(options, answer):
+        if not printed_as_json(options, answer):
             tables.show_users(msgspec.convert(answer, list[UserView]))
         return
     name, changes = (options.name or "").strip(), _user_changes(options)
-    with _connected(options) as client:
+    with connected(options) as client:
         had_token = client.ask("set_user", name=name, **changes)
         token = (
             user_token(client.link.token, changes["ticket"]) if options.action == "add" else None
         )
     if options.action == "revoke" and not had_token:
         raise CommandError(f"no user named {name!r} has a token; see `slackwater user list`")
-    if not _printed_as_json(options, {"name": name, "token": token}):
+    if not printed_as_json(options, {"name": name, "token": token}):
         print(token or f"{'Changed' if options.action == 'set' else 'Revoked'} {printable(name)}")
 
 
@@ -100,7 +100,7 @@ def _user_changes(options: argparse.Namespace) -> dict[str, Any]:
 
 
 @contextmanager
-def _connected(options: argparse.Namespace) -> Iterator[Client]:
+def connected(options: argparse.Namespace) -> Iterator[Client]:
     address = scheduler_address(options.address)
     if not 0 < options.timeout < math.inf:
         raise SettingError(f"timeout must be a number of seconds above 0, not {options.timeout}")
@@ -111,7 +111,7 @@ def _connected(options: argparse.Namespace) -> Iterator[Client]:
         raise CommandError(str(error)) from None
 
 
-def _printed_as_json(options: argparse.Namespace, answer: Any) -> bool:
+def printed_as_json(options: argparse.Namespace, answer: Any) -> bool:
     if options.json:
         print(json.dumps(answer, indent=2))
     return bool(options.json)

@@ -7,13 +7,13 @@ import argparse
 import msgspec
 
 from slackwater.cli import CommandError
-from slackwater.cli.questions import _connected, _printed_as_json
+from slackwater.cli.questions import connected, printed_as_json
 from slackwater.observe.text import printable
 from slackwater.protocol import coordination as steps
 
 
 def shared(options: argparse.Namespace) -> None:
-    with _connected(options) as client:
+    with connected(options) as client:
 
         def do(step: steps.Step) -> steps.Outcome:
             return msgspec.convert(client.session.coordinate(step, None)[1].result(), steps.Outcome)
@@ -26,7 +26,7 @@ def shared(options: argparse.Namespace) -> None:
                 raise CommandError(f"nothing in use is called {name!r}; see `slackwater shared`")
             do(steps.Clear(found[0]))
         listed = do(steps.List()).listed
-    if not _printed_as_json(options, [msgspec.structs.asdict(each) for each in listed]):
+    if not printed_as_json(options, [msgspec.structs.asdict(each) for each in listed]):
         for each in listed:
             what = (
                 f"held by {', '.join(each.holders)}" if each.holders else f"{each.items:,} value(s)"

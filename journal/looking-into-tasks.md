@@ -1,0 +1,38 @@
+# Stacks, profiles and logs while every slot is busy
+
+**Problem.** A task has a process to itself, with no event loop to answer questions. Dask's
+`profile()` also looks backwards: users call it after the slow job, so sampling must always be on.
+
+## The profile
+
+| Option | Measured | Verdict |
+|---|---|---|
+| py-spy 0.4.4, recording each task process | 18 ms of CPU in 5 s at 10 Hz; 0.7 MiB anonymous | Cheap, but it writes its samples only when it exits, and can't tell whose task a sample belongs to. It also needs leave to trace a process that is not its child, which many hosts refuse |
+| A timer signal | Not built | It would interrupt system calls in users' C libraries, all the time |
+| **A thread that reads the task's frames** | 0.4 MiB; see below | Chosen |
+
+At 10 samples a second, a 50 ms task cost a worker and its task process 1,085 to 1,182 µs of CPU,
+against 907 to 1,066 without the thread (three runs each, in turn, on a busy machine). A trivial task
+cost the same within the noise. A thousand nodes on a few machines would feel that, so the rate
+starts at 100 a second and slows to 4. Samples are weighted by the time since the last, so slowing
+adds no bias. The thread sleeps after 2 s without a task.
+
+A frame that the thread holds keeps the task's inputs alive, and a process that refers to an input
+after its task is replaced. So a task's end waits for a sample in progress.
+
+## Stacks
+
+That thread can't run while a task is in C and keeps the interpreter's lock, which is the task that a
+user most wants to see. `faulthandler` can: its signal handler is in C. The worker sends the signal
+only when asked, and reads the text from a memory file of the process. `py-spy dump` does the same in
+10 ms, but would add a dependency and the same need to trace.
+
+These questions go over the control link, and not through `client.run`, which starts a parent process
+and changes where later task processes come from. Looking must not alter what is looked at.
+
+## Forwarded logs
+
+Dask forwards logs with a worker plugin. On a shared cluster that plugin outlives a script that
+crashes, and its handler on the root logger turns `logging.basicConfig` into nothing for every
+user's tasks. Here the loggers' names travel with each task, and the handler is there only while that
+task runs. The price is that tasks submitted before the call don't forward.

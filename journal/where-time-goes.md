@@ -1,0 +1,59 @@
+# Saying where a job's time went
+
+**Problem.** The dashboard showed counters, and a user had to guess which of them explained a slow
+job. Workers added up their waits, but for the whole worker, so nothing could be said of one job.
+Whatever replaced that had to cost nothing for each task, at three million of them.
+
+## Who measures
+
+| Option | Why not, or what it costs |
+|---|---|
+| Each task's report carries its waits | Not built. It is work for every task, and a task that is stuck, fails or is handed back reports nothing, which is when a user asks |
+| The scheduler shares a worker's totals among the jobs that it has tasks of | Not built. A job that ends between two heartbeats gets nothing, and one user's wait for memory is charged to another |
+| **A task carries its group's number, and the worker adds up slot time by group** | Chosen. One more message with each heartbeat, and one when a worker runs dry |
+
+Only the scheduler knows what a job could have used. It keeps a count of each job's runnable tasks,
+and looks at it on a tick. What a job wanted and no worker reported is shared out, in order and up to
+what each could explain, among silent workers, a lack of room, and other jobs. The rest is
+`dispatch`. That remainder is useful in itself: the first job looked at showed a block of it, which
+turned out to be placement leaving slots empty to save memory, and is now counted as that.
+
+## Naming the cause
+
+The largest share of slot time is the wrong answer. A straggler takes one slot and most of the job's
+time, and on a large cluster a small job is always "mostly idle". So each step of the timeline is
+shared among what the job's own tasks were doing in it, and the steps are added up by their length.
+
+Jobs were made slow on purpose in each way, on two workers of two slots. Four sentences were wrong at
+first:
+
+| Job | It said | The change |
+|---|---|---|
+| Four tasks that outgrow their worker together | Too few tasks at once | Waits for memory that lead to restarts count with the restarts |
+| A `submit` every 0.2 s | No workers | Time with no workers, and time spent on another job's results, are each measured; other empty time is the client's |
+| A frozen worker | Ready tasks had not reached a slot | Tasks on workers with an overdue heartbeat are counted |
+| 42% running, and 22%, 16% and 6% in three waits | More slots would help | Running must have 60% to be named, and a second cause is mentioned |
+
+## Cost
+
+Measured in one process, in CPU time, on a busy machine: 2,000 workers that each report three groups
+twice a second, 1,801 running jobs of 601 users, and 3 million tasks.
+
+| | |
+|---|---|
+| Keeping every account | 26 ms a second |
+| `status`, and its JSON of 650 kB | 5.9 ms and 0.9 ms |
+| The large job's report, and its page | 2.1 ms and 3.3 ms |
+| `explain`, for each million tasks, in slices | 68 ms |
+
+The first version (`4bc6f40`) took 200 ms a second there, with a million tasks. It saved each job's
+finished report to the state folder, and rebuilt the account from that after a restart. Now the
+account's own arrays are saved, at most 50 in a turn, and a look does nothing for a job whose counts
+have not changed.
+
+## One page, three places
+
+The job's page, the notebook's view and `performance_report` are one Jinja template that draws SVG,
+with no script. Drawing in the browser would have needed a second implementation for the other two.
+The dashboard merges each new version into the page node by node. It used to replace whole tables,
+and so had to stop updating one while any of it was selected.
