@@ -196,6 +196,7 @@ class Worker:
             spill = self._spill
             self._report(events.Rates(spill.rate.value, self._peers.rate, spill.free_space))
             self._slots.tick()
+            spill.catalogue.flush()
             self._act_on(events.Tick())
             self._silent_ticks += 1
             if self._channel is not None and self._silent_ticks > SILENT_TICKS:
@@ -284,7 +285,6 @@ class Worker:
                     self._sections.measure(effect)
                 case _:
                     self._slots.perform(effect)
-        spill.catalogue.flush()
         for batch in batches(writes, writing=True) if writes else ():
             self._when_done(spill.write(batch), partial(map, events.Written, batch))
         for batch in batches(reads, writing=False) if reads else ():
