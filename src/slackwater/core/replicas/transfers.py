@@ -120,7 +120,7 @@ class Transfers:
 
     def gone(self, result: Result) -> None:
         """A result no longer exists, so nobody may go on waiting for it."""
-        if self._trees and (tree := self._trees.pop(result.key, None)):
+        if tree := self._trees.pop(result.key, None):
             for waiting in tree.waiting.values():
                 for worker in waiting:
                     del worker.incoming[result.key]

@@ -30,7 +30,6 @@ from slackwater.core.scheduler.reachability import Reachability
 from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.room import Room
-from slackwater.core.scheduler.runs import describe
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
@@ -153,10 +152,7 @@ class Engine:
                 case workers.Seceded():
                     outcomes.seceded(worker, message)
                 case workers.Describe():
-                    # Always answered, as the worker's whole queue waits behind it.
-                    described = worker.assigned.get(message.key)
-                    recall = workers.Recall([message.key], stop=True)
-                    self.cluster.tell(worker, describe(described) if described else recall)
+                    outcomes.describe(worker, message.key)
                 case workers.Declined():
                     outcomes.fetch_ended(worker, message.key)
                 case workers.Offer():

@@ -16,7 +16,7 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.reservations import keepers
 from slackwater.core.scheduler.room import Room
-from slackwater.core.scheduler.runs import first_run
+from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
@@ -68,7 +68,7 @@ class Outcomes:
             if task.key in worker.held:
                 # It was to be made again for being out of reach here. A run would replace it.
                 states.finish(task)
-            elif (run := first_run(task, urgent, cluster)) is None:
+            elif (run := run_of(task, urgent, cluster)) is None:
                 states.wait_again(task)
             else:
                 states.run(task)
@@ -84,6 +84,12 @@ class Outcomes:
             else:  # an input was made again elsewhere while it waited
                 self._states.wait_again(task)
         self.start(assignments)
+
+    def describe(self, worker: Worker, key: int) -> None:
+        """Always answers, as the worker's whole queue waits behind it."""
+        task = worker.assigned.get(key)
+        run = task and run_of(task, True, self._cluster, whole=True)
+        self._cluster.tell(worker, run or link.Recall([key], stop=task is None))
 
     def done(self, worker: Worker, done: link.Done) -> None:
         cluster, key = self._cluster, done.key

@@ -6,7 +6,7 @@ from slackwater.config.limits import KIB, MIB
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task
-from slackwater.protocol.workers import Input, Recall, Run
+from slackwater.protocol.workers import Input, Run
 
 MOST_UNRESERVED = 256 * KIB  # of a worker's memory, for each task in its queue
 MOST_INLINE_BYTES = 16 * MIB  # of tiny inputs that travel with one task
@@ -18,25 +18,48 @@ FILLED = 0.8  # of today's room, since the tasks that take those results will ne
 COPIES = 3  # of a message's bytes at once: decoded, encoded for the task process, and unsent
 
 
-def first_run(task: Task, urgent: bool, cluster: Cluster) -> Run | None:
-    """None if an input has been lost."""
-    inputs, bulk = _inputs(task)
-    if inputs is None:
-        return None
-    run = _run(task, inputs, urgent)
-    if task.group.size >= LEAST_FORECAST and cluster.room:
-        run.overflow = _overflow(task, run.next_use, cluster)
-    if bulk > MOST_UNRESERVED:
+def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> Run | None:
+    """None if an input has been lost. Unless it is asked for `whole`, it may be an outline."""
+    inputs, inline, bulk = [], 0, 0
+    for dep in task.deps:
+        if not dep.ready:
+            return None
+        if dep.data is not None and inline < MOST_INLINE_BYTES:
+            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, dep.data))
+            inline += dep.size
+            bulk += INLINE_BOOKKEEPING
+        else:
+            single = (dep.holds > 0 or dep.refs >= SEVERAL_USES) and _is_one_of_a_kind(dep)
+            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, None, single, dep.stays))
+            bulk += STORED_BOOKKEEPING
+    group, next_use = task.group, last_use(task.result)
+    user = group.session.principal
+    run = Run(
+        task.key,
+        0,
+        task.payload,
+        inputs,
+        task.steps,
+        group.size,
+        group.scratch,
+        group.writes_inputs,
+        next_use,
+        urgent,
+        files=task.batch.files,
+        user=user.number,
+        weight=user.weight,
+        group=group.number,
+    )
+    if (options := task.options) is not None:
+        run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth
+        run.once, run.logs = options.gang is not None, options.logs
+    if group.size >= LEAST_FORECAST and cluster.room:
+        run.overflow = _overflow(task, next_use, cluster)
+    bulk += COPIES * (inline + len(task.payload))
+    if whole:
+        run.bulk = bulk
+    elif bulk > MOST_UNRESERVED:
         run.payload, run.inputs, run.bulk, run.outline = b"", [], bulk, True
-    return run
-
-
-def describe(task: Task) -> Run | Recall:
-    inputs, bulk = _inputs(task)
-    if inputs is None:
-        return Recall([task.key])
-    run = _run(task, inputs, urgent=True)
-    run.bulk = bulk
     return run
 
 
@@ -50,50 +73,6 @@ def _overflow(task: Task, next_use: int, cluster: Cluster) -> float:
     return min(1 - room * FILLED / kept, 1.0) if kept > room else 0.0
 
 
-def _inputs(task: Task) -> tuple[list[Input] | None, int]:
-    inputs, inline, bookkeeping = [], 0, 0
-    for dep in task.deps:
-        if not dep.ready:
-            return None, 0
-        if dep.data is not None and inline < MOST_INLINE_BYTES:
-            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, dep.data))
-            inline += dep.size
-            bookkeeping += INLINE_BOOKKEEPING
-        else:
-            single = _is_one_of_a_kind(dep)
-            inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, None, single, dep.stays))
-            bookkeeping += STORED_BOOKKEEPING
-    return inputs, bookkeeping + COPIES * (inline + len(task.payload))
-
-
 def _is_one_of_a_kind(result: Result) -> bool:
     """A table or a model, not a partition. It is worth keeping loaded even if it isn't hot."""
-    if not (result.holds or result.refs >= SEVERAL_USES):
-        return False
     return result.group.live <= FEW_SIBLINGS or (result.literal and result.uses >= SEVERAL_USES)
-
-
-def _run(task: Task, inputs: list[Input], urgent: bool) -> Run:
-    group = task.group
-    user = group.session.principal
-    run = Run(
-        task.key,
-        0,
-        task.payload,
-        inputs,
-        task.steps,
-        group.size,
-        group.scratch,
-        group.writes_inputs,
-        last_use(task.result),
-        urgent,
-        files=task.batch.files,
-        user=user.number,
-        weight=user.weight,
-        group=group.number,
-        logs=task.options.logs if task.options else None,
-    )
-    if (options := task.options) is not None:
-        run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth
-        run.once = options.gang is not None
-    return run

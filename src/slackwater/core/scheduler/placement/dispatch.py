@@ -39,6 +39,7 @@ class Placement:
     def __init__(self, cluster: Cluster, by_memory: bool) -> None:
         self._cluster = cluster
         self._new: list[Task] = []
+        self._freed: dict[Worker, None] = {}  # have had a task end since the last assignments
         self._parked: list[Task] = []
         self._assignments: list[Assignment] = []
         self._shares = Shares(cluster)
@@ -54,7 +55,7 @@ class Placement:
     @property
     def busy(self) -> bool:
         """Whether `assignments` has more to do, even if nothing else happens."""
-        return bool(self._new or self._backlogs.any_changed or self._turns)
+        return bool(self._new or self._freed or self._backlogs.any_changed or self._turns)
 
     @property
     def in_use(self) -> bool:
@@ -97,10 +98,7 @@ class Placement:
             return
         self._shares.returned(task)
         self._pacing.ended(task)
-        self._backlogs.touch(worker)
-        for following in worker.assigned.values():
-            self._backlogs[worker].due = self._cluster.now + following.group.seconds / worker.slots
-            break
+        self._freed[worker] = None
 
     def opened(self, worker: Worker) -> None:
         self._backlogs.touch(worker)
@@ -124,6 +122,8 @@ class Placement:
 
     def assignments(self, behind: bool = False) -> list[Assignment]:
         """The tasks to send now. `behind` means that the scheduler has reports waiting."""
+        if self._freed:
+            self._note_freed()
         if self._new:
             new, self._new = self._new, []
             hot.mark_inputs(self._cluster, new)
@@ -163,10 +163,19 @@ class Placement:
         for worker in self._backlogs if self._shares.any_nested else ():
             self._backlogs.touch(worker)
 
+    def _note_freed(self) -> None:
+        freed, self._freed = self._freed, {}
+        for worker in freed:
+            self._backlogs.touch(worker)
+            if following := next(iter(worker.assigned.values()), None):
+                due = self._cluster.now + following.group.seconds / worker.slots
+                self._backlogs[worker].due = due
+
     def _route(self, task: Task) -> None:
         """Puts a ready task where it is to wait, or sends it at once if it is urgent."""
         options, share = task.options, self._shares.of(task)
-        if worker := self._stealing.thief_of(task):
+        worker = None
+        if self._stealing.recalled and (worker := self._stealing.thief_of(task)):
             self._backlogs.add(task, share, worker)
             return
         if options is not None:
@@ -217,33 +226,47 @@ class Placement:
 
     def _fill(self, worker: Worker, ahead: bool, from_lanes: bool = True) -> None:
         """Assigns tasks to a worker's free slots and, with `ahead`, to the rest of its window."""
-        assigned, backlog, pacing = worker.assigned, self._backlogs[worker], self._pacing
-        queues = backlog.queues
-        while ahead or len(assigned) < worker.slots:
-            share = self._next_share(backlog, from_lanes)
-            if share is None:
-                pacing.release(worker)
+        backlog = self._backlogs[worker]
+        while ahead or len(worker.assigned) < worker.slots:
+            if (share := self._next_share(backlog, from_lanes)) is None:
+                self._pacing.release(worker)
                 return
-            queue = queues[share]
-            if (task := queue.first()) is None:
-                del queues[share]
-                continue
-            if len(assigned) >= worker.slots * _depth(task.group.seconds):
+            if not self._serve(share, backlog, ahead, from_lanes):
                 return
-            if from_lanes and self._lanes.take_earlier_step(task, share, worker):
+
+    def _serve(self, share: Share, backlog: Backlog, ahead: bool, from_lanes: bool) -> bool:
+        """Assigns one task of a client's, or many if no other waits. False if no more will go."""
+        worker, queue, pacing, lanes = (
+            backlog.worker,
+            backlog.queues[share],
+            self._pacing,
+            self._lanes,
+        )
+        assigned, slots = worker.assigned, worker.slots
+        is_paced = len(backlog.queues) == 1 and not share.has_priorities
+        is_alone = is_paced and not lanes.has_others_than(share)
+        from_lanes = from_lanes and share in lanes
+        group, window = None, 0
+        while (task := queue.first()) is not None:
+            if task.group is not group:
+                group, window = task.group, slots * _depth(task.group.seconds) if ahead else slots
+            if len(assigned) >= window:
+                return False
+            if from_lanes and lanes.take_earlier_step(task, share, worker):
                 continue
             if ahead and pacing.overfills_window(task, worker):
-                return
-            if len(queues) == 1 and not share.has_priorities and pacing.delays(task, worker):
+                return False
+            if is_paced and pacing.delays(task, worker):
                 if self._take_earlier_run(task, share, worker):
-                    continue
+                    return True
                 self._idle.discard(worker)
-                return
-            hurried = queue.drop_first()
-            if not queue:
-                del queues[share]
-            self._enter_window(task, share, backlog, urgent=False)
-            self._assignments.append((task, worker, hurried))
+                return False
+            self._assignments.append((task, worker, queue.drop_first()))
+            self._enter_window(task, share, backlog, False)
+            if not is_alone and queue:
+                return True
+        del backlog.queues[share]
+        return True
 
     def _fill_nested(self, worker: Worker) -> None:
         """Sends tasks that other tasks wait for past a window that is full of shallower ones.

@@ -80,8 +80,9 @@ class Pacing:
         ahead = len(worker.assigned) - worker.slots
         if ahead < LEAST_AHEAD * worker.slots:
             return False
-        if ahead >= worker.slots and any(not d.holders and d.data is None for d in task.deps):
-            return True  # it would be gathered from many workers long before it is needed
+        for dep in task.deps if ahead >= worker.slots else ():
+            if not dep.holders and dep.data is None:
+                return True  # it would be gathered from many workers long before it is needed
         room = worker.health.room
         if not task.group.size:  # not known yet, so its inputs stand in
             return sum(d.size for d in task.deps if not d.hot) * ahead > WINDOW_ROOM * room > 0

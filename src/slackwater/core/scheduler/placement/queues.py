@@ -40,7 +40,8 @@ class Queue:
 
     def push(self, task: Task, hurried: bool = False) -> None:
         task.worker = self._worker
-        heappush(self._ranks, rank(task) - _HURRIED if hurried else rank(task))
+        entry = task.key if task.options is None else rank(task)
+        heappush(self._ranks, entry - _HURRIED if hurried else entry)
 
     def first(self) -> Task | None:
         ranks = self._ranks

@@ -35,7 +35,7 @@ class Stealing:
         self._cluster = cluster
         self._backlogs = backlogs
         self._idle = idle
-        self._recalled: dict[int, tuple[Worker, Worker]] = {}  # victim and thief
+        self.recalled: dict[int, tuple[Worker, Worker]] = {}  # victim and thief
         self._link_free: defaultdict[str, float] = defaultdict(float)  # when, by machine
         self._next_round = 0.0
 
@@ -45,7 +45,7 @@ class Stealing:
             return
         pause = LEAST_GAIN + ROUND_SECONDS_A_WORKER * len(cluster.workers) + 2 * cluster.lag
         self._next_round = cluster.now + pause
-        self._recalled = {k: pair for k, pair in self._recalled.items() if k in pair[0].assigned}
+        self.recalled = {k: pair for k, pair in self.recalled.items() if k in pair[0].assigned}
         everywhere: _Victims = sorted(
             (-surplus / worker.slots, index, worker)
             for index, (worker, surplus) in enumerate(self._backlogs.surpluses())
@@ -59,7 +59,7 @@ class Stealing:
 
     def thief_of(self, task: Task) -> Worker | None:
         """The worker that a task was recalled for, if it can still take it."""
-        victim, thief = self._recalled.pop(task.key, (None, None))
+        victim, thief = self.recalled.pop(task.key, (None, None))
         if victim is None or thief is None or not thief.open:
             return None
         return thief if self._may_move(task, victim, thief) else None
@@ -95,8 +95,8 @@ class Stealing:
             wait -= task.group.seconds / victim.slots
             if victim.open and any(dep.task.sections for dep in task.deps):
                 continue  # its inputs are being gathered there already
-            if task.key not in self._recalled and self._pays(task, victim, thief, wait, 0):
-                self._recalled[task.key] = victim, thief
+            if task.key not in self.recalled and self._pays(task, victim, thief, wait, 0):
+                self.recalled[task.key] = victim, thief
                 self._cluster.tell(victim, Recall([task.key]))
                 return True
         return False
