@@ -136,14 +136,13 @@ class Admission:
             return not any(each.job for each in slots.all)
         expected = job.expected(job.is_crowded(slots.share))
         running = [each for each in slots.all if each.job]
-        expected += slots.live.growth(job, slot)
+        expected += slots.live.foreseen(job, slot)
         if expected <= slots.small_grant or not running:
             return True
         inputs = {copy.key: copy.size for each in running for copy in each.pinned}
         if not (job.stepwise or job.from_disk):
             inputs.update((each.key, each.size) for each in job.stored)
         tasks = sum(max(each.held, each.expected) for each in running) + slot.held + expected
-        tasks += sum(slots.live.growth(each.job, each) for each in running)
         rest = sum(each.held for each in slots.parents)
         rest += sum(each.fresh_size for each in slots.all if not each.job and each is not slot)
         return tasks + rest + sum(inputs.values()) + ledger.heap <= ledger.usable

@@ -27,7 +27,7 @@ if TYPE_CHECKING:
 
 MOST_RECORDS = 1_024
 LEAST_SAVED = 128 * MIB  # by sharing, or a sixteenth of memory; new forks lose what tasks cached
-LEAST_WEAR = 16 * MIB  # that is worth a new fork
+LEAST_WEAR = 32 * MIB  # that is worth a new fork
 UNUSED_SECONDS = 2.0  # after which a holder goes, if its memory is wanted or its values are not
 FORGOTTEN_SECONDS = 300.0  # after which it goes anyway
 
@@ -53,7 +53,9 @@ class _Holder:
     sizes: dict[Name, int]  # of its values, with those that it has inherited
     below: _Holder | None
     used_at: float
-    wear: int  # of one task in a new fork
+    wear: int  # by one task, in a new fork
+    full_wear: int  # that forks have lately reached
+    is_tried: bool = False  # until a task has ended in a fork, those two are guesses
     is_retired: bool = False  # it ends with the last task that runs in a fork of it
 
     @property
@@ -105,7 +107,7 @@ class Live:
         if any(name in offered for name in lacking for _, offered in self._offers.values()):
             return None
         if owners := [slot for slot in idle if self._has(slot, names)]:
-            return min(owners, key=lambda slot: slot.started)  # its check has surely ended
+            return max(owners, key=lambda slot: slot.started)
         # A new value goes on top of the others, so that tasks of any kind can run in any fork.
         if not shared and any(map(self._may_share, lacking)):
             holder = self._newest_holder()
@@ -116,16 +118,12 @@ class Live:
         forks = (slot for slot in idle if slot.origin is holder.parent)
         return next(forks, None) or self._replace_one(job, idle, holder.parent)
 
-    def growth(self, job: Job | None, slot: Slot) -> int:
-        """What a process is likely to gain yet by this task's values, and to keep afterwards."""
-        if job is None or not self._records:
+    def foreseen(self, job: Job, slot: Slot) -> int:
+        """What must fit besides tasks' own needs, if this task is to start in this process."""
+        if not (self._records and (growth := self._growth(job, slot))):
             return 0
-        holder, names, growth = self._holders.get(slot.origin), self._names(job), 0
-        if holder and not holder.sizes.keys().isdisjoint(names):
-            before = slot.base if slot.job else slot.held
-            growth = min(before + holder.wear, slot.fresh_size + holder.size) - slot.held
-        lacking = (name for name in names if name in self._records and not self._has(slot, [name]))
-        return max(growth, 0) + sum(self._records[name].size for name in lacking)
+        growth += sum(self._growth(each.job, each) for each in self._slots.all if each.job)
+        return growth + self._store.ledger.usable // 12  # short of a pause
 
     def place(self, slot: Slot, job: Job, inputs: list[Placed]) -> None:
         """Says which inputs of a task that is starting are to be kept."""
@@ -186,8 +184,12 @@ class Live:
         if slot not in self._worn:
             holder.wear = wear
             self._worn.add(slot)
+        holder.full_wear = max(wear, holder.full_wear * 15 // 16 if holder.is_tried else 0)
+        holder.is_tried = True
+        # If tasks touch the same pages, a new fork would only copy them again.
+        is_growing = slot.held - slot.base > holder.wear // 2
         most = max(LEAST_WEAR, 2 * holder.wear, holder.size // (2 * self._slots.count))
-        return wear > most and slot not in self._slots.staying.keepers
+        return is_growing and wear > most and slot not in self._slots.staying.keepers
 
     def replaced(self, slot: Slot) -> None:
         self._offers.pop(slot, None)
@@ -207,8 +209,8 @@ class Live:
             forks = self._forks(holder)
             if users := [s for s in forks if s.job and holder.sizes.keys() & self._names(s.job)]:
                 self._note_use(holder)
-            if ran := [s for s in users if s not in self._worn and store.now > s.started + 1]:
-                holder.wear = max(slot.held - slot.fresh_size for slot in ran)
+            if not holder.is_tried and any(store.now > slot.started + 1 for slot in users):
+                holder.full_wear = max(slot.held - slot.fresh_size for slot in users)
             unwanted = self._unwanted(holder)
             is_spent = is_short or store.leaving or unwanted == holder.size
             is_forgotten = store.now > holder.used_at + FORGOTTEN_SECONDS
@@ -289,6 +291,14 @@ class Live:
         inputs = self._names(job)
         return any(self._is_reused(inputs[name]) or r.uses > 1 for name, r in records.items())
 
+    def _growth(self, job: Job, slot: Slot) -> int:
+        """What a process is likely to gain yet by this task's values, and to keep afterwards."""
+        holder, names, growth = self._holders.get(slot.origin), self._names(job), 0
+        if holder and not holder.sizes.keys().isdisjoint(names):
+            growth = holder.full_wear - (slot.held - slot.fresh_size)
+        lacking = (name for name in names if name in self._records and not self._has(slot, [name]))
+        return max(growth, 0) + sum(self._records[name].size for name in lacking)
+
     def _note_loads(self, slot: Slot, records: dict[Name, _Record]) -> None:
         for record in records.values():
             record.size = max(record.size, (slot.held - slot.base) // len(records))
@@ -304,8 +314,8 @@ class Live:
         below = self._holders.get(slot.origin)
         sizes = (below.sizes if below else {}) | {name: r.size for name, r in records.items()}
         parent = self._parents.promote(slot)
-        holder = self._holders[parent] = _Holder(parent, sizes, below, self._store.now, 0)
-        holder.wear = holder.size // 2  # until a task has shown it
+        guess = sum(sizes.values()) // 3
+        self._holders[parent] = _Holder(parent, sizes, below, self._store.now, guess, guess)
         self._slots.start(slot, parent)
 
     def _has(self, slot: Slot, names: list[Name]) -> bool:

@@ -10,8 +10,6 @@ from collections.abc import Iterator
 from slackwater.system.linux import memfd_create
 from slackwater.task.live import native
 
-# Python 3.11 counts every reference, and processes that race lose some counts.
-_IMMORTAL = 1 << 60 if sys.version_info < (3, 12) else 0xFFFF_FFFF
 _NUMBERS = {"numpy": ("float64", "float32", "int64", "int32"), "datetime": ("date",)}
 
 
@@ -37,5 +35,5 @@ def share_numbers() -> None:
     charge = ctypes.cast(ctypes.PyDLL(None).slackwater_hold, ctypes.c_void_p)
     # The file stays open, so that those who measure the node from outside can find it.
     native.library().heap_share_numbers(
-        memfd_create("slackwater-numbers"), table, _IMMORTAL, charge
+        memfd_create("slackwater-numbers"), table, native.IMMORTAL, charge
     )

@@ -108,6 +108,12 @@ class Kept:
         self._values = {name: kept for name, kept in self._values.items() if kept.inherited}
         gc.collect()
 
+    def prime(self) -> None:
+        """Does once what the first task in each fork would do to the large values."""
+        for kept in self._values.values():
+            if kept.is_large and kept.watch and not kept.inherited:
+                kept.watch.prime()
+
     def bequeath(self, inputs: Collection[Placed]) -> None:
         """Keeps the large ones among these for good, as this process becomes a parent."""
         wanted = set(map(self._name, inputs))

@@ -4,6 +4,10 @@ from __future__ import annotations
 
 import ctypes
 import functools
+import sys
+
+HAS_IMMORTALS = sys.version_info >= (3, 12)
+IMMORTAL = 0xFFFF_FFFF if HAS_IMMORTALS else 1 << 60  # or else a count that never runs out
 
 
 @functools.cache
@@ -19,5 +23,6 @@ def library() -> ctypes.PyDLL:
     native.watch_mark.argtypes = [address, ctypes.c_int, address, number]
     native.watch_is_intact.argtypes = [address, ctypes.c_int]
     native.watch_walk.argtypes = [address, *[anything] * 4, address, number]
+    native.watch_immortalise.argtypes = [anything, number]
     native.heap_share_numbers.argtypes = [ctypes.c_int, address, number, address]
     return native

@@ -36,8 +36,9 @@ def load_reused(
         fresh = any(each.size >= LARGE_VALUE for each in new)
         if fresh or is_offering:
             costly = [each.key for each in reused if each.size >= LARGE_VALUE and kept.owns(each)]
-            if costly:
+            if costly and is_offering:
                 first.import_code()  # or else each fork would
+                kept.prime()
             allowance.rest(task_has_ended=False)
             offer = Loaded(costly, fresh, bool(costly) and forking.can_fork_after_tasks())
             if isinstance(link.exchange(offer), Hold):

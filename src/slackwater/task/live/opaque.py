@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import pickle
 import sys
@@ -50,6 +51,15 @@ def contents(part: Any) -> Any:
     torch = sys.modules["torch"]
     data = torch.empty(0, dtype=torch.uint8).set_(part.untyped_storage()).numpy()
     return data, vars(part), part.grad if part.is_leaf else None
+
+
+def prime(objects: list[Any]) -> None:
+    """Builds the hash tables that pandas makes on a first look-up, or else each fork would."""
+    pandas = sys.modules.get("pandas")
+    for each in objects if pandas else ():
+        if isinstance(each, pandas.Series | pandas.DataFrame):
+            with contextlib.suppress(Exception):  # a task that looks something up will see it too
+                each.index.get_indexer_for(each.index[-1:])
 
 
 class _Digester(pickle.Pickler):

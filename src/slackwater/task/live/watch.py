@@ -18,7 +18,7 @@ from typing import Any
 from slackwater.program import is_importable
 from slackwater.task.live import opaque
 from slackwater.task.live.kinds import classify, is_array
-from slackwater.task.live.native import library
+from slackwater.task.live.native import HAS_IMMORTALS, IMMORTAL, library
 
 _HEADS, _TABLES = 0, 1
 _ARRAY_FIELDS = 52  # from data to flags, in numpy's PyArrayObject_fields
@@ -46,8 +46,14 @@ class Watch:
         native.watch_seal(self._watch)
         self._dict_changes = native.watch_dict_changes()
 
+    def prime(self) -> None:
+        opaque.prime(self._opaque)
+
     def make_permanent(self) -> None:
         """The members are then never freed, which saves the lists of them."""
+        if HAS_IMMORTALS:
+            self._native.watch_immortalise(self._members, IMMORTAL)
+            self._native.watch_immortalise([self._leaves], IMMORTAL)
         for members in self._members, self._leaves:
             ctypes.c_ssize_t.from_address(id(members) + object.__basicsize__).value = 0
         self._members, self._leaves = [], []

@@ -1,8 +1,9 @@
 /* Lays out a large value, as it loads, for the forks that will read it.
  *
- * Its objects go in huge pages, which makes a fork twenty times as fast. Its numbers go in chunks
- * of their own. Reading a number writes to its reference count, so each fork would soon have a
- * copy of them all. Once they are never freed that count means nothing, and forks can share it.
+ * Reading an object writes to its reference count, so a fork copies its page. Each kind of object
+ * gets chunks of its own, so that such a page holds nothing else. Numbers are then made immortal.
+ * Their counts mean nothing after that, and forks can share their pages for writing.
+ * All of it is in huge pages, which makes a fork twenty times as fast.
  */
 #include "watch.h"
 
@@ -14,6 +15,9 @@
 #define CHUNK ((uintptr_t)2 << 20)
 #define SLAB (16 * CHUNK)
 #define MOST_CHUNKS (((uintptr_t)1 << 48) / CHUNK)
+#define LARGEST 512      /* of a block */
+#define FEW_BLOCKS 16384 /* of a kind, which are left to Python */
+#define KINDS 1024
 #define FREED ((void *)1) /* in place of a type */
 #define COLLAPSE 25       /* MADV_COLLAPSE */
 
@@ -27,12 +31,14 @@ extern void PyObject_GetArenaAllocator(struct arenas *), PyObject_SetArenaAlloca
 enum { OBJECTS = 2 };
 
 struct block { union { intptr_t references; struct block *next; }; void *type; };
-struct chunk { struct chunk *older; struct block *freed; uintptr_t size, used, live; };
+struct chunk { struct chunk *older; struct block *freed; uintptr_t size, used, live, is_filling; };
+struct kind { uintptr_t name, blocks; struct chunk *filling; };
 struct slab { char *next, *end; };
 
 static struct allocator python;
 static struct arenas python_arenas;
-static struct chunk *newest, *filling[2];
+static struct chunk *newest;
+static struct kind kinds[KINDS];
 static uint64_t *ours; /* a bit for each CHUNK of the address space */
 static int is_loading;
 
@@ -61,16 +67,30 @@ static struct chunk *chunk_of(void *block) {
     return index < MOST_CHUNKS && ours[index / 64] >> index % 64 & 1 ? (void *)(index * CHUNK) : NULL;
 }
 
-/* A float takes 24 bytes, and an int of up to 90 bits 28, 32 or 36. */
+static void finish(struct kind *kind) {
+    struct chunk *chunk = kind->filling;
+    if (!chunk) return;
+    uintptr_t used = chunk->used + -chunk->used % getpagesize();
+    madvise((void *)chunk + used, CHUNK - used, MADV_DONTNEED);
+    chunk->is_filling = 0, kind->filling = NULL;
+}
+
+/* A block's type is not set yet, but the code that asks for it tells as much. */
 static void *allocate(void *context, size_t size) {
     static struct slab slab;
-    if (!is_loading || size < 24 || size > 36 || size % 4) return python.malloc(context, size);
-    struct chunk *chunk = filling[size > 32];
-    if (!chunk || !(chunk->freed || chunk->used + chunk->size <= CHUNK)) {
+    if (!is_loading || size - 1 >= LARGEST) return python.malloc(context, size);
+    uintptr_t rounded = size + -size % 16, name = (uintptr_t)__builtin_return_address(0) << 10 | rounded;
+    struct kind *kind = &kinds[mix(name, 0) % (KINDS - 1)];
+    kind += kind->name && kind->name != name;
+    if ((kind->name = kind->name ?: name) != name || ++kind->blocks < FEW_BLOCKS)
+        return python.malloc(context, size);
+    struct chunk *chunk = kind->filling;
+    if (!chunk || !(chunk->freed || chunk->used + rounded <= CHUNK)) {
+        finish(kind);
         if (!(chunk = take(&slab, CHUNK))) return python.malloc(context, size);
-        *chunk = (struct chunk){newest, NULL, size > 32 ? 48 : 32, sizeof *chunk};
+        *chunk = (struct chunk){newest, NULL, rounded, sizeof *chunk, 0, 1};
         ADD(ours, (uintptr_t)chunk / CHUNK);
-        newest = filling[size > 32] = chunk;
+        newest = kind->filling = chunk;
     }
     struct block *block = chunk->freed;
     if (block) chunk->freed = block->next;
@@ -84,7 +104,7 @@ static void release(void *context, void *given) {
     struct block *block = given;
     if (!chunk) return python.free(context, given);
     block->next = chunk->freed, block->type = FREED, chunk->freed = block;
-    if (--chunk->live || chunk == filling[0] || chunk == filling[1]) return;
+    if (--chunk->live || chunk->is_filling) return;
     while (*link != chunk) link = &(*link)->older;
     *link = chunk->older;
     ours[(uintptr_t)chunk / CHUNK / 64] ^= 1ULL << (uintptr_t)chunk / CHUNK % 64;
@@ -107,6 +127,7 @@ EXPORT void heap_set_loading(int loading) {
         PyObject_SetArenaAllocator(&(struct arenas){python_arenas.context, allocate_arena, python_arenas.free});
     }
     is_loading = loading;
+    for (struct kind *kind = kinds; kind < kinds + KINDS; kind++) finish(kind), *kind = (struct kind){0};
 }
 
 #define EACH_BLOCK(chunk) \
@@ -121,7 +142,7 @@ static int has_only_numbers(struct chunk *chunk, void **types) {
         while (*type && *type != block->type) type++;
         if (!*type || block->references < 1 || block->references >> 31) return 0;
     }
-    return 1;
+    return chunk->live > 0;
 }
 
 static int share(struct chunk *chunk, int file, off_t offset, intptr_t immortal) {
@@ -133,14 +154,13 @@ static int share(struct chunk *chunk, int file, off_t offset, intptr_t immortal)
     *(char *)copy = 0; /* only a range that has a page already is collapsed */
     madvise(copy, CHUNK, COLLAPSE);
     EACH_BLOCK(chunk) block->references = immortal;
-    memcpy(copy, chunk, CHUNK);
+    memcpy(copy, chunk, chunk->used);
     return mremap(copy, CHUNK, CHUNK, MREMAP_MAYMOVE | MREMAP_FIXED, chunk) != MAP_FAILED;
 }
 
 /* Moves the chunks that hold only these `types` to a file in memory, and tells `charge` of each. */
 EXPORT void heap_share_numbers(int file, void **types, intptr_t immortal, void (*charge)(int64_t)) {
     off_t size = 0;
-    filling[0] = filling[1] = NULL;
     for (struct chunk **link = &newest, *chunk; (chunk = *link);) {
         if (!has_only_numbers(chunk, types)) {
             link = &chunk->older;

@@ -10,10 +10,12 @@ typedef int Traverse(Object *, int (*)(Object *, void *), void *);
 
 extern Object *PyObject_GenericGetDict(Object *, void *), *PyObject_CallFunctionObjArgs(Object *, ...);
 extern int PyList_Append(List *, Object *);
+extern int PyDict_Next(Object *, intptr_t *, Object **, Object **);
+extern unsigned long PyType_GetFlags(void *);
 extern long long PyLong_AsLongLong(Object *);
 extern void Py_DecRef(Object *), *PyType_GetSlot(void *, int);
 extern __attribute__((weak)) int PyDict_AddWatcher(void *), PyDict_Watch(int, Object *);
-enum { TP_TRAVERSE = 71, DICT_DEALLOCATED = 5 };
+enum { TP_TRAVERSE = 71, DICT_DEALLOCATED = 5, IS_DICT = 1 << 29 };
 
 /* A kind of object, as in task/live/kinds.py: these flags, its size, and where its weak references are. */
 enum { FIXED = 1, BODY = 2, LIST = 4, SET = 8, DICT = 16, ATTRIBUTES = 32, MANAGED = 64, OTHER = 128 };
@@ -98,4 +100,17 @@ EXPORT int watch_walk(struct watch *watch, List *members, List *leaves, List *ot
     while (next < members->length)
         if (expand(&walk, members->items[next++])) return -1;
     return 0;
+}
+
+static int immortalise(Object *object, void *count) { return object->references = (intptr_t)count, 0; }
+
+/* Since Python 3.12, reading an immortal object writes nothing. So its page is never copied. */
+EXPORT void watch_immortalise(List *objects, intptr_t count) {
+    for (Object **each = objects->items, *key, *value; each < objects->items + objects->length; each++) {
+        Traverse *traverse = PyType_GetSlot((*each)->type, TP_TRAVERSE);
+        immortalise(*each, (void *)count);
+        if (traverse) traverse(*each, immortalise, (void *)count);
+        for (intptr_t at = 0; PyType_GetFlags((*each)->type) & IS_DICT && PyDict_Next(*each, &at, &key, &value);)
+            immortalise(key, (void *)count);
+    }
 }
