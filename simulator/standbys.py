@@ -206,7 +206,7 @@ class Leader(Scheduler):
 
     def _keep_lease(self) -> None:
         asked_at, etcd = self.clock.now, self.world.etcd
-        if self.term.is_over(asked_at):
+        if self.term.is_over(asked_at) or self.term.is_outrun():
             return self._step_down()
 
         def answered(renewed: bool | None) -> None:
@@ -229,7 +229,11 @@ def _compare(warm: SchedulerMachine, cold: SchedulerMachine) -> None:
     """Following a leader write by write must come to the same as reading its journal."""
     for (what, followed), read in zip(_durable(warm).items(), _durable(cold).values(), strict=True):
         if followed != read:
-            raise Violation(f"a standby's {what} are {followed}, and its journal's are {read}")
+            ones, others = (
+                {key: value for key, value in one.items() if other.get(key) != value}
+                for one, other in ((followed, read), (read, followed))
+            )
+            raise Violation(f"a standby's {what} are {ones}, and its journal's are {others}")
 
 
 def _durable(machine: SchedulerMachine) -> dict[str, Any]:

@@ -12,7 +12,7 @@ from simulator.scheduler import Journal
 from simulator.standbys import Node, Standby
 from simulator.world import Pace, World
 
-FAULT_KINDS = 9
+FAULT_KINDS = 10
 
 
 class ReplicatedWorld(World):
@@ -108,5 +108,10 @@ def _strike(
         case 8:
             for each in names:
                 world.destroy(each, random.uniform(0.1, seconds), None, silently)
+        case 9:
+            disk = world.nodes[name].journal
+            if disk.sync_seconds < 1:
+                world.after(1.0, setattr, disk, "sync_seconds", disk.sync_seconds)
+                disk.sync_seconds = 2 * seconds + 1  # for the writes that begin in this second
     copied = random.choice(names)
     backups[copied] = deepcopy(world.nodes[copied].journal)

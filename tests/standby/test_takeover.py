@@ -28,6 +28,9 @@ def etcd():
     with contextlib.closing(Supervisor()) as supervisor:
         supervisor.urls = start_etcd(supervisor, supervisor.folder, [free_port() for _ in range(6)])
         yield supervisor
+        for name, process in supervisor.processes().items():
+            if name.startswith("etcd"):
+                process.kill()  # its last member would wait for the others
 
 
 class Pair:

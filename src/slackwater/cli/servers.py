@@ -27,7 +27,7 @@ def scheduler(options: argparse.Namespace) -> None:
     if settings.etcd and settings.scheduler_file:
         raise SettingError("a scheduler_file names one scheduler; with etcd, give every address")
     from slackwater.runtime.leading import Deposed
-    from slackwater.runtime.scheduler import run_scheduler
+    from slackwater.runtime.scheduler_start import run_scheduler
 
     machine.raise_file_limit()
     token = given_token() or kept_token(settings.state_dir)

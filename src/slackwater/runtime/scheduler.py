@@ -7,16 +7,14 @@ import contextlib
 import gc
 import logging
 import resource
-import signal
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
 from math import inf
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
-import uvloop
 from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import MIB
@@ -25,11 +23,9 @@ from slackwater.config.versions import versions
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.events import Event, Ready
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
-from slackwater.core.state.stored import Row
 from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose
-from slackwater.net.listener import bind
 from slackwater.observe.access import dashboard_key
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
@@ -40,12 +36,10 @@ from slackwater.runtime.inquests import hold_inquests
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.mail import frames_of
-from slackwater.runtime.policies import TimeLimit, load_policies
 from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
-from slackwater.runtime.serving import Errands, cannot_listen, listen_or_refuse, stop_on_error
+from slackwater.runtime.serving import Errands, cannot_listen, end, listen_or_refuse
 from slackwater.runtime.sidecars import serve_sidecar
-from slackwater.runtime.standby import Standby
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -70,58 +64,6 @@ _FROM_WORKER = Decoder(list[workers.FromWorker])
 def now() -> float:
     """The time of day, on a clock that never jumps."""
     return time.monotonic() + _EPOCH
-
-
-def run_scheduler(
-    settings: SchedulerSettings, token: str, ready: Callable[[int, int], None], address: str
-) -> None:
-    """`ready` gets the two ports once it serves. `address` is for other schedulers."""
-    # Tasks are untracked, but their lists are not, so only the young are collected routinely.
-    gc.set_threshold(2_000, 1 << 30, 1 << 30)
-    policies = load_policies(settings.policies)
-
-    def build(rows: Iterable[Row]) -> SchedulerMachine:
-        return SchedulerMachine(settings, now(), rows, policies, TimeLimit(), standby=True)
-
-    async def main(journal: Journal) -> None:
-        loop = asyncio.get_running_loop()
-        stopped: asyncio.Future[None] = loop.create_future()
-        stop_on_error(stopped)
-        for number in (signal.SIGINT, signal.SIGTERM):
-            loop.add_signal_handler(number, _end, stopped, None)
-        if not settings.etcd:
-            machine = build(journal.load())
-            return await Scheduler(settings, token, journal, machine, stopped).run(ready)
-        _check_ports(settings)
-        standby = Standby(settings, address, token, journal, build, now)
-        winning: asyncio.Future[Any] = asyncio.create_task(standby.win(partial(_end, stopped)))
-        await asyncio.wait([winning, stopped], return_when=asyncio.FIRST_COMPLETED)
-        if not winning.done():
-            return stopped.result()
-        machine, leading = winning.result()
-        with contextlib.closing(leading):
-            await Scheduler(settings, token, journal, machine, stopped, leading).run(ready)
-
-    with contextlib.closing(Journal(settings.state_dir)) as journal:
-        uvloop.run(main(journal))
-
-
-def _end(stopped: asyncio.Future[None], error: Exception | None) -> None:
-    if stopped.done():
-        return
-    if error is None:
-        stopped.set_result(None)
-    else:
-        stopped.set_exception(error)
-
-
-def _check_ports(settings: SchedulerSettings) -> None:
-    """A standby listens only once it leads, which is too late to find a port taken."""
-    for port in filter(None, (settings.port, settings.dashboard_port)):
-        try:
-            bind(settings.host, port).close()
-        except OSError as error:
-            raise cannot_listen(settings.host, port, error) from None
 
 
 class Scheduler:
@@ -237,7 +179,7 @@ class Scheduler:
         except Exception as error:
             if isinstance(error, OSError):
                 raise
-            _end(self._stopped, error)
+            end(self._stopped, error)
 
     def _refusal(self, channel: Channel, is_client: bool) -> Rejected | None:
         if channel.ticket and not is_client:
@@ -355,7 +297,7 @@ class Scheduler:
             self._listening.set_result(None)
         if ready.replaced:
             kind = Deposed if self._leading else StartError
-            _end(self._stopped, kind("another scheduler has taken over this cluster"))
+            end(self._stopped, kind("another scheduler has taken over this cluster"))
 
     def _written(self, number: int) -> None:
         self._handle(events.DiskState(self._journal.free, self._journal.error))

@@ -47,6 +47,15 @@ class Errands:
             task.result()
 
 
+def end(stopped: asyncio.Future[None], error: Exception | None) -> None:
+    if stopped.done():
+        return
+    if error is None:
+        stopped.set_result(None)
+    else:
+        stopped.set_exception(error)
+
+
 def stop_on_error(stopped: asyncio.Future[None]) -> None:
     """A state machine that raised can't be trusted, and a restart costs only time."""
 
