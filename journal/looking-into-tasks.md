@@ -23,9 +23,15 @@ after its task is replaced. So a task's end waits for a sample in progress.
 ## Stacks
 
 That thread can't run while a task is in C and keeps the interpreter's lock, which is the task that a
-user most wants to see. `faulthandler` can: its signal handler is in C. The worker sends the signal
-only when asked, and reads the text from a memory file of the process. `py-spy dump` does the same in
-10 ms, but would add a dependency and the same need to trace.
+user most wants to see. `faulthandler` can: its signal handler is in C. The first version
+(`30f6bb2`) therefore signalled every busy task process. That was wrong. Sent to a loop of Python
+calls from C, 18,331 signals crashed Python 3.11.7 49 times, so one look in 400 at such a task would
+have made it start again.
+
+Now the worker leaves a request in a memory file of the process, which the thread answers with its
+next sample. Only if three samples go by unanswered is the signal sent: no Python code has run for
+that long, so no frame is half made. `py-spy dump` is safe at any time and took 10 ms, but would add
+a dependency and the same need to trace.
 
 These questions go over the control link, and not through `client.run`, which starts a parent process
 and changes where later task processes come from. Looking must not alter what is looked at.

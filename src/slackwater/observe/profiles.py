@@ -34,7 +34,9 @@ class Frame:
 
 
 def dumped_stack(dump: str) -> list[Frame]:
-    """The task's frames, outermost first, from `faulthandler`'s text. It lists that thread last."""
+    """The task's frames, outermost first, from a sample or else from `faulthandler`'s text."""
+    if sampled := list(_sampled_frames(dump)):
+        return _users_part(sampled)
     thread = _ESCAPE.sub(lambda found: chr(int(found[0][2:], 16)), dump.strip().split("\n\n")[-1])
     frames = [
         Frame(name, filename, int(line) if line.isdigit() else 0)

@@ -8,8 +8,11 @@ from typing import Literal
 
 from slackwater.protocol.base import Message, Record
 
-STACKS_SIGNAL = signal.SIGRTMIN + 5  # a task process writes its threads' stacks
-STACKS_FILE = "slackwater-stacks"  # to the memory file of this name
+# A task process has a memory file of this name. If it holds only STACK_WANTED, the next sample is
+# added to it. On the signal, `faulthandler` adds the stacks of all threads.
+STACKS_FILE = "slackwater-stacks"
+STACK_WANTED = b"\n"
+STACKS_SIGNAL = signal.SIGRTMIN + 5
 PLUMBING = re.compile(r"/(slackwater/(program|task/\w+)|dask/_task_spec)\.py$")  # in every stack
 WORKER_LOGGER = (
     "distributed.worker"  # what tasks log here is kept for `get_worker_logs`, as in Dask
@@ -47,7 +50,7 @@ class Probe(Message):
 class Probed(Message):
     """Each entry is (number, tag, text), by what was asked:
 
-    stacks   0, the task's key, and its process's threads as `faulthandler` writes them
+    stacks   0, the task's key, and the text of its process's STACKS_FILE
     profile  seconds, the task group, and a stack as in Sampled
     logs     the time, the level, and the line
     """

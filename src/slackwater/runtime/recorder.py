@@ -16,7 +16,14 @@ import msgspec
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import Cause, Output
-from slackwater.protocol.observing import STACKS_FILE, STACKS_SIGNAL, Probe, Probed, Sampled
+from slackwater.protocol.observing import (
+    STACK_WANTED,
+    STACKS_FILE,
+    STACKS_SIGNAL,
+    Probe,
+    Probed,
+    Sampled,
+)
 from slackwater.protocol.slots import Raised
 from slackwater.protocol.tasks import Run
 from slackwater.runtime.serving import Errands
@@ -27,8 +34,8 @@ PROFILE_SHARE = 1_024  # the profile takes this fraction of the cap, up to MOST_
 MOST_PROFILE_BYTES = 4 * MIB
 ENTRY_BYTES = 200  # of bookkeeping, for a line or a stack
 MERGED_SECONDS = 0.25  # samples of one stack that are this close are kept as one
-DUMP_SECONDS = 0.05  # between looks at whether every process has written its stacks
-DUMP_LOOKS = 20
+LOOK_SECONDS = 0.05  # between looks at whether the processes have written their stacks
+LOOKS_BEFORE_SIGNAL = 16  # the time of three samples
 _LEVELS = {"stdout": logging.INFO, "stderr": logging.WARNING, "warning": logging.WARNING}
 
 Entry = tuple[float, int, str]
@@ -120,20 +127,32 @@ class Recorder(logging.Handler):
                     yield seconds, group, stack
 
     async def _stacks(self) -> list[Entry]:
-        """A process that has not opened its file has no handler yet, and is not signalled."""
-        files = {task: path for task in self._running() if (path := _stacks_file(task[1]))}
-        for (_, pid), path in files.items():
+        """Only a process whose sampler is silent is signalled, as its task must be deep in C.
+
+        A signal that comes in the middle of a Python call can crash the interpreter.
+        """
+        unanswered = {task: path for task in self._running() if (path := _stacks_file(task[1]))}
+        for path in unanswered.values():
             with contextlib.suppress(OSError):
-                os.truncate(path, 0)
-                os.kill(pid, STACKS_SIGNAL)
-        dumps: dict[tuple[int, int], str] = {}
-        for _ in range(DUMP_LOOKS if files else 0):
-            await asyncio.sleep(DUMP_SECONDS)
-            before, running = dumps, set(self._running())
-            dumps = {task: _read(path) for task, path in files.items() if task in running}
-            if dumps == before and all(dumps.values()):
+                path.write_bytes(STACK_WANTED)
+        answers: list[Entry] = []
+        for look in range(2 * LOOKS_BEFORE_SIGNAL):
+            if not unanswered:
                 break
-        return [(0.0, key, text) for (key, _), text in dumps.items()]
+            await asyncio.sleep(LOOK_SECONDS)
+            running = set(self._running())
+            for (key, pid), path in list(unanswered.items()):
+                if (key, pid) not in running:
+                    del unanswered[key, pid]
+                elif text := _read(path).strip():
+                    if look > LOOKS_BEFORE_SIGNAL and "slackwater/task/slot.py" not in text:
+                        continue  # the task's thread comes last, and is not written yet
+                    del unanswered[key, pid]
+                    answers.append((0.0, key, text))
+                elif look == LOOKS_BEFORE_SIGNAL:
+                    with contextlib.suppress(OSError):
+                        os.kill(pid, STACKS_SIGNAL)
+        return answers + [(0.0, key, _read(path)) for (key, _), path in unanswered.items()]
 
 
 def _size(stack: str, samples: array[float]) -> int:

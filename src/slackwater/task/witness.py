@@ -5,12 +5,14 @@ from __future__ import annotations
 import _thread
 import faulthandler
 import fcntl
+import gc
 import logging
 import os
+import signal
 import sys
-import time
 import traceback
 from collections import defaultdict
+from time import monotonic, sleep  # by name, in case a task patches the module
 from types import FrameType
 
 import msgspec
@@ -19,6 +21,7 @@ from slackwater.config.limits import KIB
 from slackwater.protocol.base import Output
 from slackwater.protocol.observing import (
     PLUMBING,
+    STACK_WANTED,
     STACKS_FILE,
     STACKS_SIGNAL,
     WORKER_LOGGER,
@@ -74,12 +77,13 @@ class Witness:
         faulthandler.register(STACKS_SIGNAL, self._stacks, all_threads=True)
         if inherited >= 0:
             os.close(inherited)
-        self._sampler = _Sampler(self._link)
+        self._sampler = _Sampler(self._link, self._stacks)
 
 
 class _Sampler:
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, stacks: int) -> None:
         self._link = link
+        self._stacks = stacks
         self._thread = _thread.get_ident()
         self._base: FrameType | None = None  # set while a task runs
         self._began = 0.0
@@ -92,7 +96,7 @@ class _Sampler:
 
     def begin(self, base: FrameType) -> None:
         with self._looking:
-            self._base, self._began = base, time.monotonic()
+            self._base, self._began = base, monotonic()
             if self._asleep:
                 self._asleep = False
                 self._alarm.release()
@@ -103,27 +107,37 @@ class _Sampler:
             self._send()
 
     def _run(self) -> None:
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # they are the task's
         while self._alarm.acquire():
-            interval, looked = FIRST_INTERVAL, time.monotonic()
-            sent = looked
-            while not self._asleep:
-                time.sleep(interval)
-                with self._looking:
-                    now = time.monotonic()
-                    if self._base is None:
-                        self._asleep = asleep = now - self._began > IDLE_SECONDS
-                        if asleep:
-                            break
-                    else:
-                        self._seconds[self._stack()] += now - looked
-                        interval = min(interval * SLOWING, LAST_INTERVAL)
-                        if now - max(sent, self._began) > SEND_SECONDS or interval < EAGER_INTERVAL:
-                            sent = now
-                            self._send()
-                looked = now
+            self._sample_until_idle()
+
+    def _sample_until_idle(self) -> None:
+        interval = FIRST_INTERVAL
+        looked = sent = monotonic()
+        while True:
+            sleep(interval)
+            with self._looking:
+                now = monotonic()
+                if self._base is not None:
+                    self._seconds[stack := self._stack()] += now - looked
+                    if os.fstat(self._stacks).st_size == len(STACK_WANTED):
+                        os.write(self._stacks, stack.encode())
+                    interval = min(interval * SLOWING, LAST_INTERVAL)
+                    if now - max(sent, self._began) > SEND_SECONDS or interval < EAGER_INTERVAL:
+                        sent = now
+                        self._send()
+                elif now - self._began > IDLE_SECONDS:
+                    self._asleep = True
+                    return
+            looked = now
 
     def _stack(self) -> str:
+        # Before Python 3.11.9, a collection during this call can deadlock (gh-106883).
+        collecting = gc.isenabled()
+        gc.disable()
         lines, frame = [], sys._current_frames().get(self._thread)
+        if collecting:
+            gc.enable()
         while frame is not None and frame is not self._base:
             code = frame.f_code
             if code.co_name == "_find_and_load":  # the insides of an import are long and dull
