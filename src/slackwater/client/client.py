@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import itertools
+import time
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, ValuesView
 from concurrent.futures import CancelledError
 from contextlib import contextmanager, suppress
@@ -362,8 +363,9 @@ class Client(SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn):
         places = [index for index, item in enumerate(items) if is_dask_collection(item)]
         if places:
             with defaults.using(self):
+                began = time.monotonic()
                 plan = plan_collections([items[index] for index in places], optimize, persist)
-                futures = work.submit_graph(self, plan.graph, plan.keys, options)
+                futures = work.submit_graph(self, plan.graph, plan.keys, options, began)
             for index, build in zip(places, plan.builders, strict=True):
                 items[index] = build(futures)
         return items

@@ -19,7 +19,7 @@ class KilledWorker(ClusterError):
     __init__, __str__ = Exception.__init__, Exception.__str__  # whatever its other bases are
 
 
-class TaskMemoryError(ClusterError, MemoryError):
+class TaskMemoryError(MemoryError, ClusterError):  # in the other order, __new__ refuses it
     """A task fits under no worker's memory cap."""
 
 

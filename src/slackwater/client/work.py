@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future as Reply
@@ -38,6 +39,7 @@ class Job:
     def __init__(self, session: Session, number: int, name: str = "") -> None:
         self.session = session
         self.name, self.steps = name, 0
+        self.began = time.monotonic()
         self._number = number
         self._first_id = session.next_id
         self._held: set[int] = set()
@@ -94,6 +96,7 @@ class Job:
             want,
             hold,
             batch.release,
+            age=time.monotonic() - self.began,
         )
         if batch.uploads:
             self._await_uploads(UPLOAD_WINDOW_BYTES)
@@ -193,9 +196,14 @@ def submit_literals(
 
 
 def submit_graph(
-    client: Connection, graph: Any, keys: list[Hashable], options: Options | None
+    client: Connection,
+    graph: Any,
+    keys: list[Hashable],
+    options: Options | None,
+    began: float | None = None,
 ) -> dict[Hashable, Future[Any]]:
     with _graph_job(client, graph, keys, options, gather=False) as (job, compiled, _):
+        job.began = began or job.began
         futures = job.want(compiled.batches(), client)
         for key, lease in _existing(compiled, job.session).items():
             futures[key] = Future(key, lease, job.session, client)

@@ -81,7 +81,7 @@ class Seceding:
                 return
             slots.add_spare()
 
-    def tick(self) -> None:
+    def tick(self, stalled: bool) -> None:
         slots, now = self._slots, self._store.now
         for spare in slots.all[slots.count :]:
             unneeded = len(slots.all) > slots.count + len(slots.seceded)
@@ -93,39 +93,40 @@ class Seceding:
                 and spare not in slots.staying.keepers
             ):
                 slots.end_spare(spare)
-        if (job := self._held_up()) is None:
+        if not self._is_stuck(stalled):
             self._moved_at = now
         elif now - self._moved_at > OUST_SECONDS:
-            self._break_deadlock(job)
+            self._break_deadlock()
+
+    def _is_stuck(self, stalled: bool) -> bool:
+        """Whether there is a lack of memory that only the end of waiting tasks could relieve."""
+        slots, admission, store = self._slots, self._admission, self._store
+        if not slots.seceded or store.leaving or store.in_flight:
+            return False
+        running = [each for each in slots.all if each.job and each not in slots.seceded]
+        if any(each.waiting_since is None for each in running):
+            return False
+        lacking = self._lacks_room or admission.blocked or admission.holding_back
+        return stalled or (lacking and self._held_up() is not None)
 
     def _held_up(self) -> Job | None:
-        """A task that lacks memory which only the end of waiting tasks could free."""
-        slots, admission, store = self._slots, self._admission, self._store
-        if not (
-            slots.seceded and (self._lacks_room or admission.blocked or admission.holding_back)
-        ):
-            return None
-        running = [each for each in slots.all if each.job and each not in slots.seceded]
-        if store.leaving or store.in_flight or any(each.waiting_since is None for each in running):
-            return None
+        """The deepest task without its memory. A shallow one that has not started can wait."""
+        slots, least = self._slots, min(map(_depth, self._slots.seceded))
         hungry = [each.job for each in slots.all if each.job and each.waiting_since is not None]
-        jobs = hungry or [
-            j for j in admission.queue if j.run.depth > min(map(_depth, slots.seceded))
-        ]
+        jobs = hungry or [job for job in self._admission.queue if job.run.depth > least]
         return max(jobs, key=lambda job: job.run.depth, default=None)
 
-    def _break_deadlock(self, job: Job) -> None:
-        """Of tasks at one depth, at most one is the job's ancestor. The oldest always stays."""
-        waiting = self._slots.seceded
+    def _break_deadlock(self) -> None:
+        """Of the tasks at one depth, the oldest always stays, so that one line of them ends."""
+        waiting, now = self._slots.seceded, self._store.now
         depths = Counter(map(_depth, waiting))
         if rivals := [each for each in waiting if depths[_depth(each)] > 1]:
             self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
-        elif self._store.now - self._moved_at > FAIL_SECONDS:
+        elif now - self._moved_at > FAIL_SECONDS and (job := self._held_up()):
             held = sum(each.held for each in waiting) // MIB
-            self._endings.crowd_out(
-                job, f"is nested in {len(waiting)} waiting tasks that hold {held:,} MiB"
-            )
-            self._moved_at = self._store.now
+            reason = f"is nested in {len(waiting)} waiting tasks that hold {held:,} MiB"
+            self._endings.crowd_out(job, reason)
+            self._moved_at = now
 
 
 def _depth(slot: Slot) -> int:

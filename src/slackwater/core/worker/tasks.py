@@ -108,7 +108,7 @@ class Tasks:
             elif now > slot.started + RECOUNT_SECONDS and slot.waiting_since is None:
                 long_running.append(slot)
         self.admission.reclaimer.recount(long_running, RECOUNT_SECONDS)
-        self.seceding.tick()
+        self.seceding.tick(paused)
 
     def accept(self, run: link.Run) -> None:
         known, description = self.jobs.get(run.key), None
