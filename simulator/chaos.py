@@ -140,6 +140,7 @@ def _add_workers(world: World, random: Random) -> None:
             f"m{index % machines}",
             cap,
             slots=random.randint(least_slots, most_slots),
+            resources="GPU=2" if index % 3 == 0 else "",
             spill_limit=int(cap * between(random, 0.1, 4)) if limited else 0,
         )
 

@@ -237,10 +237,13 @@ class RandomUser:
         if random.random() < 0.75:
             return None
         place = random.choice(self._workers)
+        if random.random() < 0.2:
+            return link.Options(resources={"GPU": random.choice([0.5, 1, 2])})
         return link.Options(
             priority=random.choice([0, 0, 1, -1, 100]),
             retries=random.choice([0, 2]),
             workers=random.choice([[], [place.name], [place.host]]),
             allow_other_workers=random.random() < 0.5,
             urgent=random.random() < 0.2,
+            depth=random.choice([0, 0, 0, 1, 2]),
         )

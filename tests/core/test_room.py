@@ -5,7 +5,7 @@ from core.graph_rig import Rig, state
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.base import Cause
-from slackwater.protocol.workers import Health
+from slackwater.protocol.workers import Health, Seceded
 
 
 def nearly_full():
@@ -103,3 +103,13 @@ def test_an_operators_quota_binds_in_an_empty_cluster_and_frees_with_releases():
     rig.finish(parts[5], size=10 * MIB)
     rig.pass_time(16)
     assert "ann keeps 50 MiB of results, of a quota of 50 MiB" in parts[-1].error.text
+
+
+def test_a_child_fails_if_the_tasks_that_wait_for_it_fill_every_worker():
+    rig = Rig("a")
+    worker, parent = rig.cluster.workers["a"], rig.submit()
+    rig.say(worker, Seceded(parent.key), Health(paused="tasks are using it", stalled=True))
+    other, child = rig.submit(), rig.submit(depth=1)
+    rig.pass_time(rig.cluster.settings.full_timeout + 1)
+    assert "nested in 1 waiting tasks" in child.error.text
+    assert (state(parent), state(other)) == ("running", "queued")

@@ -137,7 +137,9 @@ class Batches:
     def drop(self, batch: Batch) -> None:
         """Forgets what is left of a batch that the journal has deleted, while recovering."""
         found = filter(None, map(self._cluster.tasks.get, batch.keys))
-        self._forgetting.drop([task for task in found if task.batch is batch])
+        for task in self._forgetting.drop([task for task in found if task.batch is batch]):
+            if task.failure is None:
+                self._failures.orphan(task)
 
     def _job(self, session: Session, submit: Submit) -> Job:
         if (job := session.jobs.get(submit.job)) is None:

@@ -50,22 +50,23 @@ class Forgetting:
             if task.result.watched and not task.made and all(dep.checksum for dep in task.deps)
         }
 
-    def drop(self, tasks: list[Task]) -> None:
-        """Forgets these and their dependents, which the journal no longer has, while recovering."""
-        doomed, stack = dict.fromkeys(tasks), list(tasks)
-        while stack:
-            for result in stack.pop().results:
-                for each in result.dependents or ():
-                    if _stays(each, doomed):
-                        doomed[each] = None
-                        stack.append(each)
-        for task in doomed:
-            for dep in task.deps:
+    def drop(self, tasks: list[Task]) -> list[Task]:
+        """Forgets tasks that the journal no longer has, while recovering.
+
+        Returns their other dependents, which lose their inputs, as they would at a restart.
+        """
+        doomed = set(tasks)
+        dependents = (each for t in tasks for r in t.results for each in r.dependents or ())
+        orphans = list(dict.fromkeys(e for e in dependents if e.deps and e not in doomed))
+        for task in (*tasks, *orphans):
+            deps, task.deps = task.deps, ()
+            for dep in deps:
                 dep.children -= 1
                 if dep.dependents and len(dep.dependents) > 2 * dep.children:
-                    dep.dependents = [each for each in dep.dependents if _stays(each, doomed)]
-        for task in doomed:
+                    dep.dependents = [each for each in dep.dependents if each.deps]
+        for task in tasks:
             self._remove(task)
+        return orphans
 
     def cut(self, task: Task) -> None:
         """Takes a task's inputs from it. Their lists of dependents are compacted only lazily."""
@@ -137,7 +138,3 @@ class Forgetting:
         """A list may be the last to refer to millions of tasks, and freeing those takes long."""
         if len(tasks) > chores.TASKS_AT_ONCE:
             self._states.chores.pending.append(None for _ in consume(tasks))
-
-
-def _stays(task: Task, doomed: dict[Task, None]) -> bool:
-    return bool(task.deps) and task not in doomed

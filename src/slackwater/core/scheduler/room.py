@@ -244,17 +244,23 @@ class Room:
             yield
 
     def _fail_one_if_all_paused(self, elapsed: float) -> None:
-        """Disks that fail, or results of unforeseen sizes, can still pause every worker."""
+        """Failing disks, unforeseen sizes, or tasks that wait for others can pause every worker."""
         cluster, timeout = self._cluster, self._cluster.settings.full_timeout
         workers = cluster.workers.values()
-        full = workers and all(w.health.out_of_room and not w.assigned for w in workers)
+        full = workers and all(map(_is_stuck, workers))
         self._all_full_for = self._all_full_for + elapsed if full else 0.0
-        if self._all_full_for > timeout:
-            self._all_full_for = timeout - RELIEF_SECONDS
-            active = (job for job in cluster.jobs.values() if job.active)
-            if largest := max(active, key=lambda job: job.held, default=None):
-                reason = f"every worker is out of room: {next(iter(workers)).health.paused}"
-                self._states.chores.start(self._fail_queued(largest, reason))
+        if self._all_full_for <= timeout:
+            return
+        self._all_full_for = timeout - RELIEF_SECONDS
+        nested = (task for task in cluster.tasks.values() if _depth(task) and task.state == QUEUED)
+        active = (job for job in cluster.jobs.values() if job.active)
+        largest = max(active, key=lambda job: job.held, default=None)
+        if any(w.seceded for w in workers) and (deepest := max(nested, key=_depth, default=None)):
+            text = f"is nested in {_depth(deepest)} waiting tasks, which fill every worker's memory"
+            self._lifecycle.fail(deepest, Failure(Cause.MEMORY, text))
+        elif largest is not None and all(worker.health.out_of_room for worker in workers):
+            reason = f"every worker is out of room: {next(iter(workers)).health.paused}"
+            self._states.chores.start(self._fail_queued(largest, reason))
 
     def _fail_queued(self, job: Job, reason: str) -> chores.Chore:
         for tasks in self._cluster.tasks.pages():
@@ -275,6 +281,15 @@ class Room:
                 if now - first > timeout:
                     reason = "every worker that it may run on is out of room"
                     self._lifecycle.fail(task, Failure(Cause.NO_ROOM, reason))
+
+
+def _is_stuck(worker: Worker) -> bool:
+    health = worker.health
+    return not worker.assigned and (health.out_of_room or (health.stalled and bool(worker.seceded)))
+
+
+def _depth(task: Task) -> int:
+    return task.options.depth if task.options else 0
 
 
 def _steer(task: Task, names: list[str]) -> None:
