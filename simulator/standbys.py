@@ -47,7 +47,7 @@ class Standby(Process):
         self._machine: SchedulerMachine | None = None
         self._socket: Socket | None = None
         self._rows: list[Row] = []
-        self._unsynced: list[tuple[list[Row], Commit]] = []
+        self._unsynced: list[tuple[list[Row], Commit, Socket]] = []
         self._stored = 0
         self._vacant_since = self.clock.now
         self.after(0.0, self._look)
@@ -107,12 +107,12 @@ class Standby(Process):
                 if self._machine is None:
                     self._machine = replayed(self.world, [])
                 self._machine.handle(events.Replay(rows), self.clock.now)
-                self._unsynced.append((rows, message))
-                self.after(self.node.journal.sync_seconds, self._synced, socket)
+                self._unsynced.append((rows, message, socket))
+                self.after(self.node.journal.sync_seconds, self._synced)
         socket.send([Stored(self._stored)])
 
-    def _synced(self, socket: Socket) -> None:
-        rows, commit = self._unsynced.pop(0)
+    def _synced(self) -> None:
+        rows, commit, socket = self._unsynced.pop(0)
         if commit.replaces_all:
             self.node.journal.shelves.clear()
         self.node.journal.commit(rows)

@@ -109,9 +109,9 @@ def _strike(
             for each in names:
                 world.destroy(each, random.uniform(0.1, seconds), None, silently)
         case 9:
-            disk = world.nodes[name].journal
-            if disk.sync_seconds < 1:
-                world.after(1.0, setattr, disk, "sync_seconds", disk.sync_seconds)
-                disk.sync_seconds = 2 * seconds + 1  # for the writes that begin in this second
+            node, usual = world.nodes[name], world.nodes[name].journal.sync_seconds
+            if usual < 1:
+                world.after(1.0, lambda: setattr(node.journal, "sync_seconds", usual))
+                node.journal.sync_seconds = 2 * seconds + 1  # for writes that begin in this second
     copied = random.choice(names)
     backups[copied] = deepcopy(world.nodes[copied].journal)

@@ -42,7 +42,14 @@ class Literals:
         for draft in folder.glob("*.part"):
             draft.unlink()
 
-    async def receive(self, key: int, size: int, checksum: int, channel: Channel) -> str:
+    async def receive(
+        self,
+        key: int,
+        size: int,
+        checksum: int,
+        channel: Channel,
+        progress: Callable[[], object] = lambda: None,
+    ) -> str:
         """Reads `size` raw bytes and stores them durably. Returns "", or why they were not kept.
 
         A checksum of 0 is not checked. Raises OSError only if the channel fails.
@@ -53,6 +60,7 @@ class Literals:
             for start in range(0, size, _PIECE_BYTES):
                 await channel.receive_into(piece[: size - start])
                 await asyncio.to_thread(draft.append, piece[: size - start])
+                progress()
             return (await asyncio.to_thread(self._publish, [(key, checksum, draft)]))[0]
         finally:
             await asyncio.to_thread(draft.discard)

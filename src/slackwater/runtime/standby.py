@@ -61,6 +61,7 @@ class Standby:
         self._has_data = any(next(journal.load(shelf), None) for shelf in _DATA)
         self._stored = 0  # the number of the followed leader's latest write that is on disk
         self._writing: deque[float] = deque()  # since when
+        self._literal_moved = inf  # when the one that is arriving last did
         self._unapplied: deque[list[Row]] = deque()  # stored, and not yet in the machine
         self._said = ""
 
@@ -148,8 +149,7 @@ class Standby:
                 case Rows():
                     rows += message.rows
                 case Put(key, size):
-                    if error := await journal.literals.receive(key, size, 0, channel):
-                        raise OSError(error)
+                    await self._copy_literal(channel, key, size)
                 case Delete(keys):
                     journal.delete_literals(keys)
                 case Commit(number, replaces_all):
@@ -165,6 +165,17 @@ class Standby:
                         asyncio.get_running_loop().call_soon(self._apply)
                     self._unapplied += [rows[at : at + step] for at in range(0, len(rows), step)]
                     rows = []
+
+    async def _copy_literal(self, channel: Channel, key: int, size: int) -> None:
+        def progress() -> None:
+            self._literal_moved = time.monotonic()
+
+        progress()
+        try:
+            if error := await self._journal.literals.receive(key, size, 0, channel, progress):
+                raise OSError(error)
+        finally:
+            self._literal_moved = inf
 
     def _apply(self, seconds: float = REPLAY_SECONDS) -> None:
         """A little at a time, since a link that is not read is given up."""
@@ -186,8 +197,8 @@ class Standby:
             await asyncio.sleep(BEAT_SECONDS)
             silent = silent + 1 if channel.last_heard == heard else 0
             heard = channel.last_heard
-            slow = self._writing and time.monotonic() - self._writing[0] > SLOW_WRITE_SECONDS
-            if not silent and not slow:
+            waiting_since = min(self._literal_moved, next(iter(self._writing), inf))
+            if not silent and time.monotonic() - waiting_since < SLOW_WRITE_SECONDS:
                 channel.send(Stored(self._stored))
         channel.abort()
 
