@@ -7,7 +7,7 @@ import pytest
 
 from slackwater.bench import kernels
 from slackwater.bench.audit import Usage
-from slackwater.bench.catalogue import LARGE, REALISTIC, TPCH, workload_class
+from slackwater.bench.catalogue import EXCHANGES, HOT, REALISTIC, STREAMS, TPCH, workload_class
 from slackwater.bench.workload import Size
 from slackwater.bench.workloads.fairness import Fairness
 from slackwater.bench.workloads.graphs import Nightly
@@ -101,9 +101,16 @@ def test_realistic_jobs_match_the_synchronous_scheduler(name, cluster):
     assert job.reference_figures()["compute seconds"] > 0
 
 
-@pytest.mark.parametrize("name", LARGE)
+@pytest.mark.parametrize("name", EXCHANGES | HOT)
 def test_large_jobs_match_their_references_at_a_small_size(name, client):
     job = workload_class(name)(Size(nodes=2, part_mib=2, keep_mib=6, scale=0.5))
+    job.prepare(None)
+    assert job.run(client) == job.reference()
+
+
+@pytest.mark.parametrize("name", STREAMS)
+def test_streams_match_the_synchronous_scheduler(name, client):
+    job = workload_class(name)(Size(nodes=2, cap_mib=16, scale=0.02))
     assert job.run(client) == job.reference()
 
 

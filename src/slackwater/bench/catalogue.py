@@ -25,13 +25,37 @@ REALISTIC = {
     "text": "realistic.objects:Text",
     "heavy-tail": "realistic.objects:HeavyTail",
 }
-LARGE = {  # on workers of several GiB and slots
+EXCHANGES = {
     "join": "realistic.exchanges:Join",
     "transpose": "realistic.exchanges:Transpose",
-    "lookup": "workloads.lookup:Lookup",
+    "large-sort": "realistic.tables:LargeSort",
+    "string-join": "realistic.tables:StringJoin",
+    "zipf-join": "realistic.tables:ZipfJoin",
+    "many-groups": "realistic.tables:ManyGroups",
+}
+STREAMS = {
+    "many-inputs": "realistic.streams:ManyInputs",
+    "cumsum": "realistic.streams:Cumsum",
+    "overlap": "realistic.streams:Overlap",
+    "climatology": "realistic.streams:Climatology",
+    "square-product": "realistic.streams:SquareProduct",
+    "persist-loop": "realistic.streams:PersistLoop",
+}
+HOT = {
+    "lookup": "workloads.hot:Lookup",
+    "scoring": "workloads.hot:Scoring",
+    "forest": "workloads.hot:Forest",
 }
 TPCH = {f"tpch-{number}": f"tpch.queries:Q{number}" for number in range(1, 23)}
-WORKLOADS = SYNTHETIC | REALISTIC | LARGE | TPCH
+WORKLOADS = SYNTHETIC | REALISTIC | EXCHANGES | STREAMS | HOT | TPCH
+GROUPS = {
+    "realistic": [*REALISTIC],
+    "exchanges": [*EXCHANGES],
+    "streams": [*STREAMS],
+    "hot": [*HOT],
+    "tpch": [*TPCH],
+    "all": [*WORKLOADS],
+}
 
 
 def workload_class(name: str) -> type[Workload]:

@@ -13,7 +13,7 @@ from pathlib import Path
 from rich.console import Console
 
 from slackwater.bench import report
-from slackwater.bench.catalogue import LARGE, REALISTIC, SYNTHETIC, TPCH, WORKLOADS, workload_class
+from slackwater.bench.catalogue import GROUPS, SYNTHETIC, TPCH, WORKLOADS, workload_class
 from slackwater.bench.options import check_memory, cluster_parser, number
 from slackwater.bench.report import Run
 from slackwater.bench.systems import SYSTEMS
@@ -23,7 +23,7 @@ from slackwater.config.settings import SettingError
 from slackwater.deploy import machine
 from slackwater.deploy.sources import unknown
 
-GROUPS = {"realistic": [*REALISTIC], "tpch": [*TPCH], "all": [*WORKLOADS]}
+FURTHER_PACKAGES = {"climatology": "xarray", "forest": "sklearn"}
 SHOWN_ANSWER = 60  # characters
 
 
@@ -90,7 +90,11 @@ def _failed(run: Run) -> bool:
 def _parse(argv: Sequence[str]) -> argparse.Namespace:
     parser = cluster_parser("bench", "Compare with dask.distributed.", "the workload's own")
     add, count = parser.add_argument, number(int, 1)
-    names = [*SYNTHETIC, *REALISTIC, *LARGE, f"tpch-1 to tpch-{len(TPCH)}", *GROUPS]
+    names = [
+        *(name for name in WORKLOADS if name not in TPCH),
+        f"tpch-1 to tpch-{len(TPCH)}",
+        *GROUPS,
+    ]
     add("names", nargs="*", metavar="NAME", help=", ".join(names))
     add("--systems", metavar="LIST", help=f"(default: {','.join(SYSTEMS)})")
     add("--address", default="", metavar="URL", help="use this running cluster, of one system")
@@ -131,6 +135,7 @@ def _chosen(
 def _check_packages(names: list[str], systems: list[str], options: argparse.Namespace) -> None:
     needed = {SYSTEMS[system].package for system in systems}
     needed |= {"pandas", "pyarrow"} if set(names) - SYNTHETIC.keys() else set()
+    needed |= {FURTHER_PACKAGES[name] for name in names if name in FURTHER_PACKAGES}
     needed |= {"matplotlib"} if options.plot else set()
     missing = sorted(package for package in needed if not find_spec(package))
     if TPCH.keys() & names and not any(distributions(name="tpchgen-cli")):

@@ -55,6 +55,10 @@ def measure(workload: Workload, order: Order) -> Result:
     own = {"slots busy %": 100 * counted.pop("task seconds") / (seconds * sum(found))}
     if not order.nodes:
         figures = {"seconds": seconds} | counted | own | workload.finish(usage)
+        if peaks := system.peaks(client):
+            limit = max(each["memory_limit"] for each in workers.values())
+            figures["peak MiB"] = max(peaks) / MIB
+            figures["nodes over cap"] = sum(peak > limit for peak in peaks)
         client.close()
         return Result(answer, figures)
     if system.spills_to_cache:

@@ -35,6 +35,10 @@ class System(ABC):
     def counters(self, client: Client) -> Figures:
         """Its own totals so far. "task seconds" is the time that slots have spent in tasks."""
 
+    def peaks(self, client: Client) -> list[int]:
+        """The most memory that each node has held since it started, if the system knows."""
+        return []
+
     def environment(self, folder: Path) -> dict[str, str]:
         return {}
 
@@ -65,8 +69,11 @@ class Slackwater(System):
             "task seconds": totals["slot_seconds_running"],
             "written MiB": totals["bytes_spilled"] / MIB,
             "read MiB": totals["bytes_read_back"] / MIB,
-            "sent MiB": totals["bytes_copied"] / MIB,
+            "sent MiB": (totals["bytes_copied"] + totals["bytes_exchanged"]) / MIB,
         }
+
+    def peaks(self, client: Client) -> list[int]:
+        return [worker["peak"] for worker in client.ask("status")["workers"]]
 
 
 class Dask(System):

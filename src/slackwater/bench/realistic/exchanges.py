@@ -30,32 +30,39 @@ class Exchange(Workload):
     def parts(self) -> int:
         return max(2, self.scaled(self.size.nodes * self.size.keep_mib / self.size.part_mib))
 
+    @property
+    def rows(self) -> int:
+        """Of a partition of sales."""
+        return self.size.part_mib * WORDS_A_MIB // len(SALE_COLUMNS)
+
 
 class Join(Exchange):
     """Sales are joined to customers who are too many to send to every worker."""
 
     @property
-    def rows(self) -> int:
-        return self.size.part_mib * WORDS_A_MIB // len(SALE_COLUMNS)
-
-    @property
     def customer_parts(self) -> int:
         return max(2, self.parts // SALES_A_CUSTOMER)
 
+    def sales(self, part: int) -> pd.DataFrame:
+        return read_sales(part, self.size.seed, self.rows, self.rows * self.customer_parts)
+
+    def keyed(self, table: Any) -> Any:
+        """Either side, as it is joined."""
+        return table
+
     def run(self, client: Client) -> str:
-        shape = self.size.seed, self.rows, self.rows * self.customer_parts
-        sales = dd.from_map(read_sales, range(self.parts), args=shape, meta=read_sales(0, 0, 0, 1))
+        sales = dd.from_map(self.sales, range(self.parts), meta=read_sales(0, 0, 0, 1))
         customers = dd.from_map(
             read_customers, range(self.customer_parts), args=[self.rows], meta=read_customers(0, 0)
         )
         with dask.config.set(scheduler=client.get):
-            joined = sales.merge(customers, on="customer", broadcast=False)
+            joined = self.keyed(sales).merge(self.keyed(customers), on="customer", broadcast=False)
             totals = joined.map_partitions(by_region, meta=("total", "uint64")).compute()
         return digest(total_of(totals.to_numpy().reshape(-1, SUMMARY_WORDS)).tobytes())
 
     def reference(self) -> str:
         def totals(part: int) -> Words:
-            sales = read_sales(part, self.size.seed, self.rows, self.rows * self.customer_parts)
+            sales = self.sales(part)
             found: Words = by_region(sales.assign(**_details(sales.customer.to_numpy()))).to_numpy()
             return found
 
