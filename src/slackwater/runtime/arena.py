@@ -65,6 +65,11 @@ class Arena:
             work = self._warmers.submit(pages.make_pages, self._address + start, stop - start)
             self._warming.append((start, stop, work))
 
+    def make_pages(self, offset: int, size: int) -> None:
+        """For the thread that is about to fill a claimed range."""
+        if size >= LEAST_HUGE:
+            pages.make_pages(self._address + offset, size)
+
     def separate(self, start: int, end: int) -> None:
         """Cuts the huge pages that lie across the ends of a range whose bytes are not needed."""
         for edge in (start, end) if self._huge and start < end else ():

@@ -239,6 +239,7 @@ class SpillFile:
 
     def _read(self, copy: Copy) -> bool:
         digest = xxhash.xxh3_64()
+        self._arena.make_pages(copy.offset, copy.size)
         try:
             for start in range(0, copy.size, PIECE_BYTES):
                 size = min(PIECE_BYTES, copy.size - start)

@@ -252,7 +252,8 @@ class Worker:
                     self._sections.before_write(effect.copy)
                     writes.append(effect.copy)
                 case effects.Read():
-                    self._prepare(effect.copy)
+                    if effect.copy.size > MOST_PACKED:
+                        arena.claim(effect.copy.offset, effect.copy.size)
                     reads.append(effect.copy)
                 case effects.Fetch():
                     self._prepare(effect.copy)

@@ -12,7 +12,7 @@ from slackwater.config.limits import MIB, PAGE
 from slackwater.system.linux import checked, libc
 
 HUGE_PAGE = PAGE * (PAGE // 8)  # what one page of page table maps: 2 MiB with 4 KiB pages
-LEAST_HUGE = 64 * MIB  # a smaller result mostly reuses ordinary pages, which is cheaper
+LEAST_HUGE = 4 * MIB  # of a result that gets huge pages, and is written through a map
 WRITABLE = mmap.PROT_READ | mmap.PROT_WRITE
 
 _PYBUF_WRITE = 0x200
@@ -63,11 +63,12 @@ def make_pages(address: int, size: int) -> None:
 
     A kernel that is too old, or has no huge page to spare, refuses. That only costs speed.
     """
-    if huge := huge_pages_in(address, size):
-        for page in huge:
+    # Asking stops every core for a moment, so what has pages already is left as it is.
+    if cold := [page for page in huge_pages_in(address, size) if not is_present(page, HUGE_PAGE)]:
+        for page in cold:
             ctypes.string_at(page, 1)  # only a range that has a page already is collapsed
-        libc.madvise(huge[0], len(huge) * HUGE_PAGE, _MADV_COLLAPSE)
-    populate(address, size)
+        libc.madvise(cold[0], cold[-1] + HUGE_PAGE - cold[0], _MADV_COLLAPSE)
+    populate_for_reading(address, size)  # sixteen pages to a fault, and they are writable too
 
 
 def populate(address: int, size: int) -> None:
