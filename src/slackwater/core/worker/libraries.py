@@ -78,4 +78,4 @@ class Libraries:
         if self._slots.live.has_values(slot):
             return False
         shared = sum(each.held for each in self._parents.by_index.values())
-        return slot.held < MOST_KEPT * (shared - self._slots.live.size)
+        return slot.held < MOST_KEPT * (shared - self._slots.live.holders.held)

@@ -117,7 +117,7 @@ class Reclaimer:
         grown = [slot for slot in slots.all if slot.phase is Phase.IDLE and slots.is_bloated(slot)]
         if grown:
             slots.respawn(max(grown, key=lambda slot: slot.allowance))
-        return bool(grown) or slots.live.drop_unused()
+        return bool(grown) or slots.live.holders.drop_unused()
 
 
 def next_inputs(slot: Slot) -> list[int]:

@@ -159,7 +159,7 @@ class Slots:
             case Ended():
                 self._release_retired(self.at(event.slot))
                 self._parents.has_died(self.at(event.slot))
-                self.live.end_retired()
+                self.live.holders.end_retired()
             case Spoilt():
                 self._setup.spoilt(event.repeat)
 
@@ -174,7 +174,7 @@ class Slots:
     def tick(self, blocked: bool, paused: bool) -> None:
         """`blocked` says that a task is waiting for memory."""
         self._catch_up()
-        self.live.tick(blocked or paused)
+        self.live.holders.tick(blocked or paused)
         for slot in self.everyone:
             if slot.interrupted is not None and slot.interrupted is slot.job:
                 self.interrupt(slot)
@@ -226,7 +226,7 @@ class Slots:
             self.start(slot, self.live.origin_for(slot))
         else:
             self._setup.lost(slot)
-            self.live.lost(slot)
+            self.live.holders.retire(self.live.holders.all.get(slot))
             self._parents.end(slot)
 
     def start(self, slot: Slot, holder: Slot | None) -> None:
@@ -294,7 +294,8 @@ class Slots:
         slot.retired = None
 
     def _replace_all(self) -> None:
-        self.live.retire_all()
+        for holder in self.live.holders.sound():
+            self.live.holders.retire(holder)
         for slot in self.all:
             self.outdate(slot)
 
@@ -336,7 +337,7 @@ class Slots:
             self.seceded.remove(slot)
         self.unpin(slot)
         self.drop_output(slot)
-        slot.outdated |= slot.job is not None and self.live.task_ended(slot, slot.job)
+        slot.outdated |= self.live.task_ended(slot)
         slot.phase, slot.job, slot.shrunk = Phase.IDLE, None, False
         if slot.outdated:
             self.respawn(slot)

@@ -86,6 +86,8 @@ class Kept:
 
     def make_way(self, inputs: Collection[Placed]) -> None:
         """Drops the values that the task with these inputs, and later ones, seem not to want."""
+        if not self._values:
+            return
         wanted, oldest = set(map(self._name, inputs)), time.monotonic() - KEEP_SECONDS
         spare = [n for n, kept in self._values.items() if not kept.inherited and n not in wanted]
         spare.sort(key=lambda name: -self._values[name].used_at)

@@ -55,7 +55,7 @@ def contents(part: Any) -> Any:
 
 def prime(objects: list[Any]) -> None:
     """Builds the hash tables that pandas makes on a first look-up, or else each fork would."""
-    pandas = sys.modules.get("pandas")
+    pandas: Any = sys.modules.get("pandas")
     for each in objects if pandas else ():
         if isinstance(each, pandas.Series | pandas.DataFrame):
             with contextlib.suppress(Exception):  # a task that looks something up will see it too

@@ -1,0 +1,184 @@
+"""Gives each task a process that has its values, and answers the processes that load them."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.live.holders import Holder, Holders, wear_of
+from slackwater.core.worker.live.values import Value, Values, total_size
+from slackwater.core.worker.parents import Parents
+from slackwater.core.worker.store import Store
+from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE, Loaded
+from slackwater.protocol.slots import Granted, Placed
+
+if TYPE_CHECKING:
+    from slackwater.core.worker.slots import Slot, Slots
+
+
+class Live:
+    def __init__(self, slots: Slots, parents: Parents, store: Store) -> None:
+        self.holders = Holders(slots, parents, store)
+        self._values = Values(store, slots.files, slots.count)
+        self._slots = slots
+        self._ledger = store.ledger
+        self._taken: dict[Slot, list[Value]] = {}  # by the running tasks
+        self._offered: dict[Slot, list[Value]] = {}  # others wait until the process says Loaded
+        self._claims: dict[Slot, Job] = {}  # the forks that are starting, and for whom
+        self._worn: set[Slot] = set()  # the forks that have run a task
+
+    def has_values(self, slot: Slot) -> bool:
+        return slot.origin in self.holders.all or slot in self._values.kept_by
+
+    def origin_for(self, slot: Slot) -> Slot | None:
+        """The holder to fork this process's successor from, if it was forked from one in use."""
+        holder = self.holders.of(slot)
+        if holder is None or holder.is_retired or self.holders.is_unused(holder):
+            return None
+        return holder.parent
+
+    def idle_for(self, job: Job) -> Slot | None:
+        """A process that has the task's values, or is to load them. One may be started for it."""
+        if (first := self._slots.idle()) is None:
+            return None
+        if not ((values := self._values.of(job)) or self.holders.all):
+            return first
+        if job in self._claims.values():
+            return None
+        idle = [slot for slot in self._slots.all if slot.is_idle]
+        if not values:
+            return self._plain(job, idle)
+        if any(value in offered for offered in self._offered.values() for value in values):
+            return None
+        if owners := [slot for slot in idle if not self._lacking(slot, values)]:
+            return max(owners, key=lambda slot: slot.started)
+        if (holder := self._holder_for(values)) is None:
+            return self._plain(job, idle)
+        forks = (slot for slot in idle if slot.origin is holder.parent)
+        return next(forks, None) or self._replace_one(job, idle, holder.parent)
+
+    def foreseen(self, job: Job, slot: Slot) -> int:
+        """What must fit besides tasks' own needs, if this task is to start in this process."""
+        if not (job.reused and (growth := self._growth(slot, self._values.of(job)))):
+            return 0
+        growth += sum(self._growth(each, values) for each, values in self._taken.items())
+        return growth + self._ledger.usable // 12  # short of a pause
+
+    def place(self, slot: Slot, job: Job, inputs: list[Placed]) -> None:
+        """Says which inputs of a task that is starting are to be kept."""
+        if job.from_disk or job.run.sets_up:
+            return
+        for each, placed in zip(job.run.inputs, inputs, strict=False):
+            if (each.hot or each.single) and COSTLY_BYTES <= each.size < LARGE_VALUE:
+                placed.keep = True
+        if not job.reused:
+            return
+        values = self._values.of(job)
+        self._values.note_start(job)
+        holder = self.holders.of(slot)
+        new = [each for each in values if not (holder and each in holder.values)]
+        offered = list(filter(self._values.may_share, new))
+        for placed in inputs:
+            placed.keep |= any(placed.key == value.key for value in values)
+            placed.offer = any(placed.key == value.key for value in offered)
+        self._taken[slot] = values
+        if offered:
+            self._offered[slot] = offered
+
+    def loaded(self, slot: Slot, said: Loaded) -> bool:
+        """False if its task must go back to the queue, to start in another process."""
+        slots, job = self._slots, slot.job
+        assert job is not None
+        values = [each for each in self._taken[slot] if each.key in said.costly]
+        for value in set(self._offered.pop(slot, ())).difference(values):
+            self._values.note_cheap(value)
+        if said.fresh and values:
+            self._values.note_loaded(slot, values)
+        slot.base = max(slot.base, slot.held)
+        slot.expected = max(slot.expected, slot.held + job.scratch)
+        is_free = not (slot.outdated or slot in slots.staying.keepers)
+        if is_free and self._values.are_worth_sharing(values):
+            if said.forkable:
+                self.holders.promote(slot, values)
+                return False
+            for value in values:
+                value.refusals += 1
+                value.is_apart = value.refusals > 1
+            if not all(value.is_apart for value in values):  # earlier tasks may be the cause
+                slots.respawn(slot)
+                return False
+        slots.tell(slot, Granted())
+        return True
+
+    def task_ended(self, slot: Slot) -> bool:
+        """True if the process is so worn that it is best replaced."""
+        if not (values := self._taken.pop(slot, None)):
+            return False
+        self._offered.pop(slot, None)
+        holder = self.holders.of(slot)
+        if holder is None or holder.values.isdisjoint(values):
+            return False
+        self.holders.note_use(holder)
+        is_worn = holder.note_wear(slot, slot not in self._worn, self._slots.count)
+        self._worn.add(slot)
+        return is_worn and slot not in self._slots.staying.keepers
+
+    def give_way(self, slot: Slot) -> bool:
+        """For a task that can't fit beside the holder of its process. False if there is none."""
+        if (holder := self.holders.of(slot)) is None:
+            return False
+        while holder.below is not None:
+            holder = holder.below
+        has_begun = slot not in self._offered
+        self.holders.give_up(holder, self._taken.get(slot, []) if has_begun else [])
+        return True
+
+    def replaced(self, slot: Slot) -> None:
+        for table in self._taken, self._offered, self._values.kept_by:
+            table.pop(slot, None)
+        self._worn.discard(slot)
+
+    def rested(self, slot: Slot) -> None:
+        """A process has started, or has dropped the values that it kept for itself."""
+        self._claims.pop(slot, None)
+        self._values.kept_by.pop(slot, None)
+        self.holders.end_retired()
+
+    def _lacking(self, slot: Slot, values: list[Value]) -> set[Value]:
+        holder = self.holders.of(slot)
+        own = self._values.kept_by.get(slot, ())
+        return set(values).difference(own, holder.values if holder else ())
+
+    def _growth(self, slot: Slot, values: list[Value]) -> int:
+        """What a process is likely to gain yet by these values, and to keep afterwards."""
+        holder, growth = self.holders.of(slot), total_size(self._lacking(slot, values))
+        if holder is not None and not holder.values.isdisjoint(values):
+            growth += max(holder.wear - wear_of(slot), 0)
+        return growth
+
+    def _holder_for(self, values: list[Value]) -> Holder | None:
+        """A new value goes on top of others, so that tasks of any kind can run in any fork."""
+        holders = self.holders.sound()
+        if useful := [each for each in holders if not each.values.isdisjoint(values)]:
+            return max(useful, key=lambda each: total_size(each.values.intersection(values)))
+        if not any(map(self._values.may_share, values)):
+            return None
+        room = self._ledger.usable // 2 - total_size(values)
+        return next((each for each in holders if each.size < room), None)
+
+    def _plain(self, job: Job, idle: list[Slot]) -> Slot | None:
+        """A task in a fork would keep a large holder from ending, should it need that memory."""
+        slot = min(idle, key=lambda each: each.origin in self.holders.all)
+        holder = self.holders.of(slot)
+        if holder and holder.size > self._ledger.usable // 8 and not self.holders.is_wanted(holder):
+            return self._replace_one(job, idle, None)
+        return slot
+
+    def _replace_one(self, job: Job, idle: list[Slot], parent: Slot | None) -> Slot | None:
+        """Returns a process only if none may be replaced, so that the task must make do with it."""
+        if not (spare := [each for each in idle if each not in self._slots.staying.keepers]):
+            return idle[0]
+        slot = min(spare, key=lambda each: each.started)
+        self._slots.start(slot, parent)
+        self._claims[slot] = job
+        return None

@@ -1,0 +1,106 @@
+"""What a worker has learnt of the large values that its tasks take, and which to keep or share."""
+
+from __future__ import annotations
+
+from collections import OrderedDict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from slackwater.config.limits import MIB
+from slackwater.core.worker.files import Code, Files
+from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.store import Store
+from slackwater.protocol.base import session_of
+from slackwater.protocol.tasks import Input
+
+if TYPE_CHECKING:
+    from slackwater.core.worker.slots import Slot
+
+MOST_REMEMBERED = 1_024
+LEAST_SAVED = 128 * MIB  # by sharing, or a sixteenth of memory; new forks lose what tasks cached
+
+Name = tuple[int, int, Code]  # a key, a checksum, and the uploaded code that it is loaded with
+
+
+@dataclass(slots=True, eq=False)
+class Value:
+    key: int
+    size: int = 0  # when loaded
+    uses: int = 0
+    loads: int = 0
+    is_reused: bool = False
+    is_apart: bool = False  # each process keeps its own
+    refusals: int = 0  # by processes that could not be forked
+
+
+class Values:
+    def __init__(self, store: Store, files: Files, slots: int) -> None:
+        self.kept_by: dict[Slot, set[Value]] = {}  # for themselves
+        self._store = store
+        self._files = files
+        self._slots = slots
+        self._known: OrderedDict[Name, Value] = OrderedDict()
+        self._cheap: OrderedDict[int, None] = OrderedDict()  # keys; arrays, mostly
+
+    def of(self, job: Job) -> list[Value]:
+        """Those of a task's large inputs that are to be kept loaded."""
+        if job.reused:
+            job.reused = [each for each in job.reused if each.key not in self._cheap]
+        if not job.reused or job.stepwise or job.from_disk:
+            return []
+        return [value for value, each in self._find(job) if self._is_kept(value, each)]
+
+    def note_start(self, job: Job) -> None:
+        for value, _ in self._find(job):
+            value.uses += 1
+
+    def note_cheap(self, value: Value) -> None:
+        self._cheap[value.key] = None
+        if len(self._cheap) > MOST_REMEMBERED:
+            self._cheap.popitem(last=False)
+
+    def note_loaded(self, slot: Slot, values: list[Value]) -> None:
+        kept = self.kept_by.setdefault(slot, set())
+        for value in (new := [each for each in values if each not in kept] or values):
+            value.size = max(value.size, (slot.held - slot.base) // len(new))
+            value.loads += 1
+        kept.update(values)
+
+    def may_share(self, value: Value) -> bool:
+        """With one slot, that is known only once tasks have made it load the value again."""
+        return not (value.is_apart or (self._slots == 1 and value.loads))
+
+    def are_worth_sharing(self, values: list[Value]) -> bool:
+        """Of values that one process has loaded. It sets them apart if they never will be."""
+        if not values or all(each.is_apart for each in values):
+            return False
+        size, usable = total_size(values), self._store.ledger.usable
+        if any(each.loads > 2 for each in values) and size < usable // 3:
+            return True  # tasks change it, and a fork undoes that faster than a load
+        if size * (self._slots - 1) >= min(LEAST_SAVED, usable // 16):
+            return any(each.is_reused for each in values)
+        for value in values:
+            value.is_apart = self._slots > 1
+        return False
+
+    def _find(self, job: Job) -> list[tuple[Value, Input]]:
+        code, found = self._files.code(job.run.files, session_of(job.run.key)), []
+        for each in job.reused:
+            name = each.key, each.checksum, code
+            if (value := self._known.get(name)) is None:
+                value = self._known[name] = Value(each.key)
+            self._known.move_to_end(name)
+            value.is_reused |= each.hot or value.uses > 1 or self._store.uses.get(each.key, 0) > 1
+            found.append((value, each))
+        while len(self._known) > max(MOST_REMEMBERED, len(found)):
+            self._known.popitem(last=False)
+        return found
+
+    def _is_kept(self, value: Value, stored: Input) -> bool:
+        """On its first use, only if that can hardly be in the task's way."""
+        return value.is_reused or value.uses > 0 or stored.size < self._store.ledger.usable // 32
+
+
+def total_size(values: Iterable[Value]) -> int:
+    return sum(each.size for each in values)
