@@ -85,6 +85,8 @@ def _excuses(record: Record, outcome: Outcome, before: list[Injected]) -> set[st
         allowed.add("ClusterError")  # the name has changed since this state folder was written
     if any(each.detail.startswith("blobs/") for each in before) and not outcome.copies:
         allowed.add("DataLost")  # a value that no worker had fetched yet
+    if outcome.kind == "ranks" and faults:
+        allowed |= {"ClusterError", "DataLost", "KilledWorker"}  # they are never started again
     if outcome.kind == "locked" and any(fault.seconds > SILENT_SECONDS for fault in faults):
         allowed.add("HolderSilent")
     return allowed
@@ -120,7 +122,7 @@ def _executions(record: Record) -> Iterator[Violation]:
         record.exercised["tasks redone"] += len(finished) > 1
         if len(finished) > 1 and profile in ONCE_ONLY:
             yield Violation("redone", f"{task} ran on {' and '.join(finished)}")
-        elif len(started) > 1 and profile == "calm":
+        elif len(started) > 1 and (profile == "calm" or "/rank-" in task):
             yield Violation("restarted", f"{task} started on {' and '.join(started)}")
         elif not finished and profile == "calm":
             # Only the harness's own sleepers are cancelled, and only `_fail` raises.

@@ -22,7 +22,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from faults import jobs, mixes, saved
+from faults import jobs, mixes, saved, tables
 from faults.jobs import Answer, Job, Kind
 from faults.record import Load, Original, Outcome
 from slackwater import Client, Future
@@ -49,6 +49,8 @@ class Loader:
 
     def run(self) -> None:
         load = self._load
+        if load.two_hops:
+            tables.take_two_hops()
         clients = [self._connect(index) for index in range(len(load.addresses))]
         clients[0].wait_for_workers(load.nodes, 120)
         self._attempt(self.keep, self._job(clients[-1], "keep", load.seed))

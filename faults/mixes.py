@@ -18,7 +18,7 @@ HABITS: list[Kind] = [
 ]
 TOGETHER: list[Kind] = [
     *(together.locked, together.queued, together.variable, together.nested) * 2,
-    *(together.iterated, together.set_up, together.guest),
+    *(together.iterated, together.set_up, together.guest, together.ranks),
 ]
 _MOVES: list[Kind] = [tables.join, tables.shuffle, tables.group_by, tables.rechunk]
 # These need a folder that clients and workers share.
@@ -33,6 +33,11 @@ MIXES: dict[str, list[list[Kind]]] = {
         LIGHT + HABITS,
     ],
     "together": [[*TOGETHER, jobs.nightly, jobs.nightly], TOGETHER, TOGETHER + HABITS],
+    "crowded": [
+        [tables.spilling_exchange],
+        [behaviour.large_hot_object, behaviour.hot_object, tables.join],
+        [*HABITS, together.nested],
+    ],
     "large": [
         [jobs.large_results],
         [jobs.large_copies],

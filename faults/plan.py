@@ -12,12 +12,18 @@ STANDBYS = ("s0", "s1", "s2")  # the schedulers of a cluster that has several
 ETCD = ("e0", "e1", "e2")
 CLIENTS = ("c0", "c1", "c2")
 # The seconds in which faults begin, for each kind of work: enough for several of its jobs.
-FAULT_SECONDS = {"graphs": 6, "oversized": 6, "large": 6, "tables": 15, "together": 10, "wide": 30}
+FAULT_SECONDS = {
+    **dict.fromkeys(("graphs", "oversized", "large"), 6),
+    **dict.fromkeys(("tables", "crowded"), 15),
+    "together": 10,
+    "wide": 30,
+}
 MOST_TASK_KILLS = 2  # a third crash of one task may be blamed on it
 FIRST_LARGE_SEED = 1_000_000  # from here on, nodes, results and graphs are large
 FIRST_WIDE_SEED = 2_000_000  # from here on, workers have 8 to 32 slots, and parts are 128 MiB
 FIRST_STANDBY_SEED = 3_000_000  # from here on, nodes are small again, and there are standbys
 FIRST_TOGETHER_SEED = 4_000_000  # from here on, jobs use locks, queues, plugins and tasks of tasks
+FIRST_CROWDED_SEED = 5_000_000  # from here on, exchanges spill, on workers of a few slots
 LARGE_CAPS = (1024, 1280, 1536)
 
 # Some promises show only when their fault comes alone. Other seeds are "mixed".
@@ -130,7 +136,8 @@ class Plan:
     @property
     def routed(self) -> bool:
         # The proxies can't tell which worker asks for an exchange's sections.
-        return self.profile in ROUTED or (self.profile, self.work) == ("lasting-cut", "tables")
+        exchanging = self.work in ("tables", "crowded")
+        return self.profile in ROUTED or (self.profile == "lasting-cut" and exchanging)
 
 
 def make_plan(seed: int) -> Plan:
@@ -150,18 +157,18 @@ def make_plan(seed: int) -> Plan:
 
 
 def _profile(seed: int) -> str:
-    if seed >= FIRST_TOGETHER_SEED:
+    if FIRST_TOGETHER_SEED <= seed < FIRST_CROWDED_SEED:
         return TOGETHER_PROFILES[seed % len(TOGETHER_PROFILES)]
-    if seed >= FIRST_STANDBY_SEED:
+    if FIRST_STANDBY_SEED <= seed < FIRST_TOGETHER_SEED:
         return STANDBY_PROFILES[seed % len(STANDBY_PROFILES)]
     return PROFILES.get(seed % PROFILE_PERIOD, "mixed")
 
 
 def _work(seed: int, profile: str) -> str:
-    if seed >= FIRST_TOGETHER_SEED:
-        return "together"
     if profile == "full":
         return "oversized"
+    if seed >= FIRST_TOGETHER_SEED:
+        return "crowded" if seed >= FIRST_CROWDED_SEED else "together"
     if FIRST_LARGE_SEED <= seed < FIRST_STANDBY_SEED:
         return "wide" if seed >= FIRST_WIDE_SEED else "large"
     return "tables" if seed // PROFILE_PERIOD % 2 else "graphs"
@@ -202,7 +209,7 @@ def _takeover_kinds(random: Random, profile: str) -> list[str]:
 
 
 def _nodes(random: Random, profile: str, work: str) -> list[NodePlan]:
-    if work in ("large", "wide"):
+    if work in ("large", "wide", "crowded"):
         return [_large_node(random, index, work) for index in range(3)]
     count, machines = random.randint(3, 5), random.randint(2, 3)
     nodes = []
@@ -221,6 +228,8 @@ def _large_node(random: Random, index: int, work: str) -> NodePlan:
     name, host = f"w{index}", f"127.0.0.{2 + index % 2}"
     if work == "large":
         return NodePlan(name, host, random.choice(LARGE_CAPS) * MIB, random.randint(1, 2))
+    if work == "crowded":
+        return NodePlan(name, host, GIB, random.randint(3, 5))
     slots = random.choice((8, 16, 32))
     return NodePlan(name, host, 2 * GIB + slots * 64 * MIB, slots)
 

@@ -61,6 +61,7 @@ class Load(msgspec.Struct):
     work: str = "graphs"  # a key of `faults.mixes.MIXES`
     folder: str = ""  # one that clients and workers share, if there is any
     spilling: bool = False  # the originals don't fit in memory
+    two_hops: bool = False  # exchanges are planned as for many workers
     doomed: bool = False  # it will be killed, so it publishes nothing
     skipped: list[str] = []  # kinds of job
 

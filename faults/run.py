@@ -16,6 +16,7 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 
 import msgspec
 import uvloop
@@ -148,6 +149,7 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
         plan.work,
         str(cluster.launcher.folder / "effects"),
         spilling=plan.profile == "damaged-copy",
+        two_hops=Random(plan.seed).random() < 0.5,
         skipped=skipped,
     )
     clients = await cluster.launcher.start(
@@ -190,7 +192,10 @@ async def _await_tidy(cluster: Cluster) -> None:
     kinds = {injected.fault.kind for injected in record.injected}
     if forgot := kinds.intersection(FORGETTING):  # an old folder brings back ended sessions
         deadline += DEFAULTS.client_grace
-    if kinds and record.plan.work == "together":  # a task's client may have died with it
+    if kinds and record.plan.work in (
+        "together",
+        "crowded",
+    ):  # tasks' clients may have died
         deadline += DEFAULTS.client_grace
     if kinds.intersection((*RESTARTING, *TAKEOVERS, "kill-client")):
         deadline += SWEEP_SECONDS

@@ -24,7 +24,9 @@ import pandas as pd
 from dask._expr import Expr
 
 from faults.jobs import Answer, Job, digest_of
-from slackwater.bench.workload import digest
+from slackwater.bench.realistic.exchanges import Join, Transpose
+from slackwater.bench.workload import Size, digest
+from slackwater.graph import exchanges
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -146,6 +148,18 @@ def rechunk(job: Job) -> Answer:
         return array.astype(random.choice(("f8", "f4"))).rechunk(after, method=method).cumsum(0)
 
     return _compare(job, build, _describe_array)
+
+
+def spilling_exchange(job: Job) -> Answer:
+    """A join or a rechunk of more than the workers have room for. Only for the default client."""
+    size = Size(job.nodes, job.seed, part_mib=job.random.choice((8, 16)), keep_mib=700)
+    workload = job.random.choice((Join, Transpose))(size)
+    return workload.run(job.client), workload.reference
+
+
+def take_two_hops() -> None:
+    """Has this process plan its exchanges as it would on a cluster of many workers."""
+    exchanges.FEW = exchanges.MOST_PEERS = 2
 
 
 def _records(index: int, seed: int) -> list[tuple[int, str]]:

@@ -131,6 +131,17 @@ def nested(job: Job) -> Answer:
     return digest_of_words(found), lambda: digest_of_words(alone(2, job.seed))
 
 
+def ranks(job: Job) -> Answer:
+    """Calls that start together give their answer or a clear error, and none starts twice."""
+    indices = range(2)
+    names = [f"{job.name}/rank-{index}" for index in indices]
+    call = [0.4] * 2, [noise] * 2, [KIB] * 2, [job.seed] * 2, indices
+    found = job.client.gather(job.client.map_together(kernels.traced, names, *call))
+    return digest_of_words(*found), lambda: digest_of_words(
+        *(noise(KIB, job.seed, index) for index in indices)
+    )
+
+
 def iterated(job: Job) -> Answer:
     """A loop whose arguments outweigh its result, which is therefore saved in their place."""
     steps = range(30)
