@@ -11,9 +11,20 @@ from types import SimpleNamespace
 
 import dask
 import dask.array as da
+import numpy as np
 import pytest
 
-from slackwater import ClusterError, Event, Queue, get_client, get_worker, secede, worker_client
+from slackwater import (
+    Client,
+    ClusterError,
+    Event,
+    Lock,
+    Queue,
+    get_client,
+    get_worker,
+    secede,
+    worker_client,
+)
 
 
 def test_deep_and_wide_nesting_ends(client):
@@ -65,6 +76,27 @@ def test_a_task_s_collections_go_to_the_cluster_only_if_it_asks(client):
 
     assert not client.submit(where, scheduler="distributed").result()
     assert all(client.gather([client.submit(where, workers=each) for each in client.nthreads()]))
+
+
+def test_a_lock_s_waiter_gives_way_to_a_holder_that_needs_its_memory():
+    def hold(lock, waiting):
+        with lock:
+            waiting.set()
+            Event("filled").wait()
+            return np.ones(200 << 20, np.uint8).any()
+
+    def wait(lock, waiting):
+        waiting.wait()
+        block = np.ones(200 << 20, np.uint8)
+        Event("filled").set()
+        with lock:
+            return block.any()
+
+    with Client(n_workers=1, threads_per_worker=2, memory_limit="448MiB") as client:
+        shared = Lock(), Event()
+        with pytest.warns(RuntimeWarning, match="start again"):
+            futures = [client.submit(each, *shared) for each in (hold, wait)]
+            assert [future.result(60) for future in futures] == [True, True]
 
 
 def test_futures_within_objects_reach_tasks_as_futures(client):
@@ -141,7 +173,7 @@ def test_retry_runs_a_failed_task_and_its_dependents_again(client, tmp_path):
 
 def test_restart_ends_only_the_caller_s_work(cluster, client):
     others = client.submit(neg, 1)
-    with type(client)(cluster, set_as_default=False) as mine:
+    with Client(cluster, set_as_default=False) as mine:
         futures = [mine.submit(neg, 2), mine.submit(divmod, 1, 0), mine.submit(time.sleep, 60)]
         futures[1].exception()
         mine.restart()

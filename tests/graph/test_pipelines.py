@@ -5,6 +5,7 @@ Each step takes earlier values of any kind, so whatever one rewrite removes, ano
 
 import os
 import random
+import traceback
 import warnings
 
 import dask
@@ -104,9 +105,11 @@ def pipeline(seed, scheduler):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_random_pipeline_matches_a_single_machine(client, seed):
     try:
-        alone = pipeline(seed, "sync")
-    except AssertionError as error:
-        assert "Mismatched divisions" in str(error)
+        # Dask's optimiser can hand one lazy partition of a bag to two tasks, and so lose rows.
+        with dask.config.set(bag_optimize=lambda graph, keys, **_: graph):
+            alone = pipeline(seed, "sync")
+    except (AssertionError, RuntimeError) as error:
+        assert "dask_expr" in traceback.extract_tb(error.__traceback__)[-1].filename
         pytest.skip("Dask can't plan this pipeline for any scheduler")
     for got, expected in zip(pipeline(seed, client.get), alone, strict=True):
         if isinstance(expected, pd.DataFrame):

@@ -17,7 +17,6 @@ from slackwater import unsupported
 from slackwater.bridge import xgboost
 from slackwater.dask_compat.diverting import divert, divert_class, divert_context, stand_in_for
 from slackwater.dask_compat.imports import after_import
-from slackwater.task import worker
 
 Original = Callable[..., Any]
 
@@ -49,7 +48,7 @@ def _divert_distributed(distributed: Any) -> None:
     divert_context(distributed.worker_client, _worker_client)
     divert_class(distributed.as_completed, _as_completed)
     for name in _IN_TASKS:
-        divert(getattr(distributed, name), partial(_in_task, name))
+        divert(getattr(distributed, name), partial(_for_tasks, name))
     for name in _CLASSES:
         divert_class(getattr(distributed, name), partial(_make, name))
     for name in _REFUSED:
@@ -82,8 +81,16 @@ def _real_is_default() -> bool:
     return real_client_is_default()
 
 
+def _in_task_process() -> bool:
+    return getattr(sys.modules.get("slackwater.task.worker"), "current", None) is not None
+
+
+def _in_task() -> bool:
+    return getattr(sys.modules.get("slackwater.task.worker"), "task", None) is not None
+
+
 def _is_ours_to_answer() -> bool:
-    return _default() is not None or (worker.task is not None and not _real_is_default())
+    return _default() is not None or (_in_task() and not _real_is_default())
 
 
 def _caller() -> str:
@@ -133,13 +140,13 @@ def _get_client(original: Original, address: str | None = None, *args: Any, **kw
     return original(address, *args, **kwargs)
 
 
-def _in_task(name: str, original: Original) -> Any:
-    is_ours = worker.current is not None and not _caller().startswith("distributed.")
-    return getattr(worker, name)() if is_ours else original()
+def _for_tasks(name: str, original: Original) -> Any:
+    is_ours = _in_task_process() and not _caller().startswith("distributed.")
+    return getattr(slackwater, name)() if is_ours else original()
 
 
 def _worker_client(original: Original, *args: Any, **kwargs: Any) -> Iterator[Any]:
-    if worker.current is None:
+    if not _in_task_process():
         yield from original(*args, **kwargs)
     else:
         with slackwater.worker_client(*args, **kwargs) as client:

@@ -10,6 +10,8 @@ import threading
 import uuid
 from collections import deque
 from collections.abc import Generator, Hashable, Iterable
+from concurrent.futures import Future as Reply
+from contextlib import suppress
 from typing import Any, ClassVar, Self
 
 import msgspec
@@ -29,7 +31,9 @@ from slackwater.protocol import coordination as steps
 from slackwater.protocol.clients import Settle
 from slackwater.protocol.coordination import Item, Outcome, receipt_number
 from slackwater.system.liveness import this_process
+from slackwater.task.worker import blocked
 
+BRIEF_SECONDS = 0.5  # a task tells its worker of a longer wait
 ANSWER_SECONDS = 10.0  # past a timeout, for which the scheduler's word on it is awaited
 
 
@@ -74,12 +78,7 @@ class _Shared:
         request, reply = session.coordinate(step, limit)
         result = _Result(client, receipt_number(session.number, request))
         try:
-            try:
-                answer = unless_abandoned(
-                    reply, None if limit is None else max(limit, 0) + ANSWER_SECONDS
-                )
-            except TimeoutError:
-                raise TimeoutError(f"the scheduler gave no answer on the {self._label}") from None
+            answer = self._answer(reply, limit)
             outcome = msgspec.convert(answer, Outcome)
             result.done, result.count = outcome.done, outcome.count
             result.values = [revive(item.data, client) for item in outcome.items if item.data]
@@ -94,6 +93,17 @@ class _Shared:
         if outcome.has_receipt and not isinstance(step, steps.Acquire):
             when_returned(lambda claimed: session.settle(result.receipt, undo=not claimed))
         return result
+
+    def _answer(self, reply: Reply[Any], limit: float | None) -> Any:
+        with suppress(TimeoutError):
+            return unless_abandoned(reply, BRIEF_SECONDS)
+        try:
+            with blocked():
+                return unless_abandoned(
+                    reply, None if limit is None else max(limit, 0) + ANSWER_SECONDS
+                )
+        except TimeoutError:
+            raise TimeoutError(f"the scheduler gave no answer on the {self._label}") from None
 
     def _count(self) -> int:
         return self._do(steps.Count(self._label)).count

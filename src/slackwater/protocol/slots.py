@@ -128,6 +128,7 @@ class Secede(Message):
 
     waits: bool
     modules: list[str]  # imports that the processes of other such tasks could share
+    blocked: bool = False  # it waits for a lock or the like, so its end can't be counted on
 
 
 class Result(Message):

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
@@ -76,7 +76,7 @@ class Task:
         self.referents: list[object] = []  # the futures that it has pickled
         self.has_seceded = False  # by `secede`, and not only for one wait
         self._link = link
-        self._waiters = 0
+        self._seceded = self._blocked = 0  # threads
 
     def ask_for_access(self) -> Access:
         with self._link.lock:
@@ -89,12 +89,14 @@ class Task:
                 self.access = answer
             return self.access
 
-    def count_waiters(self, change: int) -> None:
+    def count_waiters(self, seceded: int, blocked: int = 0) -> None:
         with self._link.lock:
-            was_waiting, self._waiters = self._waiters > 0, self._waiters + change
-            if was_waiting != (self._waiters > 0) and task is self and not self.sets_up:
+            before = self._seceded > 0, self._blocked > 0
+            self._seceded, self._blocked = self._seceded + seceded, self._blocked + blocked
+            waits, is_blocked = self._seceded > 0, self._blocked > 0
+            if before != (waits, is_blocked) and task is self and not self.sets_up:
                 modules = [name for name in _WORTH_SHARING if name in sys.modules]
-                self._link.send(Secede(not was_waiting, modules))
+                self._link.send(Secede(waits, modules, is_blocked))
 
 
 class seceded(contextlib.AbstractContextManager[None]):
@@ -114,6 +116,19 @@ class seceded(contextlib.AbstractContextManager[None]):
             if kind is TaskCancelled and self._task.cancel_children is not None:
                 self._task.cancel_children()
             self._task.count_waiters(-1)
+
+
+@contextlib.contextmanager
+def blocked() -> Iterator[None]:
+    """Within the block a task keeps its slot, but waits for another, which may need its memory."""
+    if (waiter := task) is None:
+        yield
+        return
+    waiter.count_waiters(0, 1)
+    try:
+        yield
+    finally:
+        waiter.count_waiters(0, -1)
 
 
 _WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits imports these

@@ -7,6 +7,7 @@ memory, and the deepest tasks go first, since their end lets the most waiting on
 from __future__ import annotations
 
 from collections import Counter
+from math import inf
 from typing import Protocol
 
 from slackwater.config.limits import MIB
@@ -19,8 +20,8 @@ from slackwater.protocol.tasks import Seceded
 from slackwater.protocol.workers import FromWorker
 
 SPARE_SECONDS = 2.0  # for which an unneeded process is kept, in case another task secedes
-OUST_SECONDS = 3.0  # for which waiting tasks may hold up others before one of them gives way
-FAIL_SECONDS = 20.0  # and before a task fails, if none can give way
+PATIENCE_SECONDS = 3.0  # for which waiting tasks may keep memory from others
+RELIEF_SECONDS = 0.5  # for what one task gave up to reach the others
 
 
 class Endings(Protocol):
@@ -28,7 +29,7 @@ class Endings(Protocol):
         """It must give way to other tasks, and start again later."""
 
     def crowd_out(self, job: Job, reason: str) -> None:
-        """Fails a task, whether it is queued or running."""
+        """Refuses a queued or running task for want of room, so that other workers are tried."""
 
 
 class Seceding:
@@ -46,11 +47,17 @@ class Seceding:
         self._endings = endings
         self._outbox = outbox
         self._lacks_room = False  # for a spare process
-        self._moved_at = 0.0  # when tasks here were last seen not to be held up
+        self._blocked: dict[Slot, Job] = {}  # waiting for a lock or the like, in their slots
+        self._stuck_for = self._ticked_at = 0.0
 
     def said(self, slot: Slot, message: Secede) -> None:
         slots, job = self._slots, slot.job
         assert job is not None
+        self._blocked.pop(slot, None)
+        if message.blocked:
+            self._blocked[slot] = job
+        if message.waits == (slot in slots.seceded):
+            return
         if not message.waits:
             slots.seceded.remove(slot)
             return
@@ -70,13 +77,15 @@ class Seceding:
         if not slots.seceded:
             return
         crowded = sum(each.held for each in slots.seceded) > ledger.usable // 4
-        if crowded and self._store.now - max(each.started for each in slots.all) < OUST_SECONDS:
+        if crowded and self._store.now - max(each.started for each in slots.all) < PATIENCE_SECONDS:
             slots.least_depth = 1 + max(map(_depth, slots.seceded))
         free = sum(each.job is None for each in slots.all)
         queued = sum(job.run.depth >= slots.least_depth for job in self._admission.queue)
         for _ in range(min(slots.count + len(slots.seceded) - len(slots.all), queued - free)):
             if (short := FRESH_PROCESS - ledger.available) > 0:
-                self._admission.reclaimer.free(short, slots.seceded[0], (), self._moved_at)
+                self._admission.reclaimer.free(
+                    short, slots.seceded[0], (), self._ticked_at - self._stuck_for
+                )
                 self._lacks_room = True
                 return
             slots.add_spare()
@@ -93,40 +102,50 @@ class Seceding:
                 and spare not in slots.staying.keepers
             ):
                 slots.end_spare(spare)
-        if not self._is_stuck(stalled):
-            self._moved_at = now
-        elif now - self._moved_at > OUST_SECONDS:
+        self._blocked = {slot: job for slot, job in self._blocked.items() if slot.job is job}
+        # A waiting process is answered and asks again, so one look may miss that it is stuck.
+        elapsed, self._ticked_at = min(now - self._ticked_at, 1.0), now
+        self._stuck_for = max(
+            self._stuck_for + (elapsed if self._is_stuck(stalled) else -elapsed), 0
+        )
+        if self._stuck_for > PATIENCE_SECONDS and self._is_stuck(stalled):
             self._break_deadlock()
+            self._stuck_for -= RELIEF_SECONDS
 
     def _is_stuck(self, stalled: bool) -> bool:
         """Whether there is a lack of memory that only the end of waiting tasks could relieve."""
-        slots, admission, store = self._slots, self._admission, self._store
-        if not slots.seceded or store.leaving or store.in_flight:
+        slots, admission = self._slots, self._admission
+        waiting = {*slots.seceded, *self._blocked}
+        if not waiting or self._store.leaving:
             return False
-        running = [each for each in slots.all if each.job and each not in slots.seceded]
-        if any(each.waiting_since is None for each in running):
+        if any(
+            each.job and each.waiting_since is None for each in slots.all if each not in waiting
+        ):
             return False
         lacking = self._lacks_room or admission.blocked or admission.holding_back
-        return stalled or (lacking and self._held_up() is not None)
+        return (stalled and bool(slots.seceded)) or (lacking and self._held_up() is not None)
 
     def _held_up(self) -> Job | None:
-        """The deepest task without its memory. A shallow one that has not started can wait."""
-        slots, least = self._slots, min(map(_depth, self._slots.seceded))
+        """The deepest task without its memory. One that nothing here can be waiting for is not."""
+        slots = self._slots
+        least = min(map(_depth, slots.seceded), default=inf)
         hungry = [each.job for each in slots.all if each.job and each.waiting_since is not None]
         jobs = hungry or [job for job in self._admission.queue if job.run.depth > least]
         return max(jobs, key=lambda job: job.run.depth, default=None)
 
     def _break_deadlock(self) -> None:
-        """Of the tasks at one depth, the oldest always stays, so that one line of them ends."""
-        waiting, now = self._slots.seceded, self._store.now
-        depths = Counter(map(_depth, waiting))
-        if rivals := [each for each in waiting if depths[_depth(each)] > 1]:
+        """Of the seceded tasks at one depth the oldest always stays, so that one line ends."""
+        seceded = self._slots.seceded
+        depths = Counter(map(_depth, seceded))
+        rivals = [each for each in seceded if depths[_depth(each)] > 1]
+        rivals += [each for each in self._blocked if each not in seceded]
+        if rivals := [each for each in rivals if each.job and not each.job.run.once]:
             self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
-        elif now - self._moved_at > FAIL_SECONDS and (job := self._held_up()):
-            held = sum(each.held for each in waiting) // MIB
-            reason = f"is nested in {len(waiting)} waiting tasks that hold {held:,} MiB"
-            self._endings.crowd_out(job, reason)
-            self._moved_at = now
+        elif job := self._held_up():
+            held = sum(each.held for each in seceded) // MIB
+            self._endings.crowd_out(
+                job, f"does not fit beside {len(seceded)} waiting tasks, which hold {held:,} MiB"
+            )
 
 
 def _depth(slot: Slot) -> int:

@@ -274,7 +274,7 @@ class Tasks:
             self.admission.queue.remove(job)
         else:
             self._slots.respawn(next(slot for slot in self._slots.all if slot.job is job))
-        self._fail(job, self._too_large(reason))
+        self._fail(job, Failure(Cause.NO_ROOM, reason))
 
     def give_back(self, slot: Slot) -> None:
         job = slot.job
