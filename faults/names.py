@@ -9,14 +9,14 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator, Sequence
 
+from faults.plan import FORGETTING
 from faults.record import Call, Injected, Violation
 
 
 def check_names(calls: Sequence[Call], injected: Sequence[Injected]) -> Iterator[Violation]:
     # A scheduler that was started by mistake is replaced by the one that it displaced.
     mistakes = [each for each in injected if each.fault.kind == "mistake-state"]
-    emptied = [each.began for each in injected if each.fault.manner == "empty"
-               if each.fault.kind in ("restart-stale", "mistake-state")]  # fmt: skip
+    forgettings = [each for each in injected if each.fault.kind in FORGETTING]
     for read in calls:
         if read.verb != "read" or read.ended is None:
             continue
@@ -35,7 +35,10 @@ def check_names(calls: Sequence[Call], injected: Sequence[Injected]) -> Iterator
             right = any((c.verb, c.version) == ("publish", read.version) for c in sent)
         else:
             gone = any(call.verb == "unpublish" for call in sent)
-            right = gone or not least or any(began < read.ended for began in emptied)
+            # A folder that lacks the name says so, until the name is published again.
+            since = min((call.began for call in sent), default=0)
+            forgot = any(each.began < read.ended and since < each.ended for each in forgettings)
+            right = gone or not least or forgot
         if not right:
             found = f"version {read.version}" if read.version else "nothing"
             yield Violation("stale-name", f"{read.name} gave {found} after version {least}")

@@ -219,3 +219,12 @@ def test_a_name_gives_its_latest_version(second, read, expected):
     calls = [Call("publish", "n", 1, 1, 2), second, Call("read", "n", read, 5, 6)]
     story.record.outcomes.append(Outcome("j", "publish", 0, 0, 9, calls=calls))
     assert story.broken() == expected
+
+
+@pytest.mark.parametrize(("published", "expected"), [(1, []), (4, ["stale-name"])])
+def test_an_old_state_folder_may_lack_a_name_until_it_is_published_again(published, expected):
+    story = Story()
+    story.record.injected.append(Injected(Fault(0, "restart-stale", "s", "old", 1), 2, 3))
+    calls = [Call("publish", "n", 1, published, published + 0.5), Call("read", "n", 0, 5, 6)]
+    story.record.outcomes.append(Outcome("j", "publish", 0, 0, 9, calls=calls))
+    assert story.broken() == expected
