@@ -109,7 +109,7 @@ def test_a_random_pipeline_matches_a_single_machine(client, seed):
         with dask.config.set(bag_optimize=lambda graph, keys, **_: graph):
             alone = pipeline(seed, "sync")
     except (AssertionError, RuntimeError) as error:
-        assert "dask_expr" in traceback.extract_tb(error.__traceback__)[-1].filename
+        assert "_expr" in traceback.extract_tb(error.__traceback__)[-1].filename
         pytest.skip("Dask can't plan this pipeline for any scheduler")
     for got, expected in zip(pipeline(seed, client.get), alone, strict=True):
         if isinstance(expected, pd.DataFrame):

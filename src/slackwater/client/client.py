@@ -1,43 +1,38 @@
-"""The client's methods for running work."""
+"""The client, with its methods for collections and results. Its bases have the others."""
 
 from __future__ import annotations
 
 import copy
-import itertools
 import time
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, ValuesView
+from collections.abc import Callable, Hashable, Iterator, Mapping, ValuesView
 from concurrent.futures import CancelledError
 from contextlib import contextmanager, suppress
-from functools import cached_property
 from operator import attrgetter
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any
 
 from dask.base import is_dask_collection
 from dask.core import flatten
 from dask.delayed import delayed
-from dask.utils import funcname, is_namedtuple_instance
+from dask.utils import is_namedtuple_instance
 
 from slackwater.client import defaults, work
 from slackwater.client.arguments import (
-    CALL_ARGUMENTS,
     Resources,
     Timeout,
     Workers,
     refuse,
     refuse_forwarded,
     task_options,
-    whole_number,
     worker_names,
 )
 from slackwater.client.asynchronous import in_thread, make_awaitable
+from slackwater.client.calls import Calling
 from slackwater.client.connection import CONNECT_SECONDS
 from slackwater.client.datasets import Sharing
 from slackwater.client.debugging import Debugging
-from slackwater.client.executor import ClientExecutor
 from slackwater.client.futures import Future, await_ends, futures_of, usable
-from slackwater.client.gangs import Gangs, new_gang
 from slackwater.client.holds import Lease
-from slackwater.client.naming import call_token, token_of, unique_token
+from slackwater.client.naming import token_of, unique_token
 from slackwater.client.results import collect
 from slackwater.client.scheduler_handle import SchedulerHandle
 from slackwater.client.session import UNNUMBERED, pieces
@@ -45,13 +40,9 @@ from slackwater.client.setup import SettingUp
 from slackwater.client.sidecar import RunningOnScheduler
 from slackwater.dask_compat.collections import plan as plan_collections
 from slackwater.dask_compat.diverting import StandIn
-from slackwater.graph.annotations import resource_amounts
-from slackwater.graph.compiler import collector_paused
-from slackwater.protocol.clients import Options, Reset, Retry
+from slackwater.protocol.clients import Reset, Retry
 from slackwater.task.worker import seceded
 from slackwater.unsupported import CLIENT_METHODS, refusal
-
-T = TypeVar("T")
 
 DURABLE_COPIES = 2
 WAITING_METHODS = (
@@ -65,101 +56,10 @@ WAITING_METHODS = (
 )
 
 
-class Client(SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn):
+class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn):
     """A connection to a cluster, with dask.distributed's methods. Threads may share it."""
 
     runs_exchanges = True  # so graphs that are built while it is Dask's scheduler declare them
-
-    def submit(
-        self,
-        func: Callable[..., T],
-        /,
-        *args: Any,
-        key: Hashable = None,
-        workers: Workers = None,
-        retries: int | None = None,
-        resources: Resources = None,
-        priority: int = 0,
-        allow_other_workers: bool = False,
-        pure: bool = True,
-        **kwargs: Any,
-    ) -> Future[T]:
-        """Runs `func(*args, **kwargs)`, with each future among the arguments as its result.
-
-        Equal pure calls, and calls with equal keys, share a result while a future refers to it.
-        """
-        _check_call("submit", func, kwargs, workers, allow_other_workers)
-        options = task_options(workers, allow_other_workers, retries, priority, resources)
-        if options is not None and options.workers:
-            options = self._gangs.options_for(func, kwargs, options)
-        if key is None:
-            key = next(_call_keys(funcname(func), func, [args], kwargs, pure))
-        return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
-
-    def map(
-        self,
-        func: Callable[..., T],
-        /,
-        *iterables: Iterable[Any],
-        key: str | Iterable[Hashable] | None = None,
-        workers: Workers = None,
-        retries: int | None = None,
-        resources: Resources = None,
-        priority: int = 0,
-        allow_other_workers: bool = False,
-        pure: bool = True,
-        batch_size: int | None = None,
-        **kwargs: Any,
-    ) -> list[Future[T]]:
-        """Submits `func` for each item. `key` is a prefix, or one key for each call."""
-        _check_call("map", func, kwargs, workers, allow_other_workers)
-        if not iterables:
-            raise TypeError("map needs at least one iterable")
-        options = task_options(workers, allow_other_workers, retries, priority, resources)
-        rows = list(zip(*iterables, strict=False))
-        if key is None or isinstance(key, str):
-            keys = list(_call_keys(key or funcname(func), func, rows, kwargs, pure))
-        elif len(keys := list(key)) != len(rows):
-            raise ValueError(f"map was given {len(keys)} keys for {len(rows)} calls")
-        calls = list(zip(keys, rows, itertools.repeat(kwargs)))
-        step = whole_number("batch_size", batch_size or len(calls) or 1, 1)
-        futures = []
-        self.session.end_calls(funcname(func))
-        with collector_paused():
-            for start in range(0, len(calls), step):
-                futures += work.submit_calls(self, func, calls[start : start + step], options)
-        self.session.end_calls(funcname(func))
-        return futures
-
-    def map_together(
-        self,
-        func: Callable[..., T],
-        /,
-        *iterables: Iterable[Any],
-        workers: Iterable[str] | None = None,
-        resources: Resources = None,
-        **kwargs: Any,
-    ) -> list[Future[T]]:
-        """Like `map`, for calls that talk to each other. `workers` has one worker for each call.
-
-        They start together and run only once: if one fails or is lost, all of them fail.
-        """
-        _check_call("map_together", func, kwargs, None, False)
-        rows = list(zip(*iterables, strict=False))
-        places = [[]] * len(rows) if workers is None else [[w] for w in worker_names(workers)]
-        if len(places) != len(rows):
-            raise ValueError(f"map_together was given {len(places)} workers for {len(rows)} calls")
-        keys = _call_keys(funcname(func), func, rows, kwargs, pure=False)
-        gang, amounts = new_gang(len(rows)), resource_amounts(resources or {})
-        return [
-            work.submit_calls(
-                self,
-                func,
-                [(key, row, kwargs)],
-                Options(workers=place, gang=gang, resources=amounts),
-            )[0]
-            for key, row, place in zip(keys, rows, places, strict=True)
-        ]
 
     def retry(self, futures: Any) -> None:
         """Runs failed tasks again, with the failed tasks before and after them."""
@@ -313,26 +213,6 @@ class Client(SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn):
             return dict(zip(data, futures, strict=True))
         return getattr(data, "_make", type(data))(futures) if many else futures[0]
 
-    def get_executor(
-        self,
-        *,
-        pure: bool = True,
-        workers: Workers = None,
-        allow_other_workers: bool = False,
-        retries: int | None = None,
-        resources: Resources = None,
-        **unsupported: Any,
-    ) -> ClientExecutor:
-        """A concurrent.futures.Executor that runs calls on this cluster."""
-        refuse("get_executor", unsupported)
-        options = task_options(workers, allow_other_workers, retries, 0, resources)
-
-        def submit(func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Future[Any]:
-            key = next(_call_keys(funcname(func), func, [args], kwargs, pure))
-            return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
-
-        return ClientExecutor(submit)
-
     def futures_of(self, futures: Any) -> list[Future[Any]]:
         return futures_of(futures)
 
@@ -354,10 +234,6 @@ class Client(SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn):
         """Makes this the default client, for all threads, within the block."""
         with defaults.using(self):
             yield
-
-    @cached_property
-    def _gangs(self) -> Gangs:
-        return Gangs()
 
     def _start(self, items: list[Any], optimize: bool, options: Any, persist: bool) -> list[Any]:
         places = [index for index, item in enumerate(items) if is_dask_collection(item)]
@@ -397,27 +273,6 @@ def get_client(
         if (client := default_client()).is_at(address):
             return client
     return Client(address, timeout=timeout or CONNECT_SECONDS)
-
-
-def _check_call(
-    method: str, func: object, kwargs: dict[str, Any], workers: Workers, loose: bool
-) -> None:
-    if loose and workers is None:
-        raise ValueError("allow_other_workers only means something together with workers")
-    if not callable(func):
-        raise TypeError(f"{method} takes a function first, not {type(func).__name__}")
-    if kwargs:
-        refuse(method, kwargs, CALL_ARGUMENTS)
-
-
-def _call_keys(
-    prefix: str, func: object, rows: list[tuple[Any, ...]], kwargs: dict[str, Any], pure: bool
-) -> Iterator[Hashable]:
-    if not pure:
-        token = unique_token()
-        return (f"{prefix}-{token}-{index}" for index in range(len(rows)))
-    shared = token_of((func, sorted(kwargs.items()))).encode()
-    return (f"{prefix}-{call_token(shared, args)}" for args in rows)
 
 
 def _is_container(item: object) -> bool:

@@ -7,7 +7,6 @@ memory, and the deepest tasks go first, since their end lets the most waiting on
 from __future__ import annotations
 
 from collections import Counter
-from math import inf
 from typing import Protocol
 
 from slackwater.config.limits import MIB
@@ -27,6 +26,9 @@ RELIEF_SECONDS = 0.5  # for what one task gave up to reach the others
 class Endings(Protocol):
     def oust(self, slot: Slot) -> None:
         """It must give way to other tasks, and start again later."""
+
+    def end(self, job: Job, cause: None) -> None:
+        """Gives a queued task back."""
 
     def crowd_out(self, job: Job, reason: str) -> None:
         """Refuses a queued or running task for want of room, so that other workers are tried."""
@@ -109,42 +111,44 @@ class Seceding:
             self._stuck_for + (elapsed if self._is_stuck(stalled) else -elapsed), 0
         )
         if self._stuck_for > PATIENCE_SECONDS and self._is_stuck(stalled):
-            self._break_deadlock()
+            self._break_deadlock(stalled)
             self._stuck_for -= RELIEF_SECONDS
 
     def _is_stuck(self, stalled: bool) -> bool:
         """Whether there is a lack of memory that only the end of waiting tasks could relieve."""
         slots, admission = self._slots, self._admission
         waiting = {*slots.seceded, *self._blocked}
-        if not waiting or self._store.leaving:
+        dying = any(each.retired and each.hunger is None for each in slots.all)
+        if not waiting or dying or self._store.leaving:
             return False
         if any(
             each.job and each.waiting_since is None for each in slots.all if each not in waiting
         ):
             return False
         lacking = self._lacks_room or admission.blocked or admission.holding_back
-        return (stalled and bool(slots.seceded)) or (lacking and self._held_up() is not None)
+        return (stalled and bool(slots.seceded)) or lacking
 
-    def _held_up(self) -> Job | None:
-        """The deepest task without its memory. One that nothing here can be waiting for is not."""
-        slots = self._slots
-        least = min(map(_depth, slots.seceded), default=inf)
+    def _break_deadlock(self, stalled: bool) -> None:
+        """By the gentlest means. Of the seceded tasks at one depth, the oldest always stays."""
+        slots, queue = self._slots, self._admission.queue
+        depths = Counter(map(_depth, slots.seceded))
         hungry = [each.job for each in slots.all if each.job and each.waiting_since is not None]
-        jobs = hungry or [job for job in self._admission.queue if job.run.depth > least]
-        return max(jobs, key=lambda job: job.run.depth, default=None)
-
-    def _break_deadlock(self) -> None:
-        """Of the seceded tasks at one depth the oldest always stays, so that one line ends."""
-        seceded = self._slots.seceded
-        depths = Counter(map(_depth, seceded))
-        rivals = [each for each in seceded if depths[_depth(each)] > 1]
-        rivals += [each for each in self._blocked if each not in seceded]
-        if rivals := [each for each in rivals if each.job and not each.job.run.once]:
+        # Nothing here can be waiting for these, and a child may be behind them.
+        for job in [job for job in queue if depths and job.run.depth <= min(depths)]:
+            if not (job.run.sets_up or job.run.once):
+                queue.remove(job)
+                self._endings.end(job, None)
+        held_up = hungry or [job for job in queue if depths and job.run.depth > min(depths)]
+        rivals = [each for each in slots.seceded if depths[_depth(each)] > 1]
+        rivals += [each for each in self._blocked if each not in slots.seceded]
+        rivals = [each for each in rivals if each.job and not each.job.run.once]
+        if rivals and (held_up or stalled):
             self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
-        elif job := self._held_up():
-            held = sum(each.held for each in seceded) // MIB
+        elif held_up:
+            held = sum(each.held for each in slots.seceded) // MIB
             self._endings.crowd_out(
-                job, f"does not fit beside {len(seceded)} waiting tasks, which hold {held:,} MiB"
+                max(held_up, key=lambda job: job.run.depth),
+                f"does not fit beside {len(slots.seceded)} waiting tasks, which hold {held:,} MiB",
             )
 
 

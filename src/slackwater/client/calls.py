@@ -1,0 +1,169 @@
+"""The client's methods for running plain function calls."""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from functools import cached_property
+from typing import Any, TypeVar
+
+from dask.utils import funcname
+
+from slackwater.client import work
+from slackwater.client.arguments import (
+    CALL_ARGUMENTS,
+    Resources,
+    Workers,
+    refuse,
+    task_options,
+    whole_number,
+    worker_names,
+)
+from slackwater.client.connection import Connection
+from slackwater.client.executor import ClientExecutor
+from slackwater.client.futures import Future
+from slackwater.client.gangs import Gangs, new_gang
+from slackwater.client.naming import call_token, token_of, unique_token
+from slackwater.graph.annotations import resource_amounts
+from slackwater.graph.compiler import collector_paused
+from slackwater.protocol.clients import Options
+
+T = TypeVar("T")
+
+
+class Calling(Connection):
+    def submit(
+        self,
+        func: Callable[..., T],
+        /,
+        *args: Any,
+        key: Hashable = None,
+        workers: Workers = None,
+        retries: int | None = None,
+        resources: Resources = None,
+        priority: int = 0,
+        allow_other_workers: bool = False,
+        pure: bool = True,
+        **kwargs: Any,
+    ) -> Future[T]:
+        """Runs `func(*args, **kwargs)`, with each future among the arguments as its result.
+
+        Equal pure calls, and calls with equal keys, share a result while a future refers to it.
+        """
+        _check_call("submit", func, kwargs, workers, allow_other_workers)
+        options = task_options(workers, allow_other_workers, retries, priority, resources)
+        if options is not None and options.workers:
+            options = self._gangs.options_for(func, kwargs, options)
+        if key is None:
+            key = next(_call_keys(funcname(func), func, [args], kwargs, pure))
+        return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
+
+    def map(
+        self,
+        func: Callable[..., T],
+        /,
+        *iterables: Iterable[Any],
+        key: str | Iterable[Hashable] | None = None,
+        workers: Workers = None,
+        retries: int | None = None,
+        resources: Resources = None,
+        priority: int = 0,
+        allow_other_workers: bool = False,
+        pure: bool = True,
+        batch_size: int | None = None,
+        **kwargs: Any,
+    ) -> list[Future[T]]:
+        """Submits `func` for each item. `key` is a prefix, or one key for each call."""
+        _check_call("map", func, kwargs, workers, allow_other_workers)
+        if not iterables:
+            raise TypeError("map needs at least one iterable")
+        options = task_options(workers, allow_other_workers, retries, priority, resources)
+        rows = list(zip(*iterables, strict=False))
+        if key is None or isinstance(key, str):
+            keys = list(_call_keys(key or funcname(func), func, rows, kwargs, pure))
+        elif len(keys := list(key)) != len(rows):
+            raise ValueError(f"map was given {len(keys)} keys for {len(rows)} calls")
+        calls = list(zip(keys, rows, itertools.repeat(kwargs)))
+        step = whole_number("batch_size", batch_size or len(calls) or 1, 1)
+        futures = []
+        self.session.end_calls(funcname(func))
+        with collector_paused():
+            for start in range(0, len(calls), step):
+                futures += work.submit_calls(self, func, calls[start : start + step], options)
+        self.session.end_calls(funcname(func))
+        return futures
+
+    def map_together(
+        self,
+        func: Callable[..., T],
+        /,
+        *iterables: Iterable[Any],
+        workers: Iterable[str] | None = None,
+        resources: Resources = None,
+        **kwargs: Any,
+    ) -> list[Future[T]]:
+        """Like `map`, for calls that talk to each other. `workers` has one worker for each call.
+
+        They start together and run only once: if one fails or is lost, all of them fail.
+        """
+        _check_call("map_together", func, kwargs, None, False)
+        rows = list(zip(*iterables, strict=False))
+        places = [[]] * len(rows) if workers is None else [[w] for w in worker_names(workers)]
+        if len(places) != len(rows):
+            raise ValueError(f"map_together was given {len(places)} workers for {len(rows)} calls")
+        keys = _call_keys(funcname(func), func, rows, kwargs, pure=False)
+        gang, amounts = new_gang(len(rows)), resource_amounts(resources or {})
+        return [
+            work.submit_calls(
+                self,
+                func,
+                [(key, row, kwargs)],
+                Options(workers=place, gang=gang, resources=amounts),
+            )[0]
+            for key, row, place in zip(keys, rows, places, strict=True)
+        ]
+
+    def get_executor(
+        self,
+        *,
+        pure: bool = True,
+        workers: Workers = None,
+        allow_other_workers: bool = False,
+        retries: int | None = None,
+        resources: Resources = None,
+        **unsupported: Any,
+    ) -> ClientExecutor:
+        """A concurrent.futures.Executor that runs calls on this cluster."""
+        refuse("get_executor", unsupported)
+        options = task_options(workers, allow_other_workers, retries, 0, resources)
+
+        def submit(func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Future[Any]:
+            key = next(_call_keys(funcname(func), func, [args], kwargs, pure))
+            return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
+
+        return ClientExecutor(submit)
+
+    @cached_property
+    def _gangs(self) -> Gangs:
+        return Gangs()
+
+
+def _check_call(
+    method: str, func: object, kwargs: dict[str, Any], workers: Workers, loose: bool
+) -> None:
+    if loose and workers is None:
+        raise ValueError("allow_other_workers only means something together with workers")
+    if not callable(func):
+        raise TypeError(f"{method} takes a function first, not {type(func).__name__}")
+    if kwargs:
+        refuse(method, kwargs, CALL_ARGUMENTS)
+
+
+def _call_keys(
+    prefix: str, func: object, rows: list[tuple[Any, ...]], kwargs: dict[str, Any], pure: bool
+) -> Iterator[Hashable]:
+    if not pure:
+        token = unique_token()
+        return (f"{prefix}-{token}-{index}" for index in range(len(rows)))
+    shared = token_of((func, sorted(kwargs.items()))).encode()
+    return (f"{prefix}-{call_token(shared, args)}" for args in rows)

@@ -1,0 +1,70 @@
+"""A worker whose tasks give up their slots, and what it does when they fill its memory."""
+
+from slackwater.core.worker.slot_effects import End, Respawn
+from slackwater.protocol.base import Cause
+from slackwater.protocol.slots import Secede
+from slackwater.protocol.tasks import Erred, Returned, Seceded
+from tests.core.test_admission import Busy
+
+
+class Nesting(Busy):
+    def secedes(self, slot, size=20):
+        assert self.grows(slot, size)
+        self.says(slot, Secede(True, []))
+
+    def start(self, key, **more):
+        """Gives it a task, and brings up any process that it starts. Returns the task's slot."""
+        self.run(key, **more)
+        for each in self.take(Respawn):
+            self.comes_up(each.slot)
+        return next(
+            (s.index for s in self.machine.slots.all if s.job and s.job.run.key == key), None
+        )
+
+    def pass_time(self, seconds):
+        for _ in range(10 * seconds):
+            self.wait(0.1)
+            self.says(0)
+
+
+def test_a_spare_process_stands_in_only_while_a_task_waits():
+    node = Nesting(slots=1)
+    node.start(1)
+    node.secedes(0)
+    spare = node.start(2, depth=1)
+    assert node.running == [1, 2] and node.take(Seceded) == [Seceded(1)]
+    node.finishes(spare)
+    node.says(0, Secede(False, []))
+    assert node.start(3) is None
+    node.pass_time(3)
+    assert node.take(End) == [End(spare)]
+    node.finishes(0)
+    assert node.running == [3]
+
+
+def test_once_waiting_tasks_hold_much_only_deeper_ones_start():
+    node = Nesting(slots=1)
+    node.start(1)
+    node.secedes(0, 300)
+    assert node.start(2) is None
+    assert node.start(3, depth=1) is not None
+
+
+def test_the_younger_of_two_parents_gives_way_to_a_child():
+    node = Nesting(slots=2)
+    for slot in (node.start(1), node.start(2)):
+        node.secedes(slot, 350)
+    assert not node.grows(node.start(3, depth=1), 400)
+    node.pass_time(4)
+    assert [key for key in node.running if key != 3] == [1] and not node.take(Erred)
+
+
+def test_what_can_t_fit_beside_a_lone_parent_is_left_to_other_workers():
+    node = Nesting(slots=1)
+    node.start(1)
+    node.secedes(0, 600)
+    assert node.start(2, scratch=500) is node.start(3, scratch=500, depth=1) is None
+    node.pass_time(4)
+    assert node.take(Returned) == [Returned([2])]
+    assert [(each.key, each.failure.cause) for each in node.take(Erred)] == [(3, Cause.NO_ROOM)]
+    assert node.running == [1]
