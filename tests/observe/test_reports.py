@@ -54,6 +54,14 @@ def trickling(ana, ben):
     return [work.nap(ana.submit(abs, each), 0.2) for each in range(6)]
 
 
+def importing(ana, ben):
+    return ana.submit(work.load, "scipy.stats")
+
+
+def delegating(ana, ben):
+    return ana.submit(work.delegate, 3.0)
+
+
 def tied(ana, ben):
     return ana.map(work.nap, range(12), seconds=0.2, workers=[min(ana.nthreads())])
 
@@ -69,6 +77,8 @@ def tied(ana, ben):
         (tiny, ["tiny"], "5,000 tasks"),
         (after_another_job, ["blocked"], "another job"),
         (trickling, ["client"], "its client"),
+        (importing, ["starting"], "importing"),
+        (delegating, ["blocked"], "another job"),
         (tied, ["dispatch"], "tied to"),
     ],
 )

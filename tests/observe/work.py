@@ -1,5 +1,6 @@
 """Tasks, in a module that workers can import."""
 
+import importlib
 import logging
 import re
 import time
@@ -55,3 +56,14 @@ def talk(word):
     logger.info("said %s", word, extra={"shelf": 2})
     logging.getLogger("distributed.worker").info("noted %s", word)
     return logging.getLogger("kitchen").level, len(logging.getLogger("kitchen").handlers)
+
+
+def load(name):
+    importlib.import_module(name)
+
+
+def delegate(seconds):
+    from slackwater import worker_client
+
+    with worker_client() as client:
+        return client.submit(nap, 1, seconds).result()

@@ -13,7 +13,7 @@ from math import fsum
 from slackwater.observe.text import count_text, seconds_text, size_text
 from slackwater.protocol.views import GroupReport, Report, SlotTime
 
-WAITS = ("memory", "disk", "copies", "turn", "silent", "dispatch")
+WAITS = ("memory", "disk", "copies", "starting", "turn", "silent", "dispatch")
 RUNNING = ("running", "narrow")
 MANY_TASKS = 100
 NARROW = 0.5  # of the cluster's slots; with fewer tasks than that, more slots would not help
@@ -37,10 +37,13 @@ def elapsed_by_cause(report: Report) -> dict[str, float]:
 
     groups = [group for group in report.groups if group.tasks]
     tasks, in_tasks = _total(report, "tasks"), fsum(group.seconds for group in groups)
-    wasted = {
-        "restarts": fsum(max(g.slot_time.running - g.seconds, 0) for g in groups if g.restarts),
-        "recomputing": fsum(g.seconds * g.recomputed / g.tasks for g in groups),
-    }
+    wasted = defaultdict[str, float](float)
+    for group in groups:
+        # A task's own time leaves out imports, and is known only once it has finished.
+        beside = max(group.slot_time.running - group.seconds, 0.0)
+        if group.restarts or report.job.state == "finished":
+            wasted["restarts" if group.restarts else "starting"] += beside
+        wasted["recomputing"] += group.seconds * group.recomputed / group.tasks
     for cause, lost in wasted.items():
         share = min(lost / max(report.slot_time.running, in_tasks, 1e-9), 1.0)
         for source in RUNNING:
@@ -48,8 +51,10 @@ def elapsed_by_cause(report: Report) -> dict[str, float]:
             seconds[source] *= 1 - share
     if seconds["restarts"] > seconds["memory"] / 2:  # those waits led up to the restarts
         seconds["restarts"] += seconds.pop("memory")
-    if tasks >= MANY_TASKS and in_tasks < TINY_SECONDS * tasks:
-        seconds["tiny"] = sum(seconds.pop(cause, 0.0) for cause in (*RUNNING, "dispatch"))
+    if tasks >= MANY_TASKS and max(in_tasks, report.slot_time.running) < TINY_SECONDS * tasks:
+        seconds["tiny"] = sum(
+            seconds.pop(cause, 0.0) for cause in (*RUNNING, "dispatch", "starting")
+        )
     return {cause: each for cause, each in seconds.items() if each}
 
 
@@ -161,8 +166,7 @@ def _recomputing(report: Report) -> str:
 
 def _dispatch(report: Report) -> str:
     return (
-        ": they were tied to busy workers or resources, "
-        "or the scheduler or a task process was not ready for them."
+        ": they were tied to busy workers or resources, or the scheduler was too busy to send them."
     )
 
 
@@ -179,6 +183,7 @@ CAUSES: dict[str, tuple[str, Callable[[Report], str]]] = {
     "restarts": ("tasks that were stopped and started again", _restarts),
     "disk": ("waiting for the disk", _disk),
     "copies": ("waiting for inputs to be copied between workers", _copies),
+    "starting": ("starting task processes, importing, and loading shared objects", _no_more),
     "turn": ("waiting for its turn while other jobs had the slots", _no_more),
     "silent": ("waiting for workers that had stopped answering", _no_more),
     "dispatch": ("ready tasks that had not reached a slot", _dispatch),

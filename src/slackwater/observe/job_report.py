@@ -6,6 +6,7 @@ from itertools import zip_longest
 from typing import Any
 
 import msgspec
+from msgspec.structs import asdict, astuple
 
 from slackwater.observe.causes import elapsed_by_cause, main_cause
 from slackwater.observe.text import (
@@ -22,6 +23,7 @@ USES = {  # field of SlotTime: label
     "memory": "waiting for memory",
     "disk": "waiting for disk",
     "copies": "waiting for copies",
+    "starting": "waiting for a process",
     "turn": "waiting for a turn",
     "silent": "on silent workers",
     "dispatch": "being dispatched",
@@ -67,7 +69,7 @@ def figures(report: Report) -> dict[str, str]:
 
 def slot_shares(report: Report) -> dict[str, float]:
     """The uses that are large enough to show."""
-    time = msgspec.structs.asdict(report.slot_time)
+    time = asdict(report.slot_time)
     total = sum(time.values())
     return {use: time[use] / total for use in USES if time[use] > 0.005 * total}
 
@@ -88,25 +90,22 @@ def widest(group: GroupReport) -> float:
 
 
 def longest_wait(group: GroupReport) -> str:
-    return max(("memory", "disk", "copies"), key=lambda use: getattr(group.slot_time, use))
+    return max(
+        ("memory", "disk", "copies", "starting"), key=lambda use: getattr(group.slot_time, use)
+    )
 
 
 def shown_groups(report: Report) -> list[GroupReport]:
     """Those that cost the most, in the order in which they began."""
 
     def cost(group: GroupReport) -> tuple[bool, float]:
-        ran = max(group.seconds, group.slot_time.running)
-        return bool(group.bytes_exchanged), ran + waited(group)
+        return bool(group.bytes_exchanged), max(group.seconds, sum(astuple(group.slot_time)))
 
     def start(group: GroupReport) -> int:
         return next((at for at, slots in enumerate(group.running) if slots), len(report.timeline))
 
     costliest = set(map(id, sorted(report.groups, key=cost, reverse=True)[:MOST_GROUPS]))
     return sorted((group for group in report.groups if id(group) in costliest), key=start)
-
-
-def waited(group: GroupReport) -> float:
-    return group.slot_time.memory + group.slot_time.disk + group.slot_time.copies
 
 
 def group_columns(groups: list[GroupReport]) -> dict[str, list[str]]:
@@ -117,6 +116,7 @@ def group_columns(groups: list[GroupReport]) -> dict[str, list[str]]:
         "for memory": (seconds_text, [round(group.slot_time.memory, 2) for group in groups]),
         "for disk": (seconds_text, [round(group.slot_time.disk, 2) for group in groups]),
         "for copies": (seconds_text, [round(group.slot_time.copies, 2) for group in groups]),
+        "for a process": (seconds_text, [round(group.slot_time.starting, 2) for group in groups]),
         "peak": (size_text, [group.peak_bytes for group in groups]),
         "copied": (size_text, [group.bytes_copied for group in groups]),
         "exchanged": (size_text, [group.bytes_exchanged for group in groups]),

@@ -12,7 +12,8 @@ from typing import Any
 from slackwater.observe.text import printable, seconds_text
 from slackwater.protocol.observing import PLUMBING
 
-SMALLEST_SHOWN = 0.01  # of the whole
+SMALLEST_SHOWN = 0.02  # of the whole
+_LIBRARIES = re.compile(r"/\S*/(site-packages|dist-packages|lib/python[\d.]+)/")
 _DUMPED_FRAME = re.compile(r'  File "(.*)", line (\d+|\?+) in (.*)')
 _ESCAPE = re.compile(r"\\(?:x([0-9a-f]{2})|u([0-9a-f]{4})|U([0-9a-f]{8}))")
 
@@ -85,6 +86,7 @@ class Profile(dict[str, Any]):
         lines = [f"{seconds_text(self['seconds'])} sampled in tasks"]
         for depth, _, node in self.rows(SMALLEST_SHOWN):
             place = "{name}  {filename}:{line_number}  {line}".format(**node["description"])
+            place = _LIBRARIES.sub("", place, count=1)
             lines.append(f"{node['seconds'] / self['seconds']:4.0%} {' ' * depth}{place}".rstrip())
         return "\n".join(map(printable, lines))
 

@@ -29,6 +29,7 @@ class GroupTime(Record):
     memory: float = 0.0
     disk: float = 0.0
     copies: float = 0.0
+    starting: float = 0.0  # for a task process to start, or to load what tasks share
 
 
 class Spent(Message):

@@ -181,6 +181,7 @@ class SlotTime(Struct):
     memory: float = 0.0  # it had one of the job's tasks, which waited for this
     disk: float = 0.0
     copies: float = 0.0
+    starting: float = 0.0  # for a task process to start, or to load what tasks share
     turn: float = 0.0  # a task was ready, and other jobs had the slots
     silent: float = 0.0  # its task was on a worker that had stopped answering
     dispatch: float = 0.0  # a task was ready and a slot was free, but they had not met
@@ -198,7 +199,7 @@ class GroupReport(Struct):
     recomputed: int = 0
     bytes_exchanged: int = 0
     restarts: int = 0  # for want of memory
-    slot_time: SlotTime = field(default_factory=SlotTime)  # as far as `copies`
+    slot_time: SlotTime = field(default_factory=SlotTime)  # as far as `starting`
     running: list[float] = []  # slots, on average, in each step of the timeline
     waiting: list[float] = []
 

@@ -74,7 +74,7 @@ class WorkerMachine:
         self._vouching = Vouching(store, effects, outbox)
         self._assembling = Assembling(store, effects, outbox)
         self._timesheet = Timesheet()
-        self._waits = Waits(self.slots.all, self.admission, store, health, self._timesheet)
+        self._waits = Waits(self.slots, self.admission, store, health, self._timesheet)
         self._enrolment = Enrolment(settings, store, effects)
         self._departure = Departure(store, settings.drain_timeout)
         self._connecting: events.Connected | None = None

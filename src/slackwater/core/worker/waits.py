@@ -1,9 +1,9 @@
-"""Tells what each slot is doing: running a task, or waiting for memory, the disk or copies."""
+"""Tells what each slot is doing: running a task, or waiting, and for what."""
 
 from __future__ import annotations
 
 from slackwater.core.worker.admission import Admission
-from slackwater.core.worker.slots import Slot
+from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.timesheet import Timesheet
 from slackwater.protocol.workers import Health
@@ -14,7 +14,7 @@ class Waits:
 
     def __init__(
         self,
-        slots: list[Slot],
+        slots: Slots,
         admission: Admission,
         store: Store,
         health: Health,
@@ -27,19 +27,16 @@ class Waits:
         self._timesheet = timesheet
 
     def update(self) -> None:
-        running, waiting, free = [], [], 0
-        for slot in self._slots:
-            if (job := slot.job) is None:
-                free += 1
-            elif slot.need is None and slot.waiting_since is None:
-                running.append(job.run.group)
-            else:
-                waiting.append(job.run.group)
-        if free:
+        slots, running, waiting = self._slots, [], []
+        for slot in slots.all:
+            if (job := slot.job) is not None and not job.has_seceded:
+                runs = slot.need is None and slot.waiting_since is None
+                (running if runs else waiting).append(job.run.group)
+        if (free := slots.count - len(running) - len(waiting)) > 0:
             queued = [job.run.group for job in self._admission.queue[:free]]
             waiting += queued + [0] * (free - len(queued) if self._health.paused else 0)
         cause = self._cause() if waiting else ""
-        waits = [(group, cause) for group in waiting] if cause else []
+        waits = [(group, cause) for group in waiting]
         self._timesheet.note(self._store.now, running, waits)
 
     def _cause(self) -> str:
@@ -50,4 +47,4 @@ class Waits:
             return "disk"
         if admission.holding_back:
             return "memory"
-        return "copies" if store.fetching else ""
+        return "copies" if store.fetching else "starting"

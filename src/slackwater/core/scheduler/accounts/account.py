@@ -13,19 +13,19 @@ from slackwater.core.state.records import Group, Job
 from slackwater.core.state.stored import StoredAccount
 from slackwater.protocol.observing import GroupTime
 
-REPORTED = ("running", "memory", "disk", "copies")  # by workers
+REPORTED = ("running", "memory", "disk", "copies", "starting")  # by workers
 WHOLE_JOB = 0  # in a group number's place
 
 
 class Levels(NamedTuple):
     """Counts of slots, as the scheduler sees them at one moment."""
 
-    slots: int  # that the cluster has
-    wanted: int  # that the job has tasks ready for
-    held_back: int  # those of them for which memory is lacking
-    silent: int  # its tasks on workers whose heartbeat is overdue
-    contested: int  # the most of them that other jobs can have taken
-    streaming: int  # that it has no tasks for, while more are still to be submitted
+    slots: float  # that the cluster has
+    wanted: float  # that the job has tasks ready for
+    held_back: float  # those of them for which memory is lacking
+    silent: float  # its tasks on workers whose heartbeat is overdue
+    contested: float  # the most of them that other jobs can have taken
+    streaming: float  # that it has no tasks for, while more are still to be submitted
 
 
 class Account:
@@ -65,7 +65,8 @@ class Account:
             add((WHOLE_JOB, name), share * getattr(spent, name), *span)
         if spent.group:
             add((spent.group, "running"), spent.running, *span)
-            add((spent.group, "waiting"), spent.memory + spent.disk + spent.copies, *span)
+            waited = spent.memory + spent.disk + spent.copies + spent.starting
+            add((spent.group, "waiting"), waited, *span)
         self.changed = True
 
     def stored(self, now: float) -> StoredAccount:

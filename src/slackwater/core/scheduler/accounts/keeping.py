@@ -48,6 +48,7 @@ class Accounts:
         self._paced_slots = paced_slots
         self._silence = silence
         self._on_silent = Counter[Job]()  # tasks, at the last cycle
+        self._seceded = Counter[Job]()  # likewise; these want no slot
         self._accounts: dict[Job, Account] = {}
         self._running: list[Account] = []  # at the last look
         self._unbooked: dict[int, GroupTime] = {}  # all workers' since then, by group
@@ -66,6 +67,7 @@ class Accounts:
             total.memory += each.memory
             total.disk += each.disk
             total.copies += each.copies
+            total.starting += each.starting
 
     def tick(self) -> None:
         if self._read_back:
@@ -86,6 +88,9 @@ class Accounts:
             w for w in cluster.workers.values() if w.assigned and self._silence(w) > OVERDUE_SECONDS
         )
         self._on_silent = Counter(t.group.job for w in silent for t in w.assigned.values())
+        self._seceded = Counter(
+            t.group.job for w in cluster.workers.values() if w.seceded for t in w.seceded.values()
+        )
         self._restore()  # for the time being, while the cluster recovers
         if cluster.recovering or self._read_back or cluster.now < self._next_sweep:
             return
@@ -116,14 +121,15 @@ class Accounts:
         cluster = self._cluster
         now, slots, since = cluster.now, cluster.slots, self._looked or cluster.started
         running = [job for job in cluster.jobs.values() if job.live and is_running(job)]
-        wants = {job: min(job.runnable + self._held_back(job), slots) for job in running}
+        ready = {job: max(job.runnable - self._seceded.get(job, 0), 0) for job in running}
+        wants = {job: min(count + self._held_back(job), slots) for job, count in ready.items()}
         demand, paced = sum(wants.values()), self._paced_slots()
         for account in self._running:
             if account.job not in wants:
                 account.set_levels(None, now)
         self._running = list(map(self._account, running))
         for account, (job, wanted) in zip(self._running, wants.items(), strict=True):
-            held_back = wanted - min(job.runnable, slots) + paced.get(job.session, 0)
+            held_back = wanted - min(ready[job], slots) + paced.get(job.session, 0)
             contested = max(min(wanted, demand - slots), 0)
             streaming = slots - wanted if job.received < job.declared else 0
             silent = self._on_silent.get(job, 0)

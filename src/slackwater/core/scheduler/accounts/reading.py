@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections.abc import Iterator
 from heapq import nlargest
 from itertools import zip_longest
 
@@ -74,27 +75,31 @@ def _steps(series: Timelines, finished: float, unreported: float, least: int) ->
 
     Of that, `finished` seconds are known to have run tasks, and `unreported` may have.
     """
-    names = [(WHOLE_JOB, name) for name in (*REPORTED, *Levels._fields)]
-    rows = list(zip_longest(*map(series.get, names), [0.0] * max(least, 1), fillvalue=0.0))
-    gaps = [row[5] - sum(row[:4]) for row in rows]
+    length = max(least, 1, *(len(series.get((WHOLE_JOB, name))) for name in (*REPORTED, "slots")))
+
+    def rows(names: tuple[str, ...]) -> Iterator[tuple[float, ...]]:
+        columns = (series.get((WHOLE_JOB, name)) for name in names)
+        return zip(*(each + [0.0] * (length - len(each)) for each in columns), strict=True)
+
+    steps = [SlotTime(*row) for row in rows(REPORTED)]
+    seen = [Levels(*row) for row in rows(Levels._fields)]
+    gaps = [each.wanted - sum(astuple(step)) for step, each in zip(steps, seen, strict=True)]
     # The two sources are a little out of step, so a gap in one step may be made up in the next.
     missing = max(sum(gaps), 0.0)
     scale = missing / (sum(gap for gap in gaps if gap > 0) or 1.0)
     ran = min(finished / missing, 1.0) if missing else 0.0
-    steps = []
-    for row, gap in zip(rows[::-1], gaps[::-1], strict=True):
-        slots, _, held_back, silent, contested, streaming, _ = row[4:]
-        step, gap = SlotTime(*row[:4]), max(gap, 0.0) * scale
+    for step, levels, gap in reversed(list(zip(steps, seen, gaps, strict=True))):
+        gap = max(gap, 0.0) * scale
         step.running, gap = step.running + gap * ran, gap * (1 - ran)
-        for use, most in (("silent", silent), ("memory", held_back), ("turn", contested)):
+        limits = {"silent": levels.silent, "memory": levels.held_back, "turn": levels.contested}
+        for use, most in limits.items():
             setattr(step, use, getattr(step, use) + min(gap, most))
             gap -= min(gap, most)
         step.dispatch = gap
         awaited = min(step.dispatch, unreported)
         step.running, step.dispatch = step.running + awaited, step.dispatch - awaited
         unreported -= awaited
-        spare = max(slots - sum(astuple(step)), 0.0)
-        step.client = min(spare, streaming)
+        spare = max(levels.slots - sum(astuple(step)), 0.0)
+        step.client = min(spare, levels.streaming)
         step.idle = spare - step.client
-        steps.append(step)
-    return steps[::-1]
+    return steps
