@@ -19,7 +19,7 @@ MANY_TASKS = 100
 NARROW = 0.5  # of the cluster's slots; with fewer tasks than that, more slots would not help
 # Shares of a job's time. Running is the main cause only if it took MOSTLY and nothing else NOTABLE.
 MOSTLY, NOTABLE, WORTH_A_WORD = 0.6, 0.25, 0.15
-TINY_SECONDS = 0.002  # in a task, below which handing it to a slot costs about as much
+TINY_SECONDS = 0.001  # in a task, below which handing it to a slot costs about as much
 SHORT_SECONDS = 0.1  # a shorter job is too brief to be sampled
 
 

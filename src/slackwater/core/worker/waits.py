@@ -27,7 +27,9 @@ class Waits:
         self._timesheet = timesheet
 
     def update(self) -> None:
-        slots, running, waiting = self._slots, [], []
+        slots = self._slots
+        running: list[int] = []
+        waiting: list[int] = []
         for slot in slots.all:
             if (job := slot.job) is not None and not job.has_seceded:
                 runs = slot.need is None and slot.waiting_since is None

@@ -96,6 +96,10 @@ class Accounts:
             return
         self._next_sweep = cluster.now + 5 * SECONDS_A_JOB * len(cluster.jobs)
         self._save_some()
+        self.forget_old_jobs()
+
+    def forget_old_jobs(self) -> None:
+        cluster = self._cluster
         if len(cluster.jobs) > REMEMBERED_JOBS:
             over = [job for job in cluster.jobs.values() if not job.live]
             for failed in (False, True):
