@@ -24,7 +24,7 @@ The largest share of slot time is the wrong answer. A straggler takes one slot a
 time, and on a large cluster a small job is always "mostly idle". So each step of the timeline is
 shared among what the job's own tasks were doing in it, and the steps are added up by their length.
 
-Jobs were made slow on purpose in each way, on two workers of two slots. Four sentences were wrong at
+Jobs were made slow on purpose in each way, on two workers of two or three slots. Five sentences were wrong at
 first:
 
 | Job | It said | The change |
@@ -32,6 +32,7 @@ first:
 | Four tasks that outgrow their worker together | Too few tasks at once | Waits for memory that lead to restarts count with the restarts |
 | A `submit` every 0.2 s | No workers | Time with no workers, and time spent on another job's results, are each measured; other empty time is the client's |
 | A frozen worker | Ready tasks had not reached a slot | Tasks on workers with an overdue heartbeat are counted |
+| Tasks that only import a library | More slots would help | Slot time beyond the tasks' own, and waits for a process, are a cause of their own |
 | 42% running, and 22%, 16% and 6% in three waits | More slots would help | Running must have 60% to be named, and a second cause is mentioned |
 
 ## Cost

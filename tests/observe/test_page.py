@@ -13,8 +13,7 @@ import dask
 import pytest
 from playwright.sync_api import expect
 
-from slackwater import Client, wait
-from slackwater.client.debugging import performance_report
+from slackwater import Client, performance_report, wait
 from slackwater.observe.access import dashboard_key, dashboard_link
 from tests.deploy.processes import eventually, free_port
 from tests.observe import work

@@ -11,10 +11,14 @@ import pytest
 
 from slackwater import wait
 from slackwater.cli import main
+from slackwater.core.scheduler import events
 from slackwater.core.scheduler.accounts.timelines import MOST_STEPS, Timelines
 from slackwater.observe.causes import main_cause
 from slackwater.observe.text import size_text
+from slackwater.protocol import clients
+from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.views import GroupReport, JobView, Report, SlotTime
+from tests.core.desk import Desk
 from tests.deploy.processes import eventually
 from tests.observe import work
 
@@ -158,3 +162,19 @@ def test_timelines_keep_every_amount_in_bounded_room():
         total += amount
     assert len(series.get((0, "x"))) <= MOST_STEPS
     assert sum(series.get((0, "x"))) == pytest.approx(total, rel=1e-4)
+
+
+def test_a_failed_job_and_one_that_holds_a_result_outlast_thousands_of_others():
+    desk = Desk()
+    client = desk.client(1)
+    client.batch(client.spec(payload=b"kept", literal=clients.Literal(4, 7)), job=1)
+    for job in range(2, 2500):
+        client.batch(spec := client.spec(), job=job)
+        if job == 2:
+            failure = Failure(Cause.RAISED, "KeyError: 'x'")
+            desk.machine.engine.fail(desk.cluster.tasks.get(spec.key), failure)
+        client.change(clients.Release, [spec.key])
+    desk.wait(1)
+    assert len(desk.cluster.jobs) == 1002 and {"1-1", "1-2"} <= desk.cluster.jobs.keys()
+    listed = desk.handle(events.Inspect("status", {})).jobs
+    assert [job.error.text for job in listed if job.state == "failed"] == ["KeyError: 'x'"]

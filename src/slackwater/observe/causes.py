@@ -52,9 +52,8 @@ def elapsed_by_cause(report: Report) -> dict[str, float]:
     if seconds["restarts"] > seconds["memory"] / 2:  # those waits led up to the restarts
         seconds["restarts"] += seconds.pop("memory")
     if tasks >= MANY_TASKS and max(in_tasks, report.slot_time.running) < TINY_SECONDS * tasks:
-        seconds["tiny"] = sum(
-            seconds.pop(cause, 0.0) for cause in (*RUNNING, "dispatch", "starting")
-        )
+        overheads = (*RUNNING, "dispatch", "starting")
+        seconds["tiny"] = sum(seconds.pop(cause, 0.0) for cause in overheads)
     return {cause: each for cause, each in seconds.items() if each}
 
 

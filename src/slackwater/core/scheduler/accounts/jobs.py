@@ -46,7 +46,7 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
     state = "running" if running else "failed" if job.error else outcome
     return JobView(
         *(job.id, job.name, job.session.user, state, job.started),
-        (cluster.now if running else job.ended) - job.started,
+        max((cluster.now if running else job.ended) - job.started, 0.0),
         total,
         total if state == "finished" else min(job.finished, total),
         job.held,

@@ -84,13 +84,12 @@ class Accounts:
         long_ago = cluster.now - LOST_SECONDS
         for worker in list(takewhile(lambda each: each.time < long_ago, cluster.lost.values())):
             del cluster.lost[worker.name]
-        silent = (
-            w for w in cluster.workers.values() if w.assigned and self._silence(w) > OVERDUE_SECONDS
-        )
-        self._on_silent = Counter(t.group.job for w in silent for t in w.assigned.values())
-        self._seceded = Counter(
-            t.group.job for w in cluster.workers.values() if w.seceded for t in w.seceded.values()
-        )
+        self._on_silent, self._seceded = Counter(), Counter()
+        for each in cluster.workers.values():
+            if each.assigned and self._silence(each) > OVERDUE_SECONDS:
+                self._on_silent.update(task.group.job for task in each.assigned.values())
+            if each.seceded:
+                self._seceded.update(task.group.job for task in each.seceded.values())
         self._restore()  # for the time being, while the cluster recovers
         if cluster.recovering or self._read_back or cluster.now < self._next_sweep:
             return
@@ -137,24 +136,21 @@ class Accounts:
             contested = max(min(wanted, demand - slots), 0)
             streaming = slots - wanted if job.received < job.declared else 0
             silent = self._on_silent.get(job, 0)
-            account.set_levels(
-                Levels(slots, wanted, held_back, silent, contested, streaming), since
-            )
+            levels = Levels(slots, wanted, held_back, silent, contested, streaming)
+            account.set_levels(levels, since)
             if not job.active and job.started <= cluster.started < now - STREAM_SECONDS:
-                # What it lacks had come and gone since its account was last saved.
-                job.finished, job.received = (
-                    job.finished + job.declared - job.received,
-                    job.declared,
-                )
+                unseen = job.declared - job.received  # they came and went after its last save
+                job.received, job.finished = job.received + unseen, job.finished + unseen
         if (paused := self._unbooked.pop(0, None)) is not None:
             self._count(paused)
             for job, wanted in wants.items():
                 self._accounts[job].charge(paused, wanted / max(demand, slots, 1))
         self._book()
         self._looked = now
-        self._next_look = now + SECONDS_A_RUNNING_JOB * len(running)
-        self._next_look += SECONDS_A_JOB * len(cluster.jobs) + SECONDS_A_WORKER * len(
-            cluster.workers
+        self._next_look = now + (
+            SECONDS_A_JOB * len(cluster.jobs)
+            + SECONDS_A_RUNNING_JOB * len(running)
+            + SECONDS_A_WORKER * len(cluster.workers)
         )
 
     def _book(self) -> None:
@@ -189,6 +185,7 @@ class Accounts:
         for stored in self._read_back.values():
             if job := self._cluster.jobs.get(stored.job):
                 self._account(job).restore(stored, self._cluster.started)
+                self._cluster.groups.update((each.number, each) for each in job.groups.values())
 
     def _forget(self, job: Job) -> None:
         del self._cluster.jobs[job.id], job.session.jobs[job.number]
