@@ -6,7 +6,7 @@ from core.graph_rig import Rig, holders, sent, state
 from slackwater.config.settings import SettingError, WorkerSettings
 from slackwater.core.scheduler.gangs import PATIENCE_SECONDS
 from slackwater.protocol.base import Cause
-from slackwater.protocol.workers import Recall, Returned, Run, Seceded
+from slackwater.protocol.workers import Health, Recall, Returned, Run, Seceded
 
 
 def where(result):
@@ -164,3 +164,11 @@ def test_tasks_that_wait_leave_room_for_any_number_of_children():
     rig.join("b")
     rig.kill("a")
     assert all(state(each) in ("queued", "running") for each in parents)
+
+
+def test_a_task_fails_if_the_only_worker_with_its_resource_stays_out_of_room():
+    rig = Rig("plain")
+    rig.say(rig.join("gpu", GPU=1), Health(paused="full", stalled=True, out_of_room=True))
+    task = rig.submit(resources={"GPU": 1})
+    rig.pass_time(rig.cluster.settings.full_timeout + 1)
+    assert task.error.cause is Cause.NO_ROOM

@@ -77,7 +77,7 @@ class Engine:
         self.saving = saving = Saving(cluster, history, facts, lifecycle, generations)
         self.delivery = Delivery(cluster, history, facts, lifecycle, failures, generations)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, placement, gangs)
-        self.room = room = Room(cluster, states, lifecycle, placement)
+        self.room = room = Room(cluster, states, lifecycle, placement, reservations)
         self.probes = Probes(cluster)
         self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
         self.recovery = Recovery(cluster, lifecycle, generations, forgetting, claims)

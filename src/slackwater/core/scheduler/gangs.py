@@ -96,7 +96,7 @@ class Gangs:
                 continue
             if gang.started:
                 worker = gang.returned.get(task)
-                if worker is None or not worker.alive or worker.retiring:
+                if worker is None or not worker.worth_waiting_for:
                     where = ", ".join(tied_to(task)) or "its worker"
                     return f"the rank {task.name} was lost with {where}"
             elif tied_to(task) and not self._cluster.find_workers(tied_to(task)):

@@ -171,7 +171,7 @@ class Membership:
         is_open = worker.alive and not (worker.retiring or worker.shunned or worker.health.paused)
         was_open, worker.open = worker.open, is_open
         if not is_open:
-            for task in self._placement.closed(worker):
+            for task in dict.fromkeys(self._placement.closed(worker)):
                 self._lifecycle.requeue(task)
         elif not was_open:
             self._placement.opened(worker)

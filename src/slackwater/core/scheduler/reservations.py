@@ -17,6 +17,7 @@ from slackwater.protocol.base import KEY_MASK
 
 TASKS_A_SLOT = 2  # one running, and one whose inputs are being fetched
 WORKERS_COMPARED = 16  # for each task, beside those that hold its inputs
+MOST_PARKED = 256  # of one queue, that are looked at in one policy cycle
 ROUNDING = 1e-9  # so that ten tasks of 0.1 fit in 1
 
 
@@ -123,6 +124,20 @@ class Reservations:
                 heappop(self._queues[demand])
                 stranded.append(task)
         return stranded
+
+    def parked(self) -> list[tuple[Task, list[Worker]]]:
+        """Some of the tasks that no open worker could ever run, with the workers that could."""
+        parked = []
+        for demand, queue in self._queues.items():
+            able = [
+                worker
+                for worker in self._pool(demand, None)
+                if all(amount <= worker.resources.get(name, 0) for name, amount in demand.resources)
+            ]
+            if not any(worker.open for worker in able):
+                tasks = (self._cluster.tasks.get(entry & KEY_MASK) for entry in queue[:MOST_PARKED])
+                parked += [(task, able) for task in tasks if task and task.state == RESERVING]
+        return parked
 
     def _pool(self, demand: _Demand, among: list[Worker] | None) -> dict[Worker, None]:
         cluster = self._cluster

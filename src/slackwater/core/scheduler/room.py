@@ -13,7 +13,7 @@ from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.keeping import SMALL_USER, Keeping, growth
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment, Placement
-from slackwater.core.scheduler.reservations import tied_to
+from slackwater.core.scheduler.reservations import Reservations, tied_to
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import HELD_BACK, QUEUED, Group, Job, Task, Worker
@@ -43,12 +43,18 @@ class Room:
     """
 
     def __init__(
-        self, cluster: Cluster, states: Transitions, lifecycle: Lifecycle, placement: Placement
+        self,
+        cluster: Cluster,
+        states: Transitions,
+        lifecycle: Lifecycle,
+        placement: Placement,
+        reservations: Reservations,
     ) -> None:
         self._cluster = cluster
         self._states = states
         self._lifecycle = lifecycle
         self._placement = placement
+        self._reservations = reservations
         self._held_back: dict[Job, _HeldBack] = {}
         self._refusals: dict[Group, tuple[float, set[str]]] = {}  # since when, and by whom
         self._stranded: dict[Group, tuple[float, float]] = {}  # first and latest wait for room
@@ -273,7 +279,7 @@ class Room:
         """Tasks of one group share a clock, so that they don't each wait their turn to fail."""
         now, timeout = self._cluster.now, self._cluster.settings.full_timeout
         self._stranded = {g: at for g, at in self._stranded.items() if at[1] > now - timeout}
-        for task, workers in self._placement.parked():
+        for task, workers in self._placement.parked() + self._reservations.parked():
             if workers and all(worker.health.out_of_room for worker in workers):
                 self._note_shortage(task.group)
                 first, _ = self._stranded.get(task.group, (now, now))
