@@ -11,7 +11,13 @@ from sklearn.neighbors import BallTree
 from sklearn.tree import DecisionTreeRegressor
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.serialization import deserialize, pack_exception, serialize, unpack_exception
+from slackwater.serialization import (
+    deserialize,
+    pack_exception,
+    pickle_bytes,
+    serialize,
+    unpack_exception,
+)
 
 RECORD = np.dtype([("flag", "u1"), ("value", "f8")], align=True)
 NESTED = np.dtype([("a", "u1"), ("pair", RECORD, (2,)), ("long", "G")], align=True)
@@ -149,3 +155,14 @@ def test_a_huge_exception_keeps_its_small_attributes_and_says_so():
         error = unpack_exception(data, "").__cause__
         assert (error.returncode, error.output) == (3, output[:KIB])
         assert "shortened" in error.__notes__[0]
+
+
+def test_a_tensor_is_stored_out_of_band_and_comes_back_resizable():
+    torch = pytest.importorskip("torch")
+    tensors = [torch.arange(1000.0)[5:].reshape(5, -1).T, torch.empty(0), torch.eye(4).to_sparse()]
+    stored = serialize(tensors)
+    loaded = deserialize(memoryview(stored.tobytes()))
+    assert repr(loaded) == repr(tensors)
+    assert serialize(loaded).checksum() == stored.checksum()
+    assert pickle_bytes(memoryview(stored.tobytes())) < 2000
+    assert len(loaded[0].resize_(5000)) == 5000

@@ -9,7 +9,9 @@ A library is imported here only when one of its objects is at hand.
 
 from __future__ import annotations
 
+import ctypes
 import functools
+import pickle
 from collections.abc import Callable
 from typing import Any
 
@@ -144,13 +146,31 @@ def _masked_meaning(array: Any) -> Any:
     return type(array), (shown, array.mask, array._fill_value)
 
 
-def _torch_meaning(storage: Any) -> Any:
-    """Torch names a pickled storage by its address."""
+def bytes_of_storage(storage: Any) -> Any:
+    """A buffer over a torch storage on the CPU. `Tensor.numpy` would stop it from being resized."""
+    buffer: Any = (ctypes.c_ubyte * storage.nbytes()).from_address(storage.data_ptr())
+    buffer.owner = storage
+    return buffer
+
+
+def _torch_storage(storage: Any) -> Any:
+    """Torch would copy it twice, and name it by its address."""
+    whole = getattr(storage, "_untyped_storage", storage)
+    if whole.device.type == "meta":
+        return NotImplemented
+    data = pickle.PickleBuffer(bytes_of_storage(whole.cpu())) if whole.nbytes() else b""
+    return load_torch_storage, (data, getattr(storage, "dtype", None), whole.device)
+
+
+def load_torch_storage(data: Any, dtype: Any, device: Any) -> Any:
+    """Stored results name this function."""
     import torch
 
-    whole = getattr(storage, "_untyped_storage", storage).cpu()
-    data = torch.empty(0, dtype=torch.uint8).set_(whole).numpy()
-    return tuple, (str(getattr(storage, "dtype", "")), data)
+    whole = torch.UntypedStorage(len(data))
+    if len(data):
+        memoryview(bytes_of_storage(whole)).cast("B")[:] = data
+    typed = dtype or torch.uint8  # as torch's own loader gives it
+    return torch.TypedStorage(wrap_storage=whole.to(device=device), dtype=typed, _internal=True)
 
 
 _STORED: dict[tuple[str, str], Reducer] = {
@@ -161,9 +181,9 @@ _STORED: dict[tuple[str, str], Reducer] = {
     ("pandas", "BaseMaskedArray"): _nullable_column,
     ("pyarrow", "Array"): _arrow_array,
     ("scipy", "cKDTree"): _kd_tree,
+    ("torch", "TypedStorage"): _torch_storage,
+    ("torch", "UntypedStorage"): _torch_storage,
 }
 _MEANT: dict[tuple[str, str], Reducer] = {
     ("numpy", "MaskedArray"): _masked_meaning,
-    ("torch", "TypedStorage"): _torch_meaning,
-    ("torch", "UntypedStorage"): _torch_meaning,
 }

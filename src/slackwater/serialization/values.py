@@ -133,9 +133,12 @@ def deserialize(
         raise ValueError(f"this result is cut short: {len(view)} of {end} bytes")
     if flags & _BUNDLE:
         return [Packed([memoryview(buffer)], len(buffer)) for buffer in buffers]
-    if unpickler or flags & _SORTED_SETS:
-        return (unpickler or sets.Unpickler)(stream, buffers).load()
-    return pickle.loads(stream, buffers=buffers)
+    try:
+        if unpickler or flags & _SORTED_SETS:
+            return (unpickler or sets.Unpickler)(stream, buffers).load()
+        return pickle.loads(stream, buffers=buffers)
+    finally:
+        buffers.clear()  # a module that was imported meanwhile may hold on to this frame
 
 
 def buffer_head(size: int) -> bytes:

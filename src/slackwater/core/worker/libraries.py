@@ -32,7 +32,7 @@ class Libraries:
         self._lacks: list[str] = []
 
     def importing(self, slot: Slot, module: str) -> None:
-        if slot not in self._slots.all:
+        if slot not in self._slots.all or self._slots.live.is_offering(slot):
             return
         self._importers.add(slot)
         if self._heir is not None and not self._heir_is_sound():

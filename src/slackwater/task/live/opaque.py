@@ -13,6 +13,7 @@ from typing import Any
 
 from xxhash import xxh3_64
 
+from slackwater.serialization.canonical import bytes_of_storage
 from slackwater.task.live.kinds import SCALARS, is_array, is_leaf
 
 LARGE = 64  # members, or words of an array
@@ -48,8 +49,12 @@ def contents(part: Any) -> Any:
     """What must be watched of a part."""
     if not _is_dense_tensor(part):
         return part
-    torch = sys.modules["torch"]
-    data = torch.empty(0, dtype=torch.uint8).set_(part.untyped_storage()).numpy()
+    storage = part.untyped_storage()
+    data = (
+        sys.modules["numpy"].frombuffer(bytes_of_storage(storage), "B")
+        if storage.nbytes()
+        else None
+    )
     return data, vars(part), part.grad if part.is_leaf else None
 
 

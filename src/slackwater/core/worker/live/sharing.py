@@ -30,6 +30,10 @@ class Live:
     def has_values(self, slot: Slot) -> bool:
         return slot.origin in self.holders.all or slot in self._values.kept_by
 
+    def is_offering(self, slot: Slot) -> bool:
+        """Whether it may be about to become a holder, whose forks will share its imports too."""
+        return slot in self._offered
+
     def origin_for(self, slot: Slot) -> Slot | None:
         """The holder to fork this process's successor from, if it was forked from one in use."""
         holder = self.holders.of(slot)
