@@ -28,7 +28,7 @@ MOST_PEERS = 64  # that one output is fetched from, since each needs a link of i
 FEW = 32  # with no more sources or outputs than this, a second hop can't make fewer pieces
 REGROUPED = 2  # sources' worth of bytes in a block of the second hop
 MOST_STRETCH = 6  # of the best number of teams, to give each machine one
-LONGEST_RUN = 12  # of a group's sources on one worker: more saves requests, but takes memory
+RUN = range(5, 13)  # of a group's sources on one worker: more saves requests, but takes memory
 MOST_INLINED = 4  # tasks between a section and a task that takes two exchanges' outputs
 
 
@@ -46,17 +46,19 @@ def count_teams(sources: int, outputs: int, survey: Survey) -> int:
     return unit * max(round(best / unit), 1) if unit <= MOST_STRETCH * best else round(best)
 
 
-def _lay_out_links(sources: int, teams: int, workers: int) -> tuple[int, int]:
-    """How many members of a team take groups of sources in turn, and how many parts of the cluster
-    take turns to make those groups.
+def _place_groups(sources: int, teams: int, workers: int) -> list[tuple[Team, Team]]:
+    """For each group of sources: where it is made, and which member of each team regroups it.
 
-    The second is a multiple of the first, so a member always asks the same makers, and keeps its
-    links to them: opening one costs as much as ten requests.
+    A few workers make a group, and a member always asks the same makers. So it needs few links,
+    and keeps them: opening one costs as much as ten requests.
     """
-    groups = -(-sources // (REGROUPED * teams))
-    members = max(min(workers // teams, groups), 1)
-    rounds = -(-sources // (max(workers, 1) * LONGEST_RUN))
-    return members, members * max(groups // (rounds * members), 1)
+    size, workers = REGROUPED * teams, max(workers, 1)
+    groups, rounds = -(-sources // size), -(-sources // (workers * RUN[-1]))
+    makers = -(-groups // rounds)
+    parts = max(makers, workers * RUN[0] // size)
+    members = max(min(workers // teams, makers), 1)
+    turns = (group % makers for group in range(groups))
+    return [((turn * parts // makers, parts), (turn % members, members)) for turn in turns]
 
 
 class Plan:
@@ -117,14 +119,16 @@ class Plan:
         wanted = [topology.nodes[each] for each in self._users_of(number)]
         regrouped: dict[int, list[TaskRef]] = {each.args[1] % teams: [] for each in wanted}
         within, size = -(-count // teams), REGROUPED * teams
-        members, makers = _lay_out_links(len(sources), teams, survey()[0])
-        for group, start in enumerate(range(0, len(sources), size)):
+        for group, (makers, (member, members)) in enumerate(
+            _place_groups(len(sources), teams, survey()[0])
+        ):
+            start = group * size
             first = name, index, "from", start
             graph[first] = Meeting(first, steps.meet, teams, *sources[start : start + size])
-            self.teams.update(dict.fromkeys(keys[start : start + size], (group % makers, makers)))
+            self.teams.update(dict.fromkeys(keys[start : start + size], makers))
             for team, blocks in regrouped.items():
                 section = self._section((f"team-{name}", index, start, team), first, team)
-                self.teams[section.key] = team * members + group % members, teams * members
+                self.teams[section.key] = team * members + member, teams * members
                 key = f"regroup-{name}", index, start, team
                 graph[key] = Task(key, steps.regroup, section, within)
                 blocks.append(TaskRef(key))

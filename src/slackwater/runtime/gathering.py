@@ -24,7 +24,7 @@ from slackwater.runtime.sections import Sections
 from slackwater.runtime.serving import Errands
 from slackwater.serialization import buffer_head
 
-REQUESTS_AT_ONCE = 12
+REQUESTS_A_SLOT = 6  # under way at once; more only overflow a machine that has many workers
 CAP_A_LINK = 4 * MIB // 3  # an encrypted link takes about 50 KiB at each end
 LINK_SECONDS = 30.0  # for which an unused link is kept: a holder's turn may come that seldom
 REQUEST_BLOCKS = 1_024  # so that a request stays within its limit
@@ -58,6 +58,7 @@ class Gathering:
     def __init__(
         self,
         cap: int,
+        slots: int,
         arena: Arena,
         sections: Sections,
         schedulers: Schedulers,
@@ -70,7 +71,7 @@ class Gathering:
         self._schedulers = schedulers
         self._ended = ended
         self._pool = Pool(token, count_links(cap), LINK_SECONDS)
-        self._turns = asyncio.Semaphore(REQUESTS_AT_ONCE)
+        self._turns = asyncio.Semaphore(REQUESTS_A_SLOT * slots)
         self._links: dict[str, asyncio.Lock] = {}  # one request at a time to each holder
         self._link_users: Counter[str] = Counter()
         self._detours: dict[str, float] = {}  # until when
@@ -136,28 +137,21 @@ class Gathering:
         return True
 
     async def _fetch(self, progress: _Progress, request: GetSections) -> bool:
-        """Asks the holder, again if a kept link was stale, and then by way of the scheduler."""
+        """Asks the holder twice, as it may be busy or a kept link stale; then the scheduler."""
         holder, region = request.holder, None
         direct = self._detours.get(holder, 0.0) < time.monotonic()
-        routes = (
-            [(self._schedulers.leader, True), (holder, False)]
-            if direct
-            else [(self._schedulers.leader, True)]
-        )
+        routes = [(self._schedulers.leader, True), *[(holder, True), (holder, False)] * direct]
         while routes:
-            (target, fresh), reused = routes.pop(), False
+            target, fresh = routes.pop()
             try:
                 async with self._pool.channel(target, fresh=fresh) as channel:
-                    reused = channel.reused
                     channel.send(request)
                     if (size := await announced_size(channel)) < 0:
                         return False
                     if region is None or region[1] != size:
                         region = progress.claim(size), size
                     await channel.receive_into(self._view(progress, *region))
-            except OSError as error:
-                if reused and isinstance(error, ConnectionError):
-                    routes.append((holder, True))
+            except OSError:
                 continue
             if blocks.are_intact(self._view(progress, *region)):
                 if direct and target != holder:

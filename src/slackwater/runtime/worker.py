@@ -96,7 +96,7 @@ class Worker:
             settings.memory_limit, arena, spill, machine.find, self._report, self._step
         )
         self._gathering = Gathering(
-            settings.memory_limit, arena, sections, schedulers, token, self._act_on
+            settings.memory_limit, settings.slots, arena, sections, schedulers, token, self._act_on
         )
         self._peers = Peers(arena, spill, sections, schedulers, token, self._report, self._step)
         self._channel: Channel | None = None

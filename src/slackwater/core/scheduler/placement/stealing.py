@@ -17,6 +17,7 @@ from slackwater.core.scheduler.placement.tuning import (
     LINK_SHARE,
     ROUND_SECONDS_A_WORKER,
     SAME_MACHINE_RATE,
+    SOURCE_MOVE_SECONDS,
     STOLEN_AT_ONCE,
     THIEVES_AT_ONCE,
     VICTIMS_TRIED,
@@ -121,6 +122,8 @@ class Stealing:
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
         if task.options is not None and task.options.team and victim.host != thief.host:
             size = sum(dep.size for dep in task.deps)  # its team's machine has, or will want, them
+        if task.options and task.options.team and not any(d.task.sections for d in task.deps):
+            wait -= SOURCE_MOVE_SECONDS
         wait -= stolen * task.group.seconds / thief.slots + LEAST_GAIN + 2 * cluster.lag
         if victim.host == thief.host:
             return wait > (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)
