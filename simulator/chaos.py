@@ -108,7 +108,7 @@ def _thin_slices(seed: int) -> ExitStack:
         (chores, "TASKS_AT_ONCE", [1, 2, 3, 8]),
         (chores, "INPUTS_AT_ONCE", [1, 2, 5, 30]),
         (saving, "TASK_BYTES", [100, 100 * MIB]),
-        (saving, "LEAST_HISTORY", [1, 1, 8 * MIB]),
+        (saving, "LEAST_LINEAGE", [1, 1, 8 * MIB]),
         (keymap, "PAGE_BITS", [0, 1, 3]),
         (transitions, "CROWD", [0, 2, 30]),
         (tuning, "WORKERS_AT_ONCE", [1, 2, 128]),

@@ -35,7 +35,7 @@ from slackwater.config.settings import SchedulerSettings, WorkerSettings
 from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.policies import BUILT_IN
 from slackwater.core.scheduler.machine import TICK_SECONDS
-from slackwater.core.scheduler.reachability import HOPELESS_SECONDS
+from slackwater.core.scheduler.tuning import HOPELESS_SECONDS
 from slackwater.protocol.base import Cause
 
 FIRST_PORT = 9000

@@ -4,8 +4,7 @@ import pytest
 from core.graph_rig import Rig, copy_of, holders, sent, state, told_finished
 from msgspec.structs import replace
 
-from slackwater.core.scheduler.membership import RETURN_SECONDS
-from slackwater.core.scheduler.reachability import HOPELESS_SECONDS, PATIENCE_SECONDS
+from slackwater.core.scheduler.tuning import FAILED_RELAY_SECONDS, HOPELESS_SECONDS, RETURN_SECONDS
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Collected
 
@@ -156,7 +155,7 @@ def fail_to_read(rig, result, seconds):
 
 def test_an_unreachable_last_copy_is_kept_while_another_is_made():
     rig, model = model_on_a()
-    fail_to_read(rig, model, PATIENCE_SECONDS)
+    fail_to_read(rig, model, FAILED_RELAY_SECONDS)
     assert (model.task.worker.name, holders(model)) == ("b", {"a"})
     rig.finish(model, FIRST)
     assert holders(model) == {"a", "b"}
@@ -165,7 +164,7 @@ def test_an_unreachable_last_copy_is_kept_while_another_is_made():
 
 def test_an_unreachable_original_stands_if_it_can_not_be_made_again(second_run):
     rig, model = model_on_a()
-    fail_to_read(rig, model, PATIENCE_SECONDS)
+    fail_to_read(rig, model, FAILED_RELAY_SECONDS)
     second_run(rig, model)
     assert (model.ready, model.checksum, holders(model)) == (True, FIRST, {"a"})
     assert not rig.cluster.workers["a"].struck

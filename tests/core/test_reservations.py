@@ -4,7 +4,7 @@ import pytest
 from core.graph_rig import Rig, holders, sent, state
 
 from slackwater.config.settings import SettingError, WorkerSettings
-from slackwater.core.scheduler.gangs import PATIENCE_SECONDS
+from slackwater.core.scheduler.tuning import GANG_SECONDS
 from slackwater.protocol.base import Cause
 from slackwater.protocol.workers import Health, Recall, Returned, Run, Seceded
 
@@ -59,7 +59,7 @@ def test_ranks_start_only_when_all_are_ready():
     rig = Rig("a", "b")
     data = rig.submit(on="b")
     early, late = rig.submit(on="a", gang=(1, 2)), rig.submit(data, on="b", gang=(1, 2))
-    rig.pass_time(2 * PATIENCE_SECONDS)
+    rig.pass_time(2 * GANG_SECONDS)
     assert state(early) == "reserving"
     rig.finish(data)
     rig.pass_time(0.25)
@@ -123,7 +123,7 @@ def test_the_lost_result_of_a_rank_is_not_made_again():
 def test_a_gang_that_can_never_start_fails(names, size, text):
     rig = Rig("a")
     ranks = [rig.submit(on=name, gang=(1, size)) for name in names]
-    rig.pass_time(PATIENCE_SECONDS + 1)
+    rig.pass_time(GANG_SECONDS + 1)
     assert all(text in each.error.text for each in ranks)
 
 

@@ -1,4 +1,4 @@
-"""A result whose history costs more than it does is saved, and the history is let go."""
+"""A result whose lineage costs more than it does is saved, and the lineage is let go."""
 
 from core.desk import Desk
 
@@ -36,7 +36,7 @@ class Loop:
         self.desk.wait(0.2)
 
 
-def test_the_history_goes_only_once_the_result_is_in_the_state_folder():
+def test_the_lineage_goes_only_once_the_result_is_in_the_state_folder():
     loop = Loop()
     loop.run(12)
     assert loop.desk.to_save == [(loop.latest, loop.latest)]
@@ -72,13 +72,13 @@ def test_a_copy_that_fails_cuts_nothing_and_is_tried_again():
     assert len(loop.desk.cluster.tasks) == 1
 
 
-def test_a_result_that_costs_more_than_its_history_is_not_saved():
+def test_a_result_that_costs_more_than_its_lineage_is_not_saved():
     loop = Loop(size=7 * MIB)
     loop.run(12)
     assert not loop.desk.to_save
 
 
-def test_results_that_share_a_history_are_saved_together_and_held_inputs_stay():
+def test_results_that_share_a_lineage_are_saved_together_and_held_inputs_stay():
     loop = Loop()
     table = loop.made()
     loop.run(6, table)

@@ -9,7 +9,7 @@ from scenarios.stage import GB, SPARSE, Stage, make, on
 from simulator import workloads
 from slackwater.bench.workloads.replicas import farthest_next_use_bytes
 from slackwater.config.limits import MIB
-from slackwater.core.replicas.transfers import RECEIVERS
+from slackwater.core.replicas.tuning import RECEIVERS
 from slackwater.policy import Add, Policy
 
 

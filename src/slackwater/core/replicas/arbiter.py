@@ -12,18 +12,18 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import count, islice
 
-from slackwater.config.limits import MIB
 from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.replicas.tuning import (
+    DECLINE_SECONDS,
+    MOST_ASKED,
+    REMEMBERED_DROPS,
+    SLOWEST_CHECK,
+    VOUCH_SECONDS,
+    VOUCHERS_COMPARED,
+)
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
 from slackwater.protocol.workers import Acquire, Keep, Vouch, Vouched
-
-VOUCH_SECONDS = 1.0  # for an answer, beyond the time to read the bytes
-SLOWEST_CHECK = 2 * MIB  # a second; below any working disk, since a timeout only wastes the reading
-MOST_ASKED = 256  # copies on their way to one worker
-DECLINE_SECONDS = 0.5  # a worker that declined is left alone for this long
-REMEMBERED_DROPS = 256
-SAMPLE = 16
 
 
 @dataclass(slots=True)
@@ -50,6 +50,8 @@ def _is_alone_on_second_machine(result: Result, worker: Worker) -> bool:
 
 
 class Arbiter:
+    """The only way for a needed result to gain a copy unasked by a task, or to give one up."""
+
     def __init__(self, cluster: Cluster, transfers: Transfers) -> None:
         self._cluster = cluster
         self._transfers = transfers
@@ -115,7 +117,7 @@ class Arbiter:
         staying = (w for w in holders if not (w.retiring or w.shunned or w.unreachable))
         others = (w for w in staying if w is not worker and w not in dropping)
         voucher = max(
-            islice(others, SAMPLE),
+            islice(others, VOUCHERS_COMPARED),
             key=lambda other: (result.key not in other.on_disk, other.heard),
             default=None,
         )

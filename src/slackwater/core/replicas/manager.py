@@ -10,14 +10,11 @@ from itertools import islice
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.interface import Add, Drop, Move, Node, Policy, Result, View
+from slackwater.core.replicas.tuning import MOST_CHANGED, MOST_SUGGESTIONS, SUSPENDED_SECONDS
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
 from slackwater.protocol.workers import Keep, Offer
-
-MOST_SUGGESTIONS = 2_000  # from one policy in one cycle
-MOST_CHANGED = 20_000
-BENCH_SECONDS = 5.0  # for which a policy that raised or overran is left out
 
 # Makes each call into a policy. The real scheduler's interrupts one that overruns.
 Guard = Callable[[Callable[[], None]], None]
@@ -25,6 +22,8 @@ _Decision = tuple[records.Result, Worker | None, Worker | None, str]  # with its
 
 
 class Manager:
+    """A policy that raises or overruns is left out for a while, and harms nothing else."""
+
     def __init__(
         self,
         cluster: Cluster,
@@ -37,7 +36,7 @@ class Manager:
         self._cluster = cluster
         self._arbiter = arbiter
         self._guard = guard
-        self._benched: dict[int, float] = {}
+        self._suspended: dict[int, float] = {}
 
     def cycle(self) -> None:
         arbiter = self._arbiter
@@ -76,13 +75,13 @@ class Manager:
 
     def _available(self) -> list[Policy]:
         now = self._cluster.now
-        return [each for each in self.policies if self._benched.get(id(each), now) <= now]
+        return [each for each in self.policies if self._suspended.get(id(each), now) <= now]
 
     def _contain(self, policy: Policy, work: Callable[[], None]) -> None:
         try:
             self._guard(work)
         except BaseException as error:  # even SystemExit: no policy ends the scheduler
-            self._benched[id(policy)] = self._cluster.now + BENCH_SECONDS
+            self._suspended[id(policy)] = self._cluster.now + SUSPENDED_SECONDS
             self._cluster.totals.policy_errors += 1
             self._cluster.note("policy-error", None, None, f"{type(policy).__name__}: {error!r}")
 

@@ -12,6 +12,7 @@ from itertools import islice
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.tuning import ORDER_SECONDS, ORDERED_AT_ONCE, PAUSE_SECONDS
 from slackwater.core.state import facts
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import Fact, History
@@ -19,9 +20,6 @@ from slackwater.core.state.records import Result, Worker
 from slackwater.core.state.users import User
 from slackwater.protocol.workers import Stop
 
-AT_ONCE = 256  # results that one order works on in one tick
-PATIENCE_SECONDS = 30.0  # without any progress, after which an order is given up
-PAUSE_SECONDS = 2.0  # for which a scatter waits for paused workers, whose pauses are mostly brief
 Order = Generator[None, None, object]
 
 
@@ -70,6 +68,8 @@ class _Targets:
 
 
 class Orders:
+    """Every order ends: with its answer, or with OrderFailed once it has stopped progressing."""
+
     def __init__(
         self,
         cluster: Cluster,
@@ -92,7 +92,7 @@ class Orders:
         if not self._short and not cluster.retiring:
             return
         targets = _Targets(cluster.workers.values())
-        for result in list(islice(self._short.values(), AT_ONCE)):
+        for result in list(islice(self._short.values(), ORDERED_AT_ONCE)):
             del self._short[result.key]
             wanted = cluster.requested_copies.get(result.key, 0)
             if result.refs and len(result.holders or ()) < wanted:
@@ -144,8 +144,8 @@ class Orders:
                         excess[source] -= result.size
                         excess[target] += result.size
                         moves.append((result, source, target))
-        for start in range(0, len(moves), AT_ONCE):
-            batch = moves[start : start + AT_ONCE]
+        for start in range(0, len(moves), ORDERED_AT_ONCE):
+            batch = moves[start : start + ORDERED_AT_ONCE]
             for result, source, target in batch:
                 arbiter.add(result, target, "a user asked", instead_of=source, to_disk=True)
             while any(t.key in arbiter.coming or t.key in arbiter.dropping for t, _, _ in batch):
@@ -161,20 +161,22 @@ class Orders:
 
     def _gather(self, left: list[Result], asked: int, names: list[str] | None) -> Iterator[None]:
         cluster = self._cluster
-        deadline, began = cluster.now + PATIENCE_SECONDS, cluster.now
+        deadline, began = cluster.now + ORDER_SECONDS, cluster.now
         while left:
             pool = cluster.find_workers(names) if names else list(cluster.workers.values())
             pool = [worker for worker in pool if not worker.retiring]
-            _check_fit(left[:AT_ONCE], pool)
+            _check_fit(left[:ORDERED_AT_ONCE], pool)
             wanted, targets = min(asked, len(pool)), _Targets(pool)
             # A literal is safe in the state folder, so its copies can follow when workers resume.
             able = sum(worker.open for worker in pool)
-            if cluster.now - began > PAUSE_SECONDS and all(each.literal for each in left[:AT_ONCE]):
+            if cluster.now - began > PAUSE_SECONDS and all(
+                each.literal for each in left[:ORDERED_AT_ONCE]
+            ):
                 wanted = min(wanted, able)
             among = set(pool) if names else None
             unfinished = [
                 result
-                for result in left[:AT_ONCE]
+                for result in left[:ORDERED_AT_ONCE]
                 if result.refs
                 and result.error is None
                 and not (pool and self._top_up(result, wanted, targets, "a user asked", among))
@@ -183,11 +185,11 @@ class Orders:
                 not (result.ready or result.error) or self._is_moving(result)
                 for result in unfinished
             )
-            if len(unfinished) < len(left[:AT_ONCE]) or moving or not pool:
-                deadline = cluster.now + PATIENCE_SECONDS
+            if len(unfinished) < len(left[:ORDERED_AT_ONCE]) or moving or not pool:
+                deadline = cluster.now + ORDER_SECONDS
             elif cluster.now > deadline:
                 raise OrderFailed(f"too few workers have room for a copy of {left[0].name}")
-            if left := unfinished + left[AT_ONCE:]:
+            if left := unfinished + left[ORDERED_AT_ONCE:]:
                 yield
 
     def _spread(self, result: Result, targets: _Targets) -> None:
@@ -224,7 +226,7 @@ class Orders:
 
     def _drain(self, worker: Worker, targets: _Targets) -> None:
         cluster, reason = self._cluster, f"{worker.name} is retiring"
-        for result in list(islice(worker.held.values(), AT_ONCE)):
+        for result in list(islice(worker.held.values(), ORDERED_AT_ONCE)):
             if result.key in cluster.requested_copies:
                 self._short[result.key] = (
                     result  # too few workers may be staying for all its copies
@@ -248,4 +250,4 @@ class Orders:
         if left != len(worker.held) or worker.has_tasks or worker.sending:
             self._progress[worker] = len(worker.held), now
             return False
-        return now - since > PATIENCE_SECONDS or not self._cluster.staying
+        return now - since > ORDER_SECONDS or not self._cluster.staying

@@ -7,12 +7,13 @@ from itertools import islice, takewhile
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.replicas.interface import Add, Move, Node, Policy, Result, Suggestion, View
-
-HOT_RESULTS = 32  # looked at in one cycle
-MOST_NODES = 128  # that give, and that take, in one cycle
-COSTLY_SECONDS = 2.0
-FEW = 16
-ASSUMED_DISK_RATE = 500e6
+from slackwater.core.replicas.tuning import (
+    ASSUMED_DISK_RATE,
+    COSTLY_SECONDS,
+    FEW_SIBLINGS,
+    HOT_RESULTS,
+    MOST_NODES,
+)
 
 
 def _on_several_machines(result: Result, without: Node | None = None) -> bool:
@@ -29,7 +30,7 @@ def _is_precious(result: Result, view: View) -> bool:
     """Hot, or one of a few results that took far longer to make than to copy."""
     if result.hot:
         return result.size > KIB
-    if result.siblings > FEW or result.size <= KIB or result.block:
+    if result.siblings > FEW_SIBLINGS or result.size <= KIB or result.block:
         return False
     return result.seconds > max(COSTLY_SECONDS, 20 * result.size / view.network_rate)
 

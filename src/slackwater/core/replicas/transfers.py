@@ -9,18 +9,17 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from itertools import islice
 
-from slackwater.config.limits import MIB
+from slackwater.core.replicas.tuning import RECEIVERS, SENDERS_COMPARED, TREE_BYTES
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
 from slackwater.protocol.workers import Source
 
-TREE_BYTES = 2 * MIB  # anything smaller is sent sooner than it could be queued
-RECEIVERS = 2  # of one result: for each holder on its own machine, and for each machine beyond
-SAMPLE = 8
-SCHEDULER = ""
+SCHEDULER = ""  # in place of an address
 
 
 class _Tree:
+    """Who has one result, who is sending it, and who waits for it."""
+
     def __init__(self) -> None:
         self.holders: dict[str, dict[Worker, None]] = {}  # by machine
         self.spare: defaultdict[str, dict[Worker, None]] = defaultdict(dict)
@@ -60,6 +59,8 @@ class _Tree:
 
 
 class Transfers:
+    """Answers every Locate with one Source, at once or when a sender comes free."""
+
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._trees: dict[int, _Tree] = {}
@@ -136,7 +137,7 @@ class Transfers:
             return None
         holders = (h for h in reversed(result.holders or {}) if h.address not in tried)
         return min(
-            (holder for holder in islice(holders, SAMPLE) if holder is not worker),
+            (holder for holder in islice(holders, SENDERS_COMPARED) if holder is not worker),
             key=lambda holder: (
                 holder.unreachable,
                 holder.sending + 2 * (holder.host != worker.host),
@@ -156,7 +157,7 @@ class Transfers:
         while tree.unseeded:
             if tree.exporters:
                 senders = tree.holders[next(iter(tree.exporters))]
-                sender = min(islice(senders, SAMPLE), key=lambda holder: holder.sending)
+                sender = min(islice(senders, SENDERS_COMPARED), key=lambda holder: holder.sending)
             elif result.literal and not tree.holders and len(tree.seeding) < RECEIVERS:
                 sender = None
             else:

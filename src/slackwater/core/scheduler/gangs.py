@@ -12,11 +12,10 @@ from dataclasses import dataclass, field
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.reservations import Reservations, keepers, tied_to
 from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.scheduler.tuning import GANG_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import FAILED, FORGOTTEN, IDLE, RESERVING, RUNNING, Task, Worker
 from slackwater.protocol.base import Cause, Failure
-
-PATIENCE_SECONDS = 60.0  # for the next rank to be submitted, or for workers to join
 
 
 @dataclass(slots=True, eq=False)
@@ -158,4 +157,4 @@ class Gangs:
                 self._lifecycle.fail(task, Failure(Cause.CRASHED, text))
 
     def _is_overdue(self, gang: _Gang) -> bool:
-        return self._cluster.now - max(gang.since, self._cluster.started) > PATIENCE_SECONDS
+        return self._cluster.now - max(gang.since, self._cluster.started) > GANG_SECONDS

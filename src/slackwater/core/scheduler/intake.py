@@ -24,6 +24,8 @@ class _Refusal(Exception):
 
 
 class Intake:
+    """A change is committed whole or refused whole, and either way only once."""
+
     def __init__(
         self, engine: Engine, history: History, durable: Durable, names: Names, quota: Quota
     ) -> None:

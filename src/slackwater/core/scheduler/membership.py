@@ -11,17 +11,19 @@ from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.tuning import (
+    MOST_DOUBLINGS,
+    REMEMBERED_PROCESSES,
+    RETURN_SECONDS,
+    SHUN_SECONDS,
+)
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import History, Shelf
 from slackwater.core.state.records import Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.views import LostWorker
 
-REMEMBERED_PROCESSES = 10_000  # several times the largest cluster
-SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever its length
-MOST_DOUBLINGS = 12
 SHUN_REASON = "results can't be copied from it, or to it"
-RETURN_SECONDS = 30.0  # for which a silent worker's irreplaceable results are waited for
 
 
 class Membership:

@@ -7,11 +7,11 @@ and yet there is always room for the next one, however many there are.
 from __future__ import annotations
 
 from slackwater.config.limits import KIB, MIB
+from slackwater.core.scheduler.tuning import TIMES_FREE
 from slackwater.core.state.history import History
 from slackwater.core.state.users import User
 
 RESERVED_BYTES = 8 * MIB  # for the journal's log, and for what it records of accepted work
-TIMES_FREE = 4  # one user stops at 80% of the disk, and the next at 80% of the rest
 LEAST_QUOTA = 256 * KIB  # so that small jobs go on while something else fills the disk
 LITERAL = 0  # in a shelf's place, for what a literal's own file costs its user
 

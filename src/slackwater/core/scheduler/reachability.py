@@ -9,13 +9,11 @@ from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.transfers import SCHEDULER, Transfers
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
+from slackwater.core.scheduler.tuning import FAILED_RELAY_SECONDS, HOPELESS_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RUNNING, Result, Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure
-
-PATIENCE_SECONDS = 3 * STALL_SECONDS  # of failed relays, so that one bad try condemns no one
-HOPELESS_SECONDS = 300.0  # after which tasks stop waiting for a copy that has no substitute
 
 
 @dataclass(slots=True)
@@ -57,7 +55,7 @@ class Reachability:
         cluster, key = self._cluster, locate.key
         if locate.failed == SCHEDULER and cluster.now >= self._holders_suspect_until:
             since = self._unfetched.setdefault((worker, key), cluster.now)
-            if cluster.now - since >= PATIENCE_SECONDS:
+            if cluster.now - since >= FAILED_RELAY_SECONDS:
                 self._transfers.end(worker, key)
                 cluster.tell(worker, link.Source(key, None))
                 self._membership.shun(worker)
@@ -72,19 +70,19 @@ class Reachability:
         self._unfetched.clear()
         if (result := worker.held.get(key)) is None:
             return
-        patience = 0.0 if worker.unreachable else PATIENCE_SECONDS
+        patience = 0.0 if worker.unreachable else FAILED_RELAY_SECONDS
         failing = self._failing.setdefault(worker, {}).setdefault(
             key, _Failing(now, now, now + patience)
         )
         failing.latest = now
         if now >= failing.next_attempt:
-            failing.next_attempt = now + max(now - failing.first, PATIENCE_SECONDS)
+            failing.next_attempt = now + max(now - failing.first, FAILED_RELAY_SECONDS)
             self._work_around(worker, result)
         elif now - failing.first > HOPELESS_SECONDS and result.ready:
             self._fail_readers(result, worker)
 
     def tick(self) -> None:
-        lately = self._cluster.now - PATIENCE_SECONDS - STALL_SECONDS
+        lately = self._cluster.now - FAILED_RELAY_SECONDS - STALL_SECONDS
         self._unfetched = {(w, k): at for (w, k), at in self._unfetched.items() if k in w.incoming}
         for worker, copies in list(self._failing.items()):
             for key, failing in list(copies.items()):

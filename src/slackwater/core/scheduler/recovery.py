@@ -6,11 +6,9 @@ from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.tuning import CLIENT_WAIT_SECONDS, RESEND_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.protocol import workers as link
-
-RESEND_SECONDS = 0.1  # after a client is welcomed, for what it sends again to arrive
-CLIENT_WAIT_SECONDS = 1.0  # clients retry at least this often, so one that is later may be gone
 
 
 class Recovery:

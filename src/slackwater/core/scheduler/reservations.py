@@ -10,14 +10,12 @@ from typing import NamedTuple
 
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.placement.queues import rank
+from slackwater.core.scheduler.tuning import MOST_PARKED, RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RESERVING, Task, Worker
 from slackwater.core.state.users import User
 from slackwater.protocol.base import KEY_MASK
 
-TASKS_A_SLOT = 2  # one running, and one whose inputs are being fetched
-WORKERS_COMPARED = 16  # for each task, beside those that hold its inputs
-MOST_PARKED = 256  # of one queue, that are looked at in one policy cycle
 ROUNDING = 1e-9  # so that ten tasks of 0.1 fit in 1
 
 
@@ -183,4 +181,4 @@ class Reservations:
         # One that keeps an input is the only choice, and can't retire until the input is used.
         is_open = worker.open or (worker in keepers(task) and not worker.health.paused)
         in_slots = sum(each.key in worker.assigned for each in self._by_worker.get(worker, ()))
-        return is_open and in_slots < TASKS_A_SLOT * worker.slots and self.fits(task, worker)
+        return is_open and in_slots < RESERVED_A_SLOT * worker.slots and self.fits(task, worker)

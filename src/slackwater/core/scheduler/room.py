@@ -10,19 +10,16 @@ from msgspec.structs import replace
 
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.keeping import SMALL_USER, Keeping, growth
+from slackwater.core.scheduler.kept_quota import KeptQuota, growth
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment, Placement
 from slackwater.core.scheduler.reservations import Reservations, tied_to
 from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.scheduler.tuning import MOST_REFUSERS, NEARLY_FULL, RELIEF_SECONDS, SMALL_USER
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import HELD_BACK, QUEUED, Group, Job, Task, Worker
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options
-
-NEARLY_FULL = 0.9  # of the capacity; short of this, a full worker pauses and others take its work
-MOST_REFUSERS = 64  # workers that must lack room for a task before the rest are assumed to
-RELIEF_SECONDS = 2.0  # after one job has failed, for the room that it frees to reach the others
 
 
 @dataclass(slots=True)
@@ -60,15 +57,15 @@ class Room:
         self._stranded: dict[Group, tuple[float, float]] = {}  # first and latest wait for room
         self._finished: dict[Group, int] = {}  # of those, when they were last found without room
         self._all_full_for = 0.0
-        self._keeping = Keeping(cluster)
-        self._admitted: set[Task] = set()  # by `Keeping` in this cycle, as they were let through
+        self._quota = KeptQuota(cluster)
+        self._admitted: set[Task] = set()  # by `KeptQuota` in this cycle, as they were let through
         self._spare: dict[Worker, int] = {}
 
     def hold_back(self, assignments: list[Assignment]) -> None:
         """Takes back those of these new assignments that there is no room for."""
-        keeping = self._keeping
+        quota = self._quota
         limited = assignments
-        if not keeping.is_crowded:
+        if not quota.is_crowded:
             limited = [each for each in limited if each[0].group.session.principal.kept_quota]
         if not limited:
             return
@@ -76,8 +73,8 @@ class Room:
         for task, _, _ in limited:
             if task.is_rank or task in self._admitted:
                 self._admitted.discard(task)
-            elif keeping.admits(task):
-                keeping.count(task)
+            elif quota.admits(task):
+                quota.count(task)
             else:
                 self._hold(task)
         for task, worker, _ in reversed(limited) if self._scarce else ():
@@ -131,7 +128,7 @@ class Room:
             self._refusals.pop(group, None)
 
     def _survey(self) -> None:
-        if self._keeping.survey():
+        if self._quota.survey():
             self._spare = {}
 
     def _hold(self, task: Task) -> None:
@@ -140,7 +137,7 @@ class Room:
         heappush(waiting.keys, task.key)
 
     def _is_limited(self, task: Task) -> bool:
-        small = self._keeping.is_small(task.group.session.principal)
+        small = self._quota.is_small(task.group.session.principal)
         return growth(task) > 0 and not (small or task.is_rank)
 
     def _overfills(self, task: Task, worker: Worker) -> bool:
@@ -172,15 +169,15 @@ class Room:
 
     def _let_through(self) -> None:
         """Users who keep least go first, and within a job the earliest tasks."""
-        free, keeping = self._free_by_worker(), self._keeping
-        for job in sorted(self._held_back, key=lambda job: keeping.kept[job.session.principal]):
+        free, quota = self._free_by_worker(), self._quota
+        for job in sorted(self._held_back, key=lambda job: quota.kept[job.session.principal]):
             waiting = self._held_back[job]
-            if not keeping.may_bind(job.session.principal):
+            if not quota.may_bind(job.session.principal):
                 del self._held_back[job]
                 self._states.chores.start(self._end_wait(waiting.keys, None))
                 continue
             for _ in range(chores.INPUTS_AT_ONCE):
-                if (task := self._first(waiting)) is None or not keeping.admits(task):
+                if (task := self._first(waiting)) is None or not quota.admits(task):
                     break
                 if self._scarce and self._is_limited(task):
                     if (worker := self._roomiest(task, free)) is None:
@@ -188,7 +185,7 @@ class Room:
                     free[worker] -= growth(task)
                     if not tied_to(task):
                         _steer(task, [worker.name])
-                keeping.count(task)
+                quota.count(task)
                 self._admitted.add(task)
                 self._states.wait_again(task)
 
@@ -209,7 +206,7 @@ class Room:
                 continue
             finished = task.group.report.tasks
             user = job.session.principal
-            if user.kept_quota and not self._keeping.admits(task):
+            if user.kept_quota and not self._quota.admits(task):
                 relief = any(each.session.principal is user for each in relieving)
             else:
                 relief = any(each.held > least for each in relieving)
@@ -219,12 +216,10 @@ class Room:
             if now - waiting.since > cluster.settings.full_timeout:
                 overdue[job] = task
         if overdue:
-            job = max(
-                overdue, key=lambda job: (self._keeping.kept[job.session.principal], job.held)
-            )
+            job = max(overdue, key=lambda job: (self._quota.kept[job.session.principal], job.held))
             waiting = self._held_back[job]
             keys, waiting.keys = waiting.keys, []
-            self._states.chores.start(self._end_wait(keys, self._keeping.explain(overdue[job])))
+            self._states.chores.start(self._end_wait(keys, self._quota.explain(overdue[job])))
             for other in overdue:
                 if other is not job:
                     self._held_back[other].since += RELIEF_SECONDS

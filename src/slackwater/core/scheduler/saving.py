@@ -1,7 +1,7 @@
-"""Saves a result in the state folder when that costs less than keeping its history there.
+"""Saves a result in the state folder when that costs less than keeping its lineage there.
 
-A result's *history* is the tasks and arguments that are kept only so that it could be made again.
-In a loop that grows without end. A saved result becomes a literal, and its history is forgotten.
+A result's *lineage* is the tasks and arguments that are kept only so that it could be made again.
+In a loop that grows without end. A saved result becomes a literal, and its lineage is forgotten.
 """
 
 from __future__ import annotations
@@ -10,41 +10,42 @@ from collections import deque
 from dataclasses import dataclass, field
 from itertools import chain
 
-from slackwater.config.limits import MIB, PAGE
+from slackwater.config.limits import PAGE
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.tuning import (
+    FAILED_SAVE_SECONDS,
+    LEAST_LINEAGE,
+    SAVES_AT_ONCE,
+    SURVEY_REST_A_TASK,
+    SURVEY_REST_SECONDS,
+    TASK_BYTES,
+    TIMES_RESULT,
+)
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
 from slackwater.core.state.history import History
 from slackwater.core.state.records import FORGOTTEN, Result, Session, Task
 from slackwater.core.state.users import User
 
-LEAST_HISTORY = 8 * MIB  # a smaller one is not worth a file and its syncs
-TIMES_RESULT = 2  # that a history must cost, so that saving at least halves what is stored
-TASK_BYTES = 100  # of a task in the state folder, beside its payload
-AT_ONCE = 8  # results that the scheduler is reading from workers
-REST_SECONDS = 0.05  # between two surveys of one session's histories
-REST_SECONDS_A_TASK = 2e-4  # that a survey visited, so that surveys take 1% of the time
-REST_AFTER_FAILURE = 5.0
-
 
 @dataclass(slots=True, eq=False)
-class _Lineage:
-    """Results whose histories overlap, so that none of it can go until all are saved."""
+class _Bundle:
+    """Results whose lineages overlap, so that none of it can go until all are saved."""
 
     results: list[Result]
     cost: int = 0
-    merged_into: _Lineage | None = None
+    merged_into: _Bundle | None = None
 
-    def whole(self) -> _Lineage:
-        lineage = self
-        while lineage.merged_into is not None:
-            lineage = lineage.merged_into
-        return lineage
+    def whole(self) -> _Bundle:
+        bundle = self
+        while bundle.merged_into is not None:
+            bundle = bundle.merged_into
+        return bundle
 
-    def merge(self, other: _Lineage) -> _Lineage:
+    def merge(self, other: _Bundle) -> _Bundle:
         small, large = sorted((self, other), key=lambda each: len(each.results))
         large.results += small.results
         large.cost += small.cost
@@ -54,15 +55,15 @@ class _Lineage:
 
 @dataclass(slots=True)
 class _Survey:
-    """One pass through the histories of a session's results."""
+    """One pass through the lineages of a session's results."""
 
-    lineages: list[_Lineage] = field(default_factory=list)
-    visited: dict[Task, _Lineage] = field(default_factory=dict)
+    bundles: list[_Bundle] = field(default_factory=list)
+    visited: dict[Task, _Bundle] = field(default_factory=dict)
     steps: int = 0
 
     def walk(self, root: Result) -> Chore:
-        lineage, stack = _Lineage([root]), list(root.task.deps)
-        self.lineages.append(lineage)
+        bundle, stack = _Bundle([root]), list(root.task.deps)
+        self.bundles.append(bundle)
         while stack:
             self.steps += 1
             if not self.steps % chores.TASKS_AT_ONCE:
@@ -71,16 +72,16 @@ class _Survey:
             if result.refs or result.holds or task.state == FORGOTTEN:
                 continue  # its record stays whatever is saved
             if (earlier := self.visited.get(task)) is None:
-                self.visited[task] = lineage
-                lineage.cost += TASK_BYTES + (result.size if result.literal else len(task.payload))
+                self.visited[task] = bundle
+                bundle.cost += TASK_BYTES + (result.size if result.literal else len(task.payload))
                 stack += task.deps
-            elif earlier.whole() is not lineage:
-                lineage = lineage.merge(earlier.whole())
+            elif earlier.whole() is not bundle:
+                bundle = bundle.merge(earlier.whole())
 
     def worth_saving(self, least: int) -> list[Result]:
         return [
             result
-            for each in self.lineages
+            for each in self.bundles
             if each.merged_into is None and each.cost > least
             if each.cost > TIMES_RESULT * sum(max(result.size, PAGE) for result in each.results)
             for result in each.results
@@ -89,7 +90,7 @@ class _Survey:
 
 class Saving:
     """Chooses the results to save. The driver copies those that `take_due` lists, and reports each
-    to `copied`. Only the fact that is journalled after that lets a history go.
+    to `copied`. Only the fact that is journalled after that lets a lineage go.
     """
 
     def __init__(
@@ -116,7 +117,7 @@ class Saving:
         now = self._cluster.now
         for session in [each for each in self.changed if self._resting.get(each, 0.0) <= now]:
             latest = self.changed.pop(session)
-            if session.principal.stored > _least_history(session.principal):
+            if session.principal.stored > _least_lineage(session.principal):
                 self._resting[session] = float("inf")
                 self._lifecycle.chores.start(self._survey(session, latest))
         self._resting = {session: until for session, until in self._resting.items() if until > now}
@@ -127,7 +128,7 @@ class Saving:
     def take_due(self) -> list[tuple[int, int]]:
         """The keys and checksums of results to copy into the state folder now."""
         due = []
-        while self._chosen and len(self._copying) < AT_ONCE:
+        while self._chosen and len(self._copying) < SAVES_AT_ONCE:
             result = self._chosen.popleft()
             if self._can_be_saved(result):
                 due.append((result.key, result.checksum))
@@ -145,7 +146,7 @@ class Saving:
         if not counts:
             self._strays.add(key)
             self.changed.setdefault(session := result.group.session)
-            self._resting[session] = self._cluster.now + REST_AFTER_FAILURE
+            self._resting[session] = self._cluster.now + FAILED_SAVE_SECONDS
             return None
         self._strays.discard(key)
         for dep in result.task.deps:  # it can no longer be redone from another generation of these
@@ -164,12 +165,12 @@ class Saving:
                 yield
             survey.steps = steps
         for result in filter(
-            self._is_candidate, survey.worth_saving(_least_history(session.principal))
+            self._is_candidate, survey.worth_saving(_least_lineage(session.principal))
         ):
             self._lifecycle.hold(result)
             self._held.add(result)
             self._chosen.append(result)
-        rest = REST_SECONDS + REST_SECONDS_A_TASK * survey.steps
+        rest = SURVEY_REST_SECONDS + SURVEY_REST_A_TASK * survey.steps
         self._resting[session] = self._cluster.now + rest
 
     def _is_candidate(self, result: Result) -> bool:
@@ -186,5 +187,5 @@ class Saving:
         self._lifecycle.let_go(result)
 
 
-def _least_history(user: User) -> int:
-    return min(LEAST_HISTORY, user.state_quota // 4 or LEAST_HISTORY)
+def _least_lineage(user: User) -> int:
+    return min(LEAST_LINEAGE, user.state_quota // 4 or LEAST_LINEAGE)

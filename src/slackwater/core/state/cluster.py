@@ -24,10 +24,10 @@ from slackwater.protocol.clients import ToClient
 from slackwater.protocol.views import LostWorker, Totals
 from slackwater.protocol.workers import ToWorker
 
-REMEMBERED_DECISIONS = 20_000
-TRACKED_LARGEST = 64
-SAMPLED_HOT = 500
-ASSUMED_NETWORK_RATE = 250e6
+REMEMBERED_DECISIONS = 20_000  # for `explain`; a few MiB
+TRACKED_LARGEST = 64  # results, for `status`, which then needs no search
+SAMPLED_HOT = 500  # the newest, which bounds the time of a policy cycle
+ASSUMED_NETWORK_RATE = 250e6  # bytes a second, until workers have measured it
 
 
 class Cluster:

@@ -26,7 +26,7 @@ class Fact(IntEnum):
     CLEARED = 9  # its failure is taken back
     MEANING = 10  # a digest that leaves out bytes which carry no value
     EQUIVALENT = 11  # an earlier checksum with the same meaning
-    SAVED = 12  # as a literal of this size, in place of its history
+    SAVED = 12  # as a literal of this size, in place of its lineage
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure) -> None:

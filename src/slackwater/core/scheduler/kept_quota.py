@@ -9,14 +9,10 @@ from __future__ import annotations
 from collections import Counter
 
 from slackwater.config.limits import INLINE_BYTES, MIB
+from slackwater.core.scheduler.tuning import CROWDED, SMALL_USER, SURVEY_SECONDS, TIMES_FREE
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RUNNING, Task
 from slackwater.core.state.users import User
-
-TIMES_FREE = 4  # one user stops at 80% of the capacity, and the next at 80% of the rest
-SMALL_USER = 0.05  # of the capacity; it fits between the thresholds for spilling and pausing
-CROWDED = 0.6  # of the capacity; short of this, tasks in flight can't take a user past the default
-SURVEY_SECONDS = 0.1  # for which a count of users' bytes is used
 
 
 def growth(task: Task) -> int:
@@ -26,7 +22,7 @@ def growth(task: Task) -> int:
     return max(task.group.size - sum(dep.size for dep in task.deps if dep.refs == 1), 0)
 
 
-class Keeping:
+class KeptQuota:
     """Counts what each user keeps, but for the copies that the memory manager chose to make."""
 
     def __init__(self, cluster: Cluster) -> None:
