@@ -40,3 +40,5 @@ def test_task_processes_come_to_share_one_copy_of_pandas(tmp_path):
         eventually(lambda: rig.workers()["0"]["task_memory"] < 200 * MIB, 20)
         assert in_every_slot(lambda: "dask.dataframe" in sys.modules) == [True] * 4
         assert len(set(in_every_slot(lambda: __import__("numpy").random.random()))) == 4
+        with pytest.warns(RuntimeWarning, match="beside libraries"):
+            assert rig.on("0", chores.use, 890).result() == 890

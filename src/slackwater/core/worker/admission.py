@@ -188,7 +188,7 @@ class Admission:
         ledger, slots, run = self._ledger, self._slots, job.run
         crowded = job.is_crowded(slots.share)
         expected = job.expected(crowded)
-        if expected > slots.small_grant and self._clears_process(job, slot, expected):
+        if (run.once or expected > slots.small_grant) and self._clears_process(job, slot, expected):
             return True
         least = LEAST_GRANT + run.bulk // 2
         hint = run.size_hint
@@ -220,11 +220,16 @@ class Admission:
         return True
 
     def _clears_process(self, job: Job, slot: Slot, expected: int) -> bool:
-        """Shrinks or replaces a process in which only what earlier tasks left is in the way."""
+        """Shrinks or replaces a process in which only what earlier tasks left is in the way.
+
+        A task that can't start again is taken to need nearly all that there is.
+        """
         slots = self._slots
         inputs = 0 if job.stepwise or job.from_disk else sum(each.size for each in job.stored)
         room = self._ledger.usable - self._ledger.heap - inputs - expected
         room -= sum(each.fresh_size for each in slots.all if each is not slot)
+        if job.run.once:
+            room = slot.fresh_size + self._ledger.usable // 32
         if job.run.sets_up or not (slot.fresh_size <= room < slot.held and slots.is_bloated(slot)):
             return False
         (slots.respawn if slot.shrunk else slots.shrink)(slot)

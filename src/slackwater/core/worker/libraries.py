@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING
 
+from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.parents import Parents
 from slackwater.core.worker.setup import SetUp
@@ -30,9 +31,12 @@ class Libraries:
         self._importers: set[Slot] = set()  # which have copies of their own
         self._heir: Slot | None = None  # the next template, while it imports
         self._lacks: list[str] = []
+        self._lone: Job | None = None  # the task that the libraries last gave way to
+        self.are_set_up = False  # the template has what a user's `client.run` did
 
     def importing(self, slot: Slot, module: str) -> None:
-        if slot not in self._slots.all or self._slots.live.is_offering(slot):
+        slots = self._slots
+        if slot not in slots.all or slot.job is self._lone or slots.live.is_offering(slot):
             return
         self._importers.add(slot)
         if self._heir is not None and not self._heir_is_sound():
@@ -42,10 +46,26 @@ class Libraries:
             self._wanted[module] = None
             self._lacks.append(module)
         size, ledger = sum(map(LIBRARIES.__getitem__, self._wanted)), self._ledger
-        worth_it = size * (len(self._slots.all) - 1) > ledger.usable // WORTH_SHARING
-        if self._heir is None and worth_it and size < ledger.usable // 8:
+        spared = slots.count - 1  # copies; but for a moment there is one more
+        fits = size < ledger.usable * min(spared / 8, 1 / 3)
+        if self._heir is None and fits and size * spared > ledger.usable // WORTH_SHARING:
             self._heir = self._parents.start(self._setup.template)
             self._lacks = list(self._wanted)
+
+    def give_way(self, job: Job) -> bool:
+        """Starts every idle process afresh, for a task that needs what the libraries take."""
+        slots, setup = self._slots, self._setup
+        is_users = self.are_set_up or setup.preloads or slots.files.plugins
+        if is_users or job is self._lone or not (setup.template or self._heir):
+            return False
+        for parent in (self._heir, setup.template, setup.base):
+            self._parents.end(parent)
+        self._heir = setup.template = setup.base = None
+        self._lone, self._wanted, setup.imports = job, {}, ()
+        for slot in slots.all:
+            if slot.job is None and slot not in slots.staying.keepers:
+                slots.respawn(slot)
+        return True
 
     def replaced(self, slot: Slot) -> None:
         self._importers.discard(slot)

@@ -123,6 +123,7 @@ class Tasks:
         if self._health.paused and not (description or run.sets_up):
             self._outbox.append(link.Returned([run.key]))
             return
+        self._slots.libraries.are_set_up |= run.sets_up
         stored = [each for each in run.inputs if each.data is None]
         size, usable = sum(footprint(each.size) for each in stored), self._ledger.usable
         stepwise = run.steps > 1 and size > usable // 2
@@ -261,6 +262,8 @@ class Tasks:
             self._start_again(slot, job, "earlier tasks had left too much in its process")
         elif may_fit and size < usable and self._slots.live.give_way(slot):
             self._start_again(slot, job, "it did not fit beside a value that tasks were sharing")
+        elif may_fit and size + pinned < usable and self._slots.libraries.give_way(job):
+            self._start_again(slot, job, "it did not fit beside libraries that tasks were sharing")
         elif may_fit and pinned > usable // 16 and size < usable and not job.stepwise:
             job.from_disk = True
             self._start_again(slot, job, "it did not fit beside the stored copies of its inputs")
