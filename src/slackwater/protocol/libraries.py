@@ -17,6 +17,7 @@ LIBRARIES = {
     "scipy.sparse": 10 * MIB,
     "scipy.stats": 30 * MIB,
     "sklearn": 10 * MIB,
+    "torch": 130 * MIB,
     "xarray": 10 * MIB,
 }
 
