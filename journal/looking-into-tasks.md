@@ -15,7 +15,8 @@ At 10 samples a second, a 50 ms task cost a worker and its task process 1,085 to
 against 907 to 1,066 without the thread (three runs each, in turn, on a busy machine). A trivial task
 cost the same within the noise. A thousand nodes on a few machines would feel that, so the rate
 starts at 100 a second and slows to 4. Samples are weighted by the time since the last, so slowing
-adds no bias. The thread sleeps after 2 s without a task.
+adds no bias. Beside a task of pure Python the thread took 1.2% of a core in its first second, and
+0.1% after fifteen. The thread sleeps after 2 s without a task.
 
 A frame that the thread holds keeps the task's inputs alive, and a process that refers to an input
 after its task is replaced. So a task's end waits for a sample in progress.
