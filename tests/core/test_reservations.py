@@ -5,8 +5,8 @@ from core.graph_rig import Rig, holders, sent, state
 
 from slackwater.config.settings import SettingError, WorkerSettings
 from slackwater.core.scheduler.tuning import GANG_SECONDS
-from slackwater.protocol.base import Cause
-from slackwater.protocol.workers import Health, Recall, Returned, Run, Seceded
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.workers import Erred, Health, Recall, Returned, Run, Seceded
 
 
 def where(result):
@@ -172,3 +172,11 @@ def test_a_task_fails_if_the_only_worker_with_its_resource_stays_out_of_room():
     task = rig.submit(resources={"GPU": 1})
     rig.pass_time(rig.cluster.settings.full_timeout + 1)
     assert task.error.cause is Cause.NO_ROOM
+
+
+def test_a_task_that_does_not_fit_is_not_kept_for_a_larger_worker_that_lacks_its_resource():
+    rig = Rig()
+    rig.join("large").memory_limit *= 2
+    small, task = rig.join("small", GPU=1), rig.submit(resources={"GPU": 1})
+    rig.say(small, Erred(task.key, Failure(Cause.MEMORY, "does not fit")))
+    assert task.error.cause is Cause.MEMORY

@@ -14,7 +14,7 @@ from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment
-from slackwater.core.scheduler.reservations import keepers
+from slackwater.core.scheduler.reservations import could_run, keepers
 from slackwater.core.scheduler.room import Room
 from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
@@ -199,8 +199,9 @@ class Outcomes:
             tied = options.workers and not options.allow_other_workers
             pool = cluster.find_workers(options.workers) if tied else cluster.workers.values()
             usable = (each for each in pool if not (each.retiring or each.health.out_of_room))
-            larger = [each.name for each in usable if each.memory_limit > worker.memory_limit]
-            if not larger or keepers(task):
+            able = (each for each in usable if could_run(task, each))
+            larger = [each.name for each in able if each.memory_limit > worker.memory_limit]
+            if not larger:
                 return False
             task.options = replace(options, workers=larger, allow_other_workers=not tied)
         elif options.retries > 0:

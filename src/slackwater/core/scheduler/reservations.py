@@ -42,6 +42,13 @@ def keepers(task: Task) -> set[Worker]:
     return {worker for dep in task.deps if dep.stays for worker in dep.holders or ()}
 
 
+def could_run(task: Task, worker: Worker) -> bool:
+    """Whether a worker has the resources and the staying inputs that a task needs, if idle."""
+    needs = resources_of(task).items()
+    enough = all(amount <= worker.resources.get(name, 0.0) for name, amount in needs)
+    return enough and keepers(task) <= {worker}
+
+
 class Reservations:
     """Sends a worker only tasks that fit its resources together, so it need not count them.
 

@@ -13,7 +13,7 @@ from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.kept_quota import KeptQuota, growth
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment, Placement
-from slackwater.core.scheduler.reservations import Reservations, tied_to
+from slackwater.core.scheduler.reservations import Reservations, could_run, tied_to
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.scheduler.tuning import MOST_REFUSERS, NEARLY_FULL, RELIEF_SECONDS, SMALL_USER
 from slackwater.core.state.cluster import Cluster
@@ -97,6 +97,7 @@ class Room:
             if each.worth_waiting_for
             and each.name not in refusers
             and each.memory_limit >= worker.memory_limit
+            and could_run(task, each)
         )
         untried = list(islice(others, max(MOST_REFUSERS - len(refusers), 0)))
         if untried and not tied_to(task):
@@ -164,7 +165,10 @@ class Room:
 
     def _roomiest(self, task: Task, free: dict[Worker, int]) -> Worker | None:
         tied = self._cluster.find_workers(tied_to(task))
-        best = max((w for w in tied or free if w in free), key=free.__getitem__, default=None)
+        able = [w for w in tied or free if w in free]
+        if task.reserves:
+            able = [worker for worker in able if could_run(task, worker)]
+        best = max(able, key=free.__getitem__, default=None)
         return best if best is not None and free[best] >= growth(task) else None
 
     def _let_through(self) -> None:
