@@ -1,0 +1,44 @@
+"""The tuned numbers of running tasks and keeping results. Placement has its own."""
+
+from slackwater.config.limits import MIB, STALL_SECONDS
+
+# --- Workers that fail
+
+RETURN_SECONDS = 30.0  # for which a silent worker's irreplaceable results are waited for
+SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever its length
+MOST_DOUBLINGS = 12  # of that, which is then over a day
+FAILED_RELAY_SECONDS = 3 * STALL_SECONDS  # three tries, so that one bad one condemns no worker
+HOPELESS_SECONDS = 300.0  # after which tasks stop waiting for a copy that has no substitute
+REMEMBERED_PROCESSES = 10_000  # several times the largest cluster
+
+# --- After a restart
+
+RESEND_SECONDS = 0.1  # after a client is welcomed, for what it sends again to arrive
+CLIENT_WAIT_SECONDS = 1.0  # clients retry at least this often, so one that is later may be gone
+
+# --- Room for results, in shares of the cluster's memory and disks
+
+NEARLY_FULL = 0.9  # short of this, a full worker pauses and the others take its work
+CROWDED = 0.6  # short of this, tasks in flight can't take a user past the default quota
+SMALL_USER = 0.05  # fits between the thresholds for spilling and pausing, so is never held back
+TIMES_FREE = 4  # one user stops at 80% of a shared space, and the next at 80% of the rest
+SURVEY_SECONDS = 0.1  # for which a count of users' bytes is used
+MOST_REFUSERS = 64  # workers that must lack room for a task before the rest are assumed to
+RELIEF_SECONDS = 2.0  # after one job has failed, for the room that it frees to reach the others
+
+# --- Saving a result in place of its lineage
+
+LEAST_LINEAGE = 8 * MIB  # a smaller one is not worth a file and its syncs
+TIMES_RESULT = 2  # that a lineage must cost, so that saving at least halves what is stored
+TASK_BYTES = 100  # of a task in the state folder, beside its payload
+SAVES_AT_ONCE = 8  # each takes a connection, a thread and a MiB of the scheduler's
+SURVEY_REST_A_TASK = 2e-4  # seconds, for each that a survey visited: about 1% of the time
+SURVEY_REST_SECONDS = 0.05  # at least, between two surveys of one session
+FAILED_SAVE_SECONDS = 5.0  # before the next try, which a full disk would fail too
+
+# --- Resources and gangs
+
+RESERVED_A_SLOT = 2  # one running, and one whose inputs are being fetched
+WORKERS_COMPARED = 16  # for each task, beside those that hold its inputs
+MOST_PARKED = 256  # of one queue, that are looked at in one policy cycle
+GANG_SECONDS = 60.0  # for the next rank to be submitted, or for workers to join
