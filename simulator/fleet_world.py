@@ -147,6 +147,8 @@ def trust_counts(arbiter: Arbiter) -> None:
 
 
 class MeasuredWorld(World):
+    worker_class = MeasuredWorker
+
     def __init__(
         self, seed: int, policies: Callable[[], list[Policy]], trusting: bool = False
     ) -> None:
@@ -158,7 +160,7 @@ class MeasuredWorld(World):
         self._prepare_scheduler()
 
     def start_worker(self, settings: WorkerSettings) -> Worker:
-        worker = MeasuredWorker(self, settings, self.host(settings.host))
+        worker = self.worker_class(self, settings, self.host(settings.host))
         self.workers[worker.name] = self.addresses[worker.address] = worker
         return worker
 

@@ -73,8 +73,8 @@ def key_of(data: bytes) -> int:
     return int.from_bytes(data[8:LEAST_SIZE])
 
 
-def _gathered(blocks: list[int], index: int) -> int:
-    return basis_of([basis_of(blocks), index]) or 1
+def _gathered(basis: int, index: int) -> int:
+    return basis_of([basis, index]) or 1
 
 
 class Work:
@@ -96,13 +96,15 @@ class Work:
         """Makes these tasks, which have the same inputs, the results of one exchange."""
         parts[0].parts, parts[0].sections = parts, sections
         inputs = [dep.expected for dep in parts[0].deps]
+        basis, is_stable = basis_of(inputs), 0 not in inputs
         for index, part in enumerate(parts):
-            part.expected = 0 if 0 in inputs else _gathered(inputs, index)
+            part.expected = _gathered(basis, index) if is_stable else 0
+            self.tasks[part.key] = part
 
     def gather(self, key: int, checksum: int, exchange: int, blocks: dict[int, int]) -> None:
         """A worker is to make up a result of an exchange from blocks with these checksums."""
         inputs = [blocks[dep.key] for dep in self.tasks[key].deps]
-        if checksum != _gathered(inputs, key - exchange):
+        if checksum != _gathered(basis_of(inputs), key - exchange):
             raise Violation(f"promise 2: {self.tasks[key]} is gathered from other blocks")
         if not self.tasks[key].expected:
             self._made_from[checksum] = inputs
