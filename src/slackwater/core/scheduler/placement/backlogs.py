@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import KeysView
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Share
@@ -102,6 +103,9 @@ class Idle:
         if worker in self._workers:
             self._workers[worker] = self._workers.pop(worker)
 
+    def sort_by_machine(self) -> None:
+        self._rearrange(sorted(self._workers, key=attrgetter("host")))
+
     def sort(self) -> None:
         """Puts the emptiest first, taking machines in turn."""
         tenths = {worker: int(10 * worker.load) for worker in self._workers}
@@ -110,5 +114,8 @@ class Idle:
         for worker in sorted(tenths, key=tenths.__getitem__):
             turn = turns[worker.host] = turns.get(worker.host, 0) + 1
             places[worker] = turn + len(tenths) * (tenths[worker] >= 10 * FILLING / 2)
+        self._rearrange(sorted(places, key=places.__getitem__))
+
+    def _rearrange(self, workers: list[Worker]) -> None:
         self._workers.clear()
-        self._workers.update(dict.fromkeys(sorted(places, key=places.__getitem__)))
+        self._workers.update(dict.fromkeys(workers))

@@ -220,6 +220,8 @@ class Placement:
             fewer, more = sorted((holders.keys(), idle), key=len)
             for worker in list(islice((w for w in fewer if w in more), len(lane))):
                 deal(worker)
+        if idle and len(self._cluster.hosts) > 1 and self._lanes.has_work_for_all(lane):
+            self._idle.sort_by_machine()  # where neighbouring runs meet, no link is crossed
         while lane and idle and self._lanes.is_worth_joining(lane, worker := next(iter(idle))):
             deal(worker)
         return takers

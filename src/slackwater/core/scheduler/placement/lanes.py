@@ -32,13 +32,15 @@ _Key = TypeVar("_Key")
 class Lane(Queue):
     """One client's tasks that take the same hot inputs."""
 
-    __slots__ = ("added", "hot", "share")
+    __slots__ = ("dealt", "hot", "served", "share")
 
     def __init__(self, cluster: Cluster, share: Share, hot: tuple[Result, ...]) -> None:
         super().__init__(cluster.tasks, None)
         self.share = share
         self.hot = hot
-        self.added = 0
+        # Runs are dealt in rounds, so that the last are of equal length and need no stealing.
+        self.dealt = 0  # tasks, in this round
+        self.served = 0  # slots of the workers that took them
 
 
 class Lanes:
@@ -77,7 +79,6 @@ class Lanes:
         if (lane := lanes.get(hot)) is None:
             lane = lanes[hot] = Lane(self._cluster, share, hot)
         lane.push(task)
-        lane.added += 1
         self._grown[lane] = None
 
     def take_grown(self) -> dict[Lane, None]:
@@ -131,6 +132,10 @@ class Lanes:
             return lane, heads[lane]
         return None
 
+    def has_work_for_all(self, lane: Lane) -> bool:
+        head = lane.first()
+        return head is not None and _foreseen(lane, head) >= LEAST_DEPTH * self._cluster.slots
+
     def take_earlier_step(self, own: Task, share: Share, worker: Worker) -> bool:
         """Takes a task of tiny inputs that precedes a worker's own, as results may wait for it."""
         lanes = self._lanes.get(share)
@@ -171,6 +176,10 @@ class Lanes:
             budget = int(RUN_ROOM * self._cluster.room * worker.slots / self._cluster.slots)
             for each in take_neighbours(lane, length, budget):
                 self._backlogs.add(each, lane.share, worker)
+                lane.dealt += 1
+            lane.served += worker.slots
+            if lane.served >= self._cluster.slots:
+                lane.dealt = lane.served = 0
         if lane:
             self._served(lane.share)
         else:
@@ -195,10 +204,14 @@ class Lanes:
 
     def _run_length(self, lane: Lane, head: Task, worker: Worker) -> int:
         """A worker's part of the lane, but at least enough to be worth a message."""
-        job = head.group.job
-        to_come = max(job.declared - job.received, 0) // TASKS_A_ROOT
-        part = (lane.added + to_come) * worker.slots // self._cluster.slots
+        part = round(_foreseen(lane, head) * worker.slots / self._cluster.slots)
         return max(part, int(SHORTEST_RUN_SECONDS / (head.group.seconds + 5e-5)), 1)
+
+
+def _foreseen(lane: Lane, head: Task) -> int:
+    """The tasks of this round and all later ones."""
+    job = head.group.job
+    return lane.dealt + len(lane) + max(job.declared - job.received, 0) // TASKS_A_ROOT
 
 
 def _take_out(index: dict[_Key, dict[Share, None]], key: _Key, share: Share) -> None:
