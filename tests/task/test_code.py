@@ -28,7 +28,13 @@ def test_a_task_sees_its_own_clients_version_or_else_the_newest():
 
 
 @pytest.fixture
-def run_with(worker):
+def bytecode_elsewhere(monkeypatch, tmp_path_factory):
+    monkeypatch.setenv("PYTHONPYCACHEPREFIX", str(tmp_path_factory.getbasetemp() / "bytecode"))
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+
+
+@pytest.fixture
+def run_with(bytecode_elsewhere, worker):
     texts = {"1/rates.py": "x = 1", "2/rates.py": "x = 2", "3/other.py": "", "4/data": "beside"}
     for path, text in texts.items():
         (worker.files / path).parent.mkdir()

@@ -1,8 +1,11 @@
 import collections
 import dataclasses
+import decimal
+import logging
 import os
 import threading
 
+import cloudpickle
 import numpy as np
 import pandas as pd
 import pytest
@@ -36,6 +39,13 @@ def counter():
     return tick
 
 
+def by_value():
+    class Local:
+        calls = 0
+
+    return cloudpickle.loads(cloudpickle.dumps(Local()))
+
+
 class Model:
     def __init__(self):
         self.weights = np.zeros(100_000)
@@ -56,6 +66,9 @@ class Model:
         self.frame.index = pd.Index(self.names[:1000], dtype=object)
         self.guarded = Guarded()
         self.tick = counter()
+        self.context = decimal.Context()
+        self.record = logging.makeLogRecord({})
+        self.local = by_value()
         self.itself = self
 
 
@@ -100,6 +113,9 @@ CHANGES = [
     "model.frame.index.name = 'id'",
     "model.guarded.table[1] = 1",
     "model.tick()",
+    "model.context.prec = 3",
+    "model.record.msg = 1",
+    "type(model.local).calls += 1",
     "model.extra = None",
     "model.__dict__ = {}",
     "model.__class__ = Guarded",

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import contextlib
-import importlib
+import importlib.util
 import os
 import shutil
 import sys
@@ -54,8 +54,11 @@ class Code:
         with contextlib.suppress(OSError):  # the worker has logged why it could not store them
             os.mkdir(view)
         for source in sources:
+            link = os.path.join(view, os.path.basename(source))
             with contextlib.suppress(OSError):
-                os.link(source, os.path.join(view, os.path.basename(source)))
+                os.link(source, link)
+                # Bytecode may lie elsewhere, and Python tells versions only by second and size.
+                os.unlink(importlib.util.cache_from_source(link))
         others = [entry for entry in sys.path if entry not in self._path]
         self._path = [view, *(source for source in sources if source.endswith(ARCHIVES))]
         sys.path[:] = self._path + others

@@ -35,10 +35,20 @@ _BUILT_IN: dict[type, int] = {
 SCALARS = frozenset({types.NoneType, bool, int, float, complex, str, bytes, range})
 # These can't change, or else belong to the process and not to the value.
 _LEAF_BASES = (type, enum.Enum, types.ModuleType, types.CodeType)
-_LEAF_PACKAGES = (
-    *("datetime.", "decimal.", "fractions.", "ipaddress.", "logging.", "pathlib.", "re.", "uuid."),
-    *("zoneinfo.", "pandas._libs.tslibs.", "pyarrow.lib.", "shapely.geometry."),
+_LEAF_NAMES = (  # how they start
+    *(
+        "datetime.",
+        "decimal.Decimal.",
+        "fractions.",
+        "ipaddress.",
+        "pathlib.",
+        "uuid.",
+        "zoneinfo.",
+    ),
+    *("logging.Logger.", "logging.RootLogger.", "re.Pattern.", "pandas._libs.tslibs."),
+    "shapely.geometry.",
 )
+_ARROW_LEAVES = frozenset({"Array", "ChunkedArray", "_Tabular", "Scalar", "Schema", "DataType"})
 _CACHING_PACKAGES = ("pandas.", "xarray.")  # reading these objects changes their attributes
 _PICKLING = ("__reduce__", "__reduce_ex__", "__getstate__")
 
@@ -66,7 +76,9 @@ def classify(kind: type, trusted: bool) -> int:
 def is_leaf(kind: type) -> bool:
     if kind.__module__ == "numpy":
         return issubclass(kind, sys.modules["numpy"].generic) and kind.__name__ != "void"
-    return kind in SCALARS or issubclass(kind, _LEAF_BASES) or _is_in(kind, _LEAF_PACKAGES)
+    if kind.__module__ == "pyarrow.lib":
+        return any(base.__name__ in _ARROW_LEAVES for base in kind.__mro__)
+    return kind in SCALARS or issubclass(kind, _LEAF_BASES) or _is_in(kind, _LEAF_NAMES)
 
 
 def is_array(value: Any) -> bool:
@@ -77,8 +89,8 @@ def is_array(value: Any) -> bool:
     return value.dtype.kind == "O" or not value.dtype.hasobject
 
 
-def _is_in(kind: type, packages: tuple[str, ...]) -> bool:
-    return f"{kind.__module__}.".startswith(packages)
+def _is_in(kind: type, names: tuple[str, ...]) -> bool:
+    return f"{kind.__module__}.{kind.__name__}.".startswith(names)
 
 
 def _is_written_in_python(kind: type) -> bool:

@@ -45,6 +45,11 @@ def digest(objects: list[Any], watched: Container[Hashable]) -> int:
     return _Digester(lambda name, _: name in watched).digest(objects) if objects else 0
 
 
+def class_data(kind: type) -> list[tuple[str, Any]]:
+    named = (each for each in vars(kind).items() if not each[0].startswith(("__", "_abc_")))
+    return [(name, value) for name, value in named if not hasattr(value, "__get__")]
+
+
 def contents(part: Any) -> Any:
     """What must be watched of a part."""
     if not _is_dense_tensor(part):

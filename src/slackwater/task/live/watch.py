@@ -7,7 +7,6 @@ keep their state elsewhere are pickled again, with their large parts watched and
 from __future__ import annotations
 
 import ctypes
-import functools
 import sys
 import time
 import types
@@ -15,13 +14,21 @@ import weakref
 from collections.abc import Hashable
 from typing import Any
 
-from slackwater.program import is_importable
+from slackwater.program import is_importable, pickled_classes
 from slackwater.task.live import opaque
 from slackwater.task.live.kinds import classify, is_array
 from slackwater.task.live.native import HAS_IMMORTALS, IMMORTAL, library
 
 _HEADS, _TABLES = 0, 1
 _ARRAY_FIELDS = 52  # from data to flags, in numpy's PyArrayObject_fields
+
+
+class _Kinds(dict[type, int]):
+    def __init__(self, trusted: bool) -> None:
+        self._trusted = trusted
+
+    def __missing__(self, kind: type) -> int:
+        return self.setdefault(kind, classify(kind, self._trusted))
 
 
 class Watch:
@@ -32,7 +39,7 @@ class Watch:
         self._native = native = library()
         self._watch: int = native.watch_new()
         weakref.finalize(self, native.watch_free, self._watch)
-        self._classify = functools.cache(functools.partial(classify, trusted=trusts_classes))
+        self._kinds = _Kinds(trusts_classes)
         self._members: list[Any] = []
         self._leaves: list[Any] = []
         self._others: list[Any] = []
@@ -41,7 +48,8 @@ class Watch:
         self._walk(value)
         self._survey()
         started = time.thread_time()
-        self._digest = opaque.digest(self._opaque, self._parts)
+        self._classes = [c for c in pickled_classes() if any(c in k.__mro__ for k in self._kinds)]
+        self._digest = self._digest_rest()
         self.pickling_seconds = time.thread_time() - started  # in each check
         native.watch_seal(self._watch)
         self._dict_changes = native.watch_dict_changes()
@@ -71,19 +79,24 @@ class Watch:
         if not native.watch_is_intact(self._watch, _HEADS):
             return False
         try:
-            if opaque.digest(self._opaque, self._parts) != self._digest:
+            if self._digest_rest() != self._digest:
                 return False
         except Exception:
             return False
         # Last, because their memory may be gone if anything else has changed.
         return bool(native.watch_is_intact(self._watch, _TABLES))
 
+    def _digest_rest(self) -> tuple[int, int]:
+        """A class that came by value is set up again by each load, so its data is the value's."""
+        data = [opaque.class_data(kind) for kind in self._classes]
+        return opaque.digest(self._opaque, self._parts), opaque.digest(data, ())
+
     def _walk(self, *roots: Any) -> None:
         self._walk_from((ctypes.py_object * len(roots))(*roots), len(roots))
 
     def _walk_from(self, table: Any, count: int) -> None:
         lists = self._members, self._leaves, self._others
-        self._native.watch_walk(self._watch, *lists, self._classify, table, count)
+        self._native.watch_walk(self._watch, *lists, self._kinds.__getitem__, table, count)
 
     def _survey(self) -> None:
         while self._others:
