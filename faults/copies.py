@@ -11,6 +11,7 @@ from slackwater.protocol import clients, workers
 from slackwater.protocol.base import session_of
 
 CROSSING_SECONDS = 1.0  # in which a report and an order may pass each other
+TURN_SECONDS = 0.05  # in which the orders that follow from one answer are all sent
 
 
 class Needs:
@@ -83,6 +84,7 @@ def check_copies(record: Record) -> Iterator[Violation]:
     copies: defaultdict[int, dict[Link, tuple[int, Said]]] = defaultdict(dict)
     asked: dict[tuple[Link, int], float] = {}
     vouchers: defaultdict[int, list[tuple[Said, float]]] = defaultdict(list)
+    used: dict[tuple[Said, int], float] = {}  # when each voucher first served for a key
 
     def describe(key: int, order: Said) -> str:
         return f"{needs.tasks[key].name} ({key}) on {order.link} at {record.when(order.at)}"
@@ -90,17 +92,18 @@ def check_copies(record: Record) -> Iterator[Violation]:
     def judge_drop(key: int, order: Said, born: float) -> Iterator[Violation]:
         record.exercised["drops"] += 1
         answers = [
-            (answer, when)
+            answer
             for answer, when in vouchers[key]
             if answer.link is not order.link and answer.passed <= order.at and when >= born
+            if order.at < used.get((answer, key), math.inf) + TURN_SECONDS
         ]
-        vouching = {answer.link for answer, _ in answers}
+        vouching = {answer.link for answer in answers}
         if not any(link.ended > order.at or link in vouching for link in copies[key]):
             yield Violation("last-copy", describe(key, order))
         elif not answers:
             yield Violation("unvouched-drop", describe(key, order))
         else:
-            vouchers[key].remove(answers[0])
+            used.setdefault((answers[0], key), order.at)
 
     for said in record.said:
         link = said.link

@@ -7,6 +7,7 @@ import contextlib
 import os
 import secrets
 import time
+from collections.abc import Callable
 from itertools import count
 from pathlib import Path
 from typing import Any, TypeVar
@@ -49,16 +50,17 @@ class Observer:
         return (await self._call(question, clients.Answer)).value
 
     async def publish(self, name: str, description: bytes) -> None:
-        await self._call(clients.Publish(next(self._changes), name, [], description), clients.Ack)
+        change = clients.Publish(next(self._changes), name, [], description)
+        await self._call(change, clients.Ack, lambda ack: ack.seq >= change.seq)
 
-    async def _call(self, message: Message, kind: type[M]) -> M:
+    async def _call(self, message: Message, kind: type[M], ends: Callable[[M], bool] = bool) -> M:
         async with self._turn:
             self._channel.send([message])
             while True:
                 for reply in await self._channel.receive(_FRAMES):
                     if isinstance(reply, clients.Refused):
                         raise RuntimeError(f"{message} was refused: {reply}")
-                    if isinstance(reply, kind):
+                    if isinstance(reply, kind) and ends(reply):
                         return reply
 
 

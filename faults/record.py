@@ -142,6 +142,8 @@ class Record:
         ]  # fmt: skip
         (folder / "summary.txt").write_text("\n".join(summary) + "\n")
         with open(folder / "wire.txt", "w") as file:
+            for call in self.witnessed:
+                print(when(call.began), when(call.ended or math.inf), call, file=file)
             for said in self.said:
                 way = f"{said.link} {'>' if said.up else '<'}"
                 print(when(said.at), when(said.passed), way, said.message, file=file)
