@@ -245,6 +245,8 @@ def _durable(machine: SchedulerMachine) -> dict[str, Any]:
         "failures": {task.key: task.failure for task in cluster.tasks.values() if task.failure},
         "sessions": {n: (s.seq, {*s.held}, {*s.wanted}) for n, s in cluster.sessions.items()},
         "counts of copies": cluster.requested_copies,
+        "batches": {key: batch.live for key, batch in durable.batches.items()},
+        "stored bytes": {name: user.stored for name, user in cluster.users.items() if user.stored},
         "datasets": durable.datasets,
         "files": durable.files.versions,
     }

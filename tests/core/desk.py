@@ -1,6 +1,7 @@
 """A scheduler's machine on a desk: the test plays its peers, its disk and its clock."""
 
 from collections import defaultdict
+from functools import partial
 from itertools import count
 
 import msgspec
@@ -67,6 +68,19 @@ class Desk:
 
     def client(self, number, user="ann", ticket=0):
         return Client(self, number, user, ticket)
+
+
+class FollowedDesk(Desk):
+    """Has a standby, which replays each write as it is stored."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        rows, commit = self.journal.load(), partial(type(self.journal).commit, self.journal)
+        self.standby = SchedulerMachine(self.cluster.settings, self.now, rows, [], standby=True)
+        self.journal.commit = lambda rows: (
+            commit(rows),
+            self.standby.handle(events.Replay(rows), self.now),
+        )
 
 
 class Client:

@@ -2,14 +2,12 @@
 
 import random
 from collections import Counter
-from functools import partial
 
 import msgspec
 import pytest
 
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.coordination import SILENT_SECONDS
-from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.base import TASK_TICKET, Ping
 from slackwater.protocol.clients import (
@@ -21,7 +19,7 @@ from slackwater.protocol.clients import (
     Settle,
 )
 from slackwater.protocol.coordination import Item, Outcome, Process, receipt_number
-from tests.core.desk import Desk
+from tests.core.desk import Desk, FollowedDesk
 
 
 def process(client):
@@ -162,19 +160,6 @@ def test_a_tasks_client_acts_as_its_user_for_as_long_as_its_parent_lasts():
     ann.say(Goodbye())
     desk.wait(1)
     assert child.heard(Rejected) and desk.client(3, ticket=TASK_TICKET + 1).heard(Rejected)
-
-
-class FollowedDesk(Desk):
-    """Has a standby, which replays each write as it is stored."""
-
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
-        rows, commit = self.journal.load(), partial(type(self.journal).commit, self.journal)
-        self.standby = SchedulerMachine(self.cluster.settings, self.now, rows, [], standby=True)
-        self.journal.commit = lambda rows: (
-            commit(rows),
-            self.standby.handle(events.Replay(rows), self.now),
-        )
 
 
 def state(machine):

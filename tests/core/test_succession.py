@@ -2,6 +2,7 @@
 
 import pytest
 
+from slackwater.core.scheduler.accounts import keeping
 from slackwater.core.scheduler.succession import (
     LEASE_SECONDS,
     SILENT_BEATS,
@@ -12,6 +13,8 @@ from slackwater.core.scheduler.succession import (
     next_step,
 )
 from slackwater.core.state.stored import Head
+from slackwater.protocol.clients import Goodbye
+from tests.core.desk import FollowedDesk
 
 MARK = Head(epoch=5, position=40, cluster=7)
 
@@ -78,3 +81,16 @@ def test_nothing_is_acknowledged_once_the_lease_may_have_run_out(term):
     assert term.confirmed(LEASE_SECONDS) == 0
     term.renewed(asked_at=1.0)
     assert term.confirmed(LEASE_SECONDS) == 1
+
+
+def test_a_standby_keeps_nothing_of_work_that_is_over(monkeypatch):
+    monkeypatch.setattr(keeping, "REMEMBERED_JOBS", 2)
+    desk = FollowedDesk()
+    for number in range(1, 20):
+        client = desk.client(number)
+        client.submit([client.literal()])
+        client.say(Goodbye())
+        desk.wait(2)
+    standby = desk.standby
+    assert not (standby.cluster.tasks or standby.durable.batches)
+    assert not standby.cluster.users["ann"].stored and len(standby.cluster.jobs) < 7

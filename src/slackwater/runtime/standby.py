@@ -31,11 +31,16 @@ from slackwater.runtime.leading import Deposed, Leading, pages
 log = logging.getLogger(__name__)
 
 SLOW_WRITE_SECONDS = 5.0  # then the leader is no longer told that this one is keeping up
+REST_SECONDS = 10.0  # after a literal was refused, as each try costs the leader a snapshot
 REPLAYED_ROWS = 20  # of a snapshot, at once
 REPLAY_SECONDS = 0.02  # in one turn of the loop
 SILENT_BEATS = 120  # from a leader that still holds the lease, before its link is given up
 _TO_STANDBY: Decoder[ToStandby] = Decoder(ToStandby)
 _DATA = (Shelf.BATCH, Shelf.DATASET, Shelf.FILE, Shelf.USER, Shelf.ITEM)
+
+
+class _CannotStore(Exception):
+    pass
 
 
 class Standby:
@@ -135,6 +140,10 @@ class Standby:
                 channel.send(Has(page))
             channel.send(Follow(self._address))
             await self._copy(channel)
+        except _CannotStore as error:
+            self._say(f"can't keep up with the leader: {error}")
+            channel.abort()
+            await asyncio.sleep(REST_SECONDS)
         except OSError as error:
             self._say(f"lost the leader at {leader}: {error}")
         finally:
@@ -173,7 +182,7 @@ class Standby:
         progress()
         try:
             if error := await self._journal.literals.receive(key, size, 0, channel, progress):
-                raise OSError(error)
+                raise _CannotStore(error)
         finally:
             self._literal_moved = inf
 

@@ -35,7 +35,7 @@ TICK_SECONDS = 0.025
 LONGEST_TICK = 0.25  # a longer gap was the scheduler's own stall, and counts against no one
 ACK_SECONDS = 0.005  # for which clients' changes are gathered into one write
 RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
-SWEEP_SECONDS = 5.0  # between looks for versions of files that no task can import
+SWEEP_SECONDS = 5.0  # between looks for unused versions of files, or for a standby's old jobs
 LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error", "error", "old-folder"})
 
 
@@ -146,6 +146,9 @@ class SchedulerMachine:
         self.durable.settle()
         self.history.take()
         self.history.confirm(self.history.taken)
+        if self.cluster.now - self._swept > SWEEP_SECONDS:
+            self._swept = self.cluster.now
+            self.engine.accounts.forget_old_jobs()
 
     def _lead(self, event: Lead) -> None:
         cluster, recovery = self.cluster, self.engine.recovery

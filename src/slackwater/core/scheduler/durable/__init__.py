@@ -119,9 +119,7 @@ class Durable:
     def settle(self) -> list[int]:
         """Stops counting what has been forgotten since the last write. Returns its literals."""
         for batch in self._history.dead_batches:
-            self.batches.pop(batch.key, None)
-            self.files.batch_gone(batch.key)
-            self._quota.refund(Shelf.BATCH, batch.key)
+            self._drop_batch(batch.key)
         for key in self._history.dead_literals:
             self._quota.refund(LITERAL, key)
         return self._history.dead_literals
@@ -154,8 +152,10 @@ class Durable:
             self._quota.charge(LITERAL, literal, session.principal, length)
 
     def _drop_batch(self, key: int) -> None:
-        if (batch := self.batches.get(key)) and batch.live:
+        if (batch := self.batches.pop(key, None)) and batch.live:
             self._engine.batches.drop(batch)
+        self.files.batch_gone(key)
+        self._quota.refund(Shelf.BATCH, key)
 
     def _set_dataset(self, row: int, dataset: StoredDataset | None) -> None:
         lifecycle = self._engine.lifecycle
