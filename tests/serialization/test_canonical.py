@@ -16,8 +16,10 @@ from slackwater.serialization import (
     pack_exception,
     pickle_bytes,
     serialize,
+    tables,
     unpack_exception,
 )
+from slackwater.task.live import native
 
 RECORD = np.dtype([("flag", "u1"), ("value", "f8")], align=True)
 NESTED = np.dtype([("a", "u1"), ("pair", RECORD, (2,)), ("long", "G")], align=True)
@@ -166,3 +168,16 @@ def test_a_tensor_is_stored_out_of_band_and_comes_back_resizable():
     assert serialize(loaded).checksum() == stored.checksum()
     assert pickle_bytes(memoryview(stored.tobytes())) < 2000
     assert len(loaded[0].resize_(5000)) == 5000
+
+
+@pytest.mark.parametrize("fill", [tables.insert, native.library().table_insert])
+@pytest.mark.parametrize("entries", [10_000, 100_001])
+def test_a_long_table_comes_back_in_order(monkeypatch, fill, entries):
+    monkeypatch.setattr(tables, "insert", fill)
+    names = "ann", "bob"
+    by_text = {f"k{i * 7919 % entries}": names[i % 2] for i in range(entries)}
+    by_number = {i * 1024 or None: i / 2 for i in range(entries)}
+    for table in by_text, by_number:
+        loaded = deserialize(memoryview(serialize(table).tobytes()))
+        assert type(loaded) is dict and list(loaded.items()) == list(table.items())
+    assert len(set(map(id, deserialize(memoryview(serialize(by_text).tobytes())).values()))) == 2

@@ -11,6 +11,7 @@ from __future__ import annotations
 
 import ctypes
 import functools
+import importlib
 import pickle
 from collections.abc import Callable
 from typing import Any
@@ -164,8 +165,7 @@ def _torch_storage(storage: Any) -> Any:
 
 def load_torch_storage(data: Any, dtype: Any, device: Any) -> Any:
     """Stored results name this function."""
-    import torch
-
+    torch: Any = importlib.import_module("torch")
     whole = torch.UntypedStorage(len(data))
     if len(data):
         memoryview(bytes_of_storage(whole)).cast("B")[:] = data

@@ -21,7 +21,7 @@ from xxhash import xxh3_64
 
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
-from slackwater.serialization import canonical, sets
+from slackwater.serialization import canonical, sets, tables
 
 VERSION = 1
 ALIGNMENT = 64
@@ -90,10 +90,11 @@ def serialize(value: Any) -> Serialized:
             head = _array_head(kind, code, value.shape)
             return Serialized([head, _bytes_of(value)], len(head) + value.nbytes)
     chunks: list[Any] = []
-    if kind is dict and len(value) >= _LONG_TABLE and _is_table_of_numbers(value):
+    if kind is dict and len(value) >= _LONG_TABLE and (kinds := _scalar_kinds(value)):
         pickler = pickle.Pickler(_Output(chunks.append, False), 5)
-        pickler.fast = True  # no object occurs twice, and noting each takes 3/4 of the time
-        pickler.dump(value)
+        # Numbers are not shared, and noting each key takes 3/4 of the time.
+        pickler.fast = kinds.isdisjoint((str, bytes))
+        pickler.dump(tables.stand_in(value))
         return _assemble(0, chunks, [])
     output = _dump(value, chunks.append, chunks.clear)
     if sort := sets.may_be_in(chunks):
@@ -204,9 +205,12 @@ def _pickled_in_place(text: str) -> list[Any]:
     return [head, memoryview(characters).toreadonly(), pickle.STOP]
 
 
-def _is_table_of_numbers(table: dict[Any, Any]) -> bool:
-    numbers = _SCALARS - {str, bytes}
-    return numbers.issuperset(map(type, table.values())) and _SCALARS.issuperset(map(type, table))
+def _scalar_kinds(table: dict[Any, Any]) -> set[type] | None:
+    """The types of its values, if those and its keys are all scalars."""
+    if type(next(iter(table.values()))) not in _SCALARS:
+        return None
+    kinds = set(map(type, table.values()))
+    return kinds if kinds <= _SCALARS and _SCALARS.issuperset(map(type, table)) else None
 
 
 def _is_array(kind: type) -> bool:

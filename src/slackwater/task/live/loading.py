@@ -12,9 +12,9 @@ from typing import Any
 
 from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE
 from slackwater.protocol.slots import Placed
-from slackwater.serialization import deserialize, is_plain_data, pickle_bytes
+from slackwater.serialization import deserialize, is_plain_data, pickle_bytes, tables
 from slackwater.system import pages
-from slackwater.task.live import heap
+from slackwater.task.live import heap, native
 
 MOST_MAPPED = 64  # a value that is this many times more mapped than copied is better not kept
 CHEAP = object()
@@ -29,6 +29,7 @@ def load_if_costly(arena: int, placed: Placed, stored: memoryview) -> Any:
         return deserialize(stored, copy=True) if is_costly else CHEAP
     # Only loading shows which buffers a value copies, as a forest does, and which it points at.
     mapping = _Mapping(arena, placed)
+    tables.insert = native.library().table_insert
     with heap.laid_out_for_forks():
         value = deserialize(mapping.bytes, copy=mapping.lend)
     if placed.size - sum(map(len, mapping.lent.values())) < placed.size // MOST_MAPPED:

@@ -2,9 +2,6 @@
 
 #include <stddef.h>
 
-/* The layouts are those of Python 3.11 to 3.14. */
-typedef struct { intptr_t references; void *type; } Object;
-typedef struct { Object head; intptr_t length; Object **items; } List;
 typedef struct { Object head; intptr_t fill, used, mask; void *table; } Set;
 typedef int Traverse(Object *, int (*)(Object *, void *), void *);
 

@@ -4,7 +4,7 @@
  *   words.c    keeps the marks, and a digest of each page's marked words
  *   written.c  finds the pages that were written to, as only those need comparing
  *
- * heap.c is here too, and lays such a value out for forks.
+ * Two more files serve the loading of such a value: heap.c and tables.c.
  *
  * The Python side is task/live/watch.py. One build serves every Python, so it uses no Python header.
  */
@@ -17,6 +17,10 @@
 #define PAGE_BYTES (8 * WORDS)
 #define REGION_BYTES ((uintptr_t)PAGE_BYTES * PAGES)
 #define GROUPS (PAGES / 64)
+
+/* Layouts, here and in the other files, are those of Python 3.11 to 3.14. */
+typedef struct { intptr_t references; void *type; } Object;
+typedef struct { Object head; intptr_t length; Object **items; } List;
 
 /* Objects themselves, and the memory that they point to, which is there only while they do. */
 enum layer { HEADS, TABLES, LAYERS };
