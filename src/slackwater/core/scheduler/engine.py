@@ -205,6 +205,7 @@ class Engine:
             self.outcomes.start_reserved(self.gangs.tick())
             self.accounts.tick()
             self.saving.tick()
+            self.room.tick()
             cluster.send_frees()
             self.orders.tick(cluster.weakened.values())
             self.manager.changed.extend(cluster.weakened.values())
@@ -224,7 +225,7 @@ class Engine:
             self.states.wait_again(task)
         self.reachability.tick()
         self.exchanges.tick()
-        self.room.tick(elapsed)
+        self.room.cycle(elapsed)
         self.placement.tick()
         rates = (worker.health.network_rate for worker in cluster.workers.values())
         if measured := list(islice(filter(None, rates), SAMPLED_RATES)):

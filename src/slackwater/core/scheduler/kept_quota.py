@@ -9,7 +9,14 @@ from __future__ import annotations
 from collections import Counter
 
 from slackwater.config.limits import INLINE_BYTES, MIB
-from slackwater.core.scheduler.tuning import CROWDED, SMALL_USER, SURVEY_SECONDS, TIMES_FREE
+from slackwater.core.scheduler.tuning import (
+    CROWDED,
+    IDLE_SHARE,
+    SMALL_USER,
+    SURVEY_SECONDS_A_RECORD,
+    SURVEYED_A_SLOT,
+    TIMES_FREE,
+)
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RUNNING, Task
 from slackwater.core.state.users import User
@@ -32,7 +39,7 @@ class KeptQuota:
         self._free = 0
         self._present: set[User] = set()
         self._working: set[User] = set()
-        self._surveyed = float("-inf")
+        self.next_survey = float("-inf")
 
     @property
     def is_crowded(self) -> bool:
@@ -47,10 +54,12 @@ class KeptQuota:
     def survey(self) -> bool:
         """False if the last count is still fresh."""
         cluster = self._cluster
-        if cluster.now - self._surveyed <= SURVEY_SECONDS:
+        if cluster.now < self.next_survey:
             return False
-        self._surveyed, self.kept, self._coming = cluster.now, Counter(), Counter()
-        lately = cluster.now - cluster.settings.full_timeout
+        records = len(cluster.jobs) + len(cluster.hot) + SURVEYED_A_SLOT * cluster.slots
+        self.next_survey = cluster.now + SURVEY_SECONDS_A_RECORD * records
+        self.kept, self._coming = Counter(), Counter()
+        lately = cluster.now - IDLE_SHARE * cluster.settings.full_timeout
         self._working = set()
         for job in cluster.jobs.values():
             self.kept[job.session.principal] += job.held
@@ -66,6 +75,9 @@ class KeptQuota:
         self._present = {each.principal for each in cluster.sessions.values()}
         self._free = cluster.capacity - self.kept.total() - self._coming.total()
         return True
+
+    def forget_counted(self) -> None:
+        self.next_survey = float("-inf")
 
     def admits(self, task: Task) -> bool:
         user, size = task.group.session.principal, growth(task)

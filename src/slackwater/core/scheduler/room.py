@@ -56,9 +56,8 @@ class Room:
         self._refusals: dict[Group, tuple[float, set[str]]] = {}  # since when, and by whom
         self._stranded: dict[Group, tuple[float, float]] = {}  # first and latest wait for room
         self._finished: dict[Group, int] = {}  # of those, when they were last found without room
-        self._all_full_for = 0.0
+        self._all_full_for = self._next_look = 0.0
         self._quota = KeptQuota(cluster)
-        self._admitted: set[Task] = set()  # by `KeptQuota` in this cycle, as they were let through
         self._spare: dict[Worker, int] = {}
 
     def hold_back(self, assignments: list[Assignment]) -> None:
@@ -71,9 +70,7 @@ class Room:
             return
         self._survey()
         for task, _, _ in limited:
-            if task.is_rank or task in self._admitted:
-                self._admitted.discard(task)
-            elif quota.admits(task):
+            if task.is_rank or quota.admits(task):
                 quota.count(task)
             else:
                 self._hold(task)
@@ -105,14 +102,18 @@ class Room:
             return True
         return cluster.now - first <= cluster.settings.full_timeout
 
-    def tick(self, elapsed: float) -> None:
+    def tick(self) -> None:
+        if self._held_back and self._cluster.now >= self._next_look:
+            self._survey()
+            self._next_look = self._quota.next_survey
+            self._let_through()
+
+    def cycle(self, elapsed: float) -> None:
         self._refusals = {group: each for group, each in self._refusals.items() if group.active}
         self._held_back = {job: each for job, each in self._held_back.items() if job.active}
         self._finished = {group: count for group, count in self._finished.items() if group.active}
-        self._admitted.clear()
         if self._held_back:
             self._survey()
-            self._let_through()
             self._fail_one_held_back()
         self._fail_one_if_all_paused(elapsed)
         self._fail_stranded()
@@ -174,6 +175,7 @@ class Room:
     def _let_through(self) -> None:
         """Users who keep least go first, and within a job the earliest tasks."""
         free, quota = self._free_by_worker(), self._quota
+        any_let_through = False
         for job in sorted(self._held_back, key=lambda job: quota.kept[job.session.principal]):
             waiting = self._held_back[job]
             if not quota.may_bind(job.session.principal):
@@ -190,8 +192,10 @@ class Room:
                     if not tied_to(task):
                         _steer(task, [worker.name])
                 quota.count(task)
-                self._admitted.add(task)
                 self._states.wait_again(task)
+                any_let_through = True
+        if any_let_through:
+            quota.forget_counted()  # they are counted again as they are sent
 
     def _first(self, waiting: _HeldBack) -> Task | None:
         while waiting.keys:

@@ -22,7 +22,10 @@ NEARLY_FULL = 0.9  # short of this, a full worker pauses and the others take its
 CROWDED = 0.6  # short of this, tasks in flight can't take a user past the default quota
 SMALL_USER = 0.05  # fits between the thresholds for spilling and pausing, so is never held back
 TIMES_FREE = 4  # one user stops at 80% of a shared space, and the next at 80% of the rest
-SURVEY_SECONDS = 0.1  # for which a count of users' bytes is used
+IDLE_SHARE = 1 / 3  # of `full_timeout` with no work, so that room is lent before a job fails
+# A count of users' bytes is used for this long for each record that it reads: 2% of the time.
+SURVEY_SECONDS_A_RECORD = 5e-5
+SURVEYED_A_SLOT = 4  # tasks, in the windows of large results
 MOST_REFUSERS = 64  # workers that must lack room for a task before the rest are assumed to
 RELIEF_SECONDS = 2.0  # after one job has failed, for the room that it frees to reach the others
 
