@@ -5,6 +5,7 @@ import contextlib
 import gc
 import resource
 import threading
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -16,6 +17,7 @@ from slackwater.net.links import Purpose, WrongToken, connect
 from slackwater.net.tokens import user_token
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Rejected
+from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
 from slackwater.runtime import scheduler as driver
 from slackwater.runtime.journal import Journal
@@ -146,5 +148,16 @@ def test_one_users_clients_share_one_turn_to_submit(play, monkeypatch):
                 await expect(channel, clients.Ack(1))
         with pytest.raises(TimeoutError):
             await expect(links[2], clients.Ack(1), seconds=0.3)
+
+    play(story)
+
+
+def test_a_leader_that_may_have_been_replaced_refuses_no_one_for_good(play):
+    async def story(running):
+        doubtful = SimpleNamespace(is_certain=False, address="a:1", view=lambda: Standbys([], []))
+        running.scheduler._leading = doubtful
+        channel = await running.call(clients.ClientHello(1, "ann"), user_token(TOKEN, 5))
+        assert not (await expect(channel, Rejected)).final
+        running.scheduler._leading = None
 
     play(story)

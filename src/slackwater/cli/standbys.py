@@ -91,6 +91,7 @@ def start_etcd(supervisor: Supervisor, folder: Path, ports: list[int]) -> str:
             *(f"--name={name}", f"--data-dir={folder / name}", f"--initial-cluster={peers}"),
             *(f"--listen-client-urls={client}", f"--advertise-client-urls={client}"),
             *(f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"),
+            "--pre-vote",  # or a member that hears no one keeps forcing elections
             *("--logger=zap", "--log-level=fatal"),
         ]
         supervisor.start(name, ["run-etcd", *flags], os.environ)

@@ -94,6 +94,10 @@ class Leading:
         if not duties.cancelled() and isinstance(error := duties.exception(), Exception):
             self._stop(error)
 
+    @property
+    def is_certain(self) -> bool:
+        return self._term.is_certain(time.monotonic())
+
     def view(self) -> Standbys:
         view = self._term.view()
         view.etcd_down = self._unhealthy

@@ -182,6 +182,8 @@ class Scheduler:
             end(self._stopped, error)
 
     def _refusal(self, channel: Channel, is_client: bool) -> Rejected | None:
+        if self._leading and not self._leading.is_certain:  # what it knows may be out of date
+            return Rejected("it may have been replaced by a standby", final=False)
         if channel.ticket and not is_client:
             return Rejected("a worker needs the cluster's own token, not a user's")
         limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)

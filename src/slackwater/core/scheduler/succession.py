@@ -122,7 +122,11 @@ class Term:
 
     def confirmed(self, now: float) -> int:
         """The latest write that may be acknowledged; none while a successor may have begun."""
-        return self._marked if now < self._renewed + LEASE_SECONDS else 0
+        return self._marked if self.is_certain(now) else 0
+
+    def is_certain(self, now: float) -> bool:
+        """Whether the lease can't have run out."""
+        return now < self._renewed + LEASE_SECONDS
 
     def is_over(self, now: float) -> bool:
         return now > self._renewed + UNRENEWED_SECONDS
