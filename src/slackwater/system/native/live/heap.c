@@ -75,10 +75,16 @@ static void finish(struct kind *kind) {
     chunk->is_filling = 0, kind->filling = NULL;
 }
 
+static void *in_huge_pages(char *block, size_t size) {
+    if (block && size >= 4 * CHUNK) madvise(block + -(uintptr_t)block % CHUNK, (size - CHUNK) & -CHUNK, MADV_HUGEPAGE);
+    return block;
+}
+
 /* A block's type is not set yet, but the code that asks for it tells as much. */
 static void *allocate(void *context, size_t size) {
     static struct slab slab;
-    if (!is_loading || size - 1 >= LARGEST) return python.malloc(context, size);
+    if (!is_loading || !size) return python.malloc(context, size);
+    if (size > LARGEST) return in_huge_pages(python.malloc(context, size), size);
     uintptr_t rounded = size + -size % 16, name = (uintptr_t)__builtin_return_address(0) << 10 | rounded;
     struct kind *kind = &kinds[mix(name, 0) % (KINDS - 1)];
     kind += kind->name && kind->name != name;

@@ -74,6 +74,8 @@ uint64_t mix(uint64_t word, uint64_t place) {
 static uint64_t digest(struct region *region, enum layer layer, int page) {
     const uint64_t *words = (uint64_t *)region->base + page * WORDS;
     uint64_t sum = 0;
+    for (int line = 0; line < WORDS / 8; line++)
+        if (((uint8_t *)region->marks[layer][page])[line]) __builtin_prefetch(words + 8 * line);
     for (int first = 0; first < WORDS; first += 64)
         for (uint64_t marks = region->marks[layer][page][first / 64]; marks; marks &= marks - 1) {
             int at = first + __builtin_ctzll(marks);

@@ -115,12 +115,12 @@ EXPORT void watch_find_written(struct watch *watch) {
     struct rusage usage;
     getrusage(RUSAGE_SELF, &usage);
     int64_t faults = usage.ru_minflt + usage.ru_majflt;
-    if (watch->protected && watch->cleared) {
+    int was_protected = watch->protected, due = watch->checks++ % FRESH_START == FIRST_CHECKS;
+    if (was_protected && watch->cleared) {
         EACH_REGION(watch) memset(region->suspect, 0, sizeof(Pages));
         watch->cleared = 0;
-    } else if (watch->checks > FIRST_CHECKS && faults == watch->faults) return; /* a write is one */
+    } else if (!due && watch->checks > 1 && faults == watch->faults) return; /* a write is one */
     int pagemap = watch->pages > FEW_PAGES ? open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC) : -1;
-    int was_protected = watch->protected, due = watch->checks++ % FRESH_START == FIRST_CHECKS;
     watch->protected = (was_protected || (due && pagemap >= 0 && can_note())) &&
                        suspect_noted(watch, pagemap, !was_protected);
     if (watch->protected && due) protect(watch, !was_protected), watch->cleared = 1;
