@@ -382,3 +382,16 @@ def test_a_scheduler_file_has_all_that_a_client_needs(client, tmp_path):
     client.write_scheduler_file(tmp_path / "scheduler.json")
     with Client(scheduler_file=tmp_path / "scheduler.json", set_as_default=False) as other:
         assert (other.address, other.submit(neg, 1).result()) == (client.address, -1)
+
+
+def test_tasks_take_turns_for_a_resource():
+    def span(_):
+        return time.monotonic(), time.sleep(0.05) or time.monotonic()
+
+    options = {"threads_per_worker": 3, "memory_limit": "256MiB", "resources": {"GPU": 1}}
+    with Client(n_workers=1, **options) as client:
+        with dask.annotate(resources={"GPU": 1}):
+            annotated = [dask.delayed(span)(n) for n in range(3)]
+        futures = client.map(span, range(3), resources={"GPU": 1}) + client.compute(annotated)
+        moments = [moment for pair in sorted(client.gather(futures)) for moment in pair]
+    assert moments == sorted(moments)

@@ -1,6 +1,6 @@
 """The user's side of a cluster, with dask.distributed's names.
 
-`client` and `operations` are the public methods, and `work` turns them into jobs. Below them,
+`client` and its bases have the public methods, and `work` turns them into jobs. Below them,
 `session` orders what is said to the scheduler, and `link` carries it on a background thread.
 """
 
