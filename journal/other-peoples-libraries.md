@@ -28,7 +28,7 @@ value. A step on a lock or a queue is therefore undone unless its result reaches
 
 Both boosting libraries submit their ranks as unrelated calls, and LightGBM takes no lock, so two
 trainings could each get half of the slots. The client recognises their functions and submits a
-gang. This rests on three private names, which `tests/libraries` would show to have changed.
+gang. This rests on a few private names, which `tests/libraries` would show to have changed.
 
 Three workers, with a fault 2.5 s into training:
 
@@ -40,8 +40,8 @@ Three workers, with a fault 2.5 s into training:
 
 XGBoost on 2 GB first trained in 17.6 to 20.1 s, against Dask's 15.2 to 15.8 (four workers of two
 slots, three runs each, on a busy machine). The tracker's process imported XGBoost for 1.8 s before
-the ranks imported it, and one rank had 9 parts of 32. The imports now overlap, and the parts are
-evened out. docs/benchmarks.md has the present figures.
+the ranks imported it, and one rank had 9 parts of 32. The imports now overlap, and both libraries'
+parts are evened out. docs/benchmarks.md has the present figures.
 
 ## Results that can't be pickled
 

@@ -18,7 +18,9 @@ import pytest
 
 from slackwater.graph import DASK_CONFIG
 
-SEEDS = range(int(os.environ.get("SLACKWATER_TEST_PIPELINES", "24")))
+USUAL_SEEDS = 24
+UNPLANNABLE = (1, 3)  # of the usual ones; about one in 25 of all
+SEEDS = range(int(os.environ.get("SLACKWATER_TEST_PIPELINES", USUAL_SEEDS)))
 STEPS = 12
 ROWS = 24
 
@@ -110,6 +112,7 @@ def test_a_random_pipeline_matches_a_single_machine(client, seed):
             alone = pipeline(seed, "sync")
     except (AssertionError, RuntimeError) as error:
         assert "_expr" in traceback.extract_tb(error.__traceback__)[-1].filename
+        assert seed in UNPLANNABLE or seed >= USUAL_SEEDS
         pytest.skip("Dask can't plan this pipeline for any scheduler")
     for got, expected in zip(pipeline(seed, client.get), alone, strict=True):
         if isinstance(expected, pd.DataFrame):

@@ -108,3 +108,21 @@ def test_a_worker_that_dies_in_training_gives_an_error_and_frees_the_others(trai
         client.wait_for_workers(2)
         after = [client.submit(abs, -1, workers=each, pure=False) for each in client.nthreads()]
         assert client.gather(after) == [1, 1]
+
+
+def test_ranks_get_even_shares_of_parts_that_are_unevenly_held(default, tmp_path):
+    first, second = default.nthreads()
+
+    def lopsided(data):
+        parts = zip(np.split(data, 8), [first] * 7 + [second], strict=True)
+        futures = [default.submit(np.array, part, workers=worker) for part, worker in parts]
+        shape = (500, *data.shape[1:])
+        return da.concatenate([da.from_delayed(each, shape, data.dtype) for each in futures])
+
+    def objective(labels, predicted):
+        (tmp_path / str(len(labels))).touch()
+        return predicted - labels, np.ones_like(labels)
+
+    for train in (train_xgboost, train_lightgbm):
+        train(default, lopsided(X), lopsided(Y), objective)
+    assert [path.name for path in tmp_path.iterdir()] == ["2000"]

@@ -14,7 +14,7 @@ from typing import Any
 
 import slackwater
 from slackwater import unsupported
-from slackwater.bridge import xgboost
+from slackwater.bridge import boosting
 from slackwater.dask_compat.diverting import divert, divert_class, divert_context, stand_in_for
 from slackwater.dask_compat.imports import after_import
 
@@ -30,7 +30,8 @@ def install() -> None:
     after_import("distributed", _divert_distributed)
     after_import("joblib.parallel", _register_backends)
     after_import("xarray.backends.locks", _divert_xarray)
-    after_import("xgboost.dask", xgboost.install)
+    after_import("xgboost.dask", boosting.change_xgboost)
+    after_import("lightgbm.dask", boosting.change_lightgbm)
 
 
 def _divert_dask(base: Any) -> None:

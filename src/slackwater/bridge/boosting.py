@@ -1,15 +1,16 @@
-"""Changes to `xgboost.dask`, which apply only with a Slackwater client."""
+"""Changes to `xgboost.dask` and `lightgbm.dask`, which apply only with a Slackwater client."""
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Hashable, Sequence
 from importlib import import_module
 from typing import Any
 
 import slackwater
 
 
-def install(module: Any) -> None:
+def change_xgboost(module: Any) -> None:
     submit_ranks, check_workers = module.map_worker_partitions, module._check_workers_are_alive
     map_parts = module.DaskDMatrix._map_local_data
 
@@ -32,7 +33,7 @@ def install(module: Any) -> None:
     async def mapping_evenly(matrix: Any, *, client: Any, **options: Any) -> Any:
         await map_parts(matrix, client=client, **options)
         if isinstance(client, slackwater.Client):
-            _even_out(list(matrix.worker_map.values()), matrix.partition_order)
+            _even_out(matrix.worker_map.values(), lambda part: matrix.partition_order[part.key])
         return matrix
 
     module.map_worker_partitions, module._check_workers_are_alive = counting_ranks, importing_early
@@ -43,9 +44,37 @@ def _import_xgboost() -> None:
     import_module("xgboost.dask")
 
 
-def _even_out(shares: list[list[Any]], order: dict[Hashable, int]) -> None:
+def change_lightgbm(module: Any) -> None:
+    train = module._train
+
+    def training_evenly(*, client: Any, **options: Any) -> Any:
+        is_ours = isinstance(client, slackwater.Client)
+        return train(client=_Evening(client) if is_ours else client, **options)
+
+    module._train = training_evenly
+
+
+class _Evening:
+    """A client that says where parts should be trained on, when it is asked where they are."""
+
+    def __init__(self, client: Any) -> None:
+        self._client = client
+
+    def who_has(self, parts: list[Any]) -> dict[Hashable, list[str]]:
+        holders, shares = self._client.who_has(parts), defaultdict(list)
+        for place, workers in enumerate(holders.values()):
+            shares[workers[0]].append(place)
+        _even_out(shares.values(), int)
+        chosen = {place: worker for worker, share in shares.items() for place in share}
+        return {key: [chosen[place]] for place, key in enumerate(holders)}
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._client, name)
+
+
+def _even_out(shares: Collection[list[Any]], order: Callable[[Any], int]) -> None:
     """Every round waits for the rank with the most parts, and copying a part takes far less."""
     while shares and len(most := max(shares, key=len)) > len(least := min(shares, key=len)) + 1:
         least.append(most.pop())
     for share in shares:
-        share.sort(key=lambda part: order[part.key])
+        share.sort(key=order)
