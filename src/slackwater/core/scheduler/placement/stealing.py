@@ -14,6 +14,7 @@ from slackwater.core.scheduler.placement.backlogs import Backlogs, Idle
 from slackwater.core.scheduler.placement.locality import missing_bytes
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_GAIN,
+    LEAST_LEAVING_SECONDS,
     LINK_SHARE,
     ROUND_SECONDS_A_WORKER,
     SAME_MACHINE_RATE,
@@ -120,10 +121,13 @@ class Stealing:
         if not self._may_move(task, victim, thief):
             return False
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
-        if task.options is not None and task.options.team and victim.host != thief.host:
-            size = sum(dep.size for dep in task.deps)  # its team's machine has, or will want, them
-        if task.options and task.options.team and not any(d.task.sections for d in task.deps):
-            wait -= SOURCE_MOVE_SECONDS
+        if task.options is not None and task.options.team:
+            if not any(dep.task.sections for dep in task.deps):
+                wait -= SOURCE_MOVE_SECONDS
+            elif victim.host != thief.host:
+                if task.group.seconds < LEAST_LEAVING_SECONDS:
+                    return False
+                size = sum(dep.size for dep in task.deps)  # its team's machine has or wants them
         wait -= stolen * task.group.seconds / thief.slots + LEAST_GAIN + 2 * cluster.lag
         if victim.host == thief.host:
             return wait > (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)
