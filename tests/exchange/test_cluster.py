@@ -1,13 +1,16 @@
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from dask.task_spec import Task, TaskRef
 
 from slackwater import Client, ClusterFull, LocalCluster, TaskMemoryError
+from slackwater.core.worker.assembling import Assembling
 from slackwater.exchange.declaring import declare
 from slackwater.exchange.rows import chunks, chunks_of
 from slackwater.graph import exchanges
+from slackwater.protocol.exchanges import Assemble, Directory
 
 
 def piece(source, output, words):
@@ -88,3 +91,13 @@ def test_an_exchange_that_the_disks_cannot_hold_fails_before_they_fill(monkeypat
         with pytest.raises(ClusterFull, match=r"exchange of about 8,0\d\d MiB"):
             client.get(graph, [("x", at) for at in range(4)])
         assert client.submit(abs, -1).result() == 1
+
+
+def test_readers_stop_asking_a_holder_that_the_scheduler_has_given_up_on():
+    machine = SimpleNamespace(assemble=lambda key: "copy")
+    assembling = Assembling(machine, effects := [], [])
+    old, new = [("frozen:1", [(1, 1)])], [("other:1", [(1, 1)])]
+    for event in Directory(7, old), Assemble(8, 7, 0), Directory(7, list(old)), Directory(7, new):
+        assembling.handle(event)
+    gather, stop = effects
+    assert stop.holders is gather.holders

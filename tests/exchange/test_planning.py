@@ -71,7 +71,8 @@ def test_hops(sources, outputs, cluster, teams):
 
 
 def test_a_worker_that_regroups_always_asks_the_same_makers():
-    tasks = specs(*exchange("x", 6_000, 6_000), cluster=(200, 4))
+    (large, keys), (small, more) = exchange("x", 6_000, 6_000), exchange("y", 700, 6_000)
+    tasks = specs(large | small, keys + more, cluster=(200, 4))
     by_key = {task.key + at: task for task in tasks for at in range(len(task.sections) or 1)}
     asked = {}
     for task in tasks:

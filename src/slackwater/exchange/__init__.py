@@ -1,1 +1,7 @@
-"""The data of an exchange: how partitions are cut into sections, and joined into outputs."""
+"""Shuffles and rechunks, which move each byte once.
+
+A piece is one source's rows for one output, and a section is one output's pieces in a block. The
+path is: a collection's `cut`, `steps.divide` (one block a source), with two hops `steps.regroup`,
+core/scheduler/exchanges (sizes and holders), runtime/sections (serves), runtime/gathering (into
+the reader's arena), and `steps.join`.
+"""

@@ -1,7 +1,8 @@
 """How a collection declares an exchange in a Dask graph.
 
 A declared exchange is a `Meeting` of every source's rows, and a `Section` of it for each output.
-Dask's own schedulers can run that as it is.
+Dask's own schedulers can run that as it is. On a cluster neither function runs: graph/exchanges
+makes a meeting and its sections into one exchange task.
 """
 
 from __future__ import annotations

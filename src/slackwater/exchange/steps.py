@@ -34,6 +34,7 @@ def regroup(sections: Any, count: int) -> Packed:
 
 
 def join(function: Callable[..., Any], sections: Any, *arguments: Any) -> Any:
+    """Concatenates one output's pieces. This is not a relational join."""
     return function(_read(sections), *arguments)
 
 

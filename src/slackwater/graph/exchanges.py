@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Mapping, Sequence
+from itertools import cycle
 from math import sqrt
 from typing import Any
 
@@ -22,13 +23,13 @@ from slackwater.graph.topology import Topology
 Team = tuple[int, int]  # its number, and how many there are
 Survey = Callable[[], tuple[int, int]]  # gives the cluster's workers and machines
 
-# One hop is best while it lasts: see journal/exchange.md.
+# One hop is faster until it passes one of these limits: see journal/exchange.md.
 MOST_PIECES = 4_500_000  # past which they are too small for disks and links
 MOST_PEERS = 64  # that one output is fetched from, since each needs a link of its own
 FEW = 32  # with no more sources or outputs than this, a second hop can't make fewer pieces
 REGROUPED = 2  # sources' worth of bytes in a block of the second hop
 MOST_STRETCH = 6  # of the best number of teams, to give each machine one
-RUN = range(5, 13)  # of a group's sources on one worker: more saves requests, but takes memory
+SOURCES_A_WORKER = range(5, 13)  # of one group: more saves requests, but takes memory
 MOST_INLINED = 4  # tasks between a section and a task that takes two exchanges' outputs
 
 
@@ -46,19 +47,31 @@ def count_teams(sources: int, outputs: int, survey: Survey) -> int:
     return unit * max(round(best / unit), 1) if unit <= MOST_STRETCH * best else round(best)
 
 
-def _place_groups(sources: int, teams: int, workers: int) -> list[tuple[Team, Team]]:
-    """For each group of sources: where it is made, and which member of each team regroups it.
+class Grid:
+    """Which workers make each group of a first hop's sources, and which regroup it.
 
-    A few workers make a group, and a member always asks the same makers. So it needs few links,
-    and keeps them: opening one costs as much as ten requests.
+    A few workers make a group, and each member of a team always asks the same makers, for every
+    exchange with as many teams. So it needs few links and keeps them: opening one costs as much
+    as ten requests.
     """
-    size, workers = REGROUPED * teams, max(workers, 1)
-    groups, rounds = -(-sources // size), -(-sources // (workers * RUN[-1]))
-    makers = -(-groups // rounds)
-    parts = max(makers, workers * RUN[0] // size)
-    members = max(min(workers // teams, makers), 1)
-    turns = (group % makers for group in range(groups))
-    return [((turn * parts // makers, parts), (turn % members, members)) for turn in turns]
+
+    def __init__(self, sources: int, teams: int, workers: int) -> None:
+        self.group_size, workers = REGROUPED * teams, max(workers, 1)
+        self._teams = teams
+        rounds = -(-sources // (workers * SOURCES_A_WORKER[-1]))
+        self._turns = -(-sources // (self.group_size * rounds))
+        self._parts = max(self._turns, workers * SOURCES_A_WORKER[0] // self.group_size)
+        self._members = max(min(workers // teams, self._turns), 1)
+
+    def makers(self, group: int, groups: int) -> list[Team]:
+        """With fewer groups than turns, a group takes several of its member's turns."""
+        stride = self._members * -(-groups // self._members)
+        turns = range(group % self._turns, self._turns, stride)
+        return [(turn * self._parts // self._turns, self._parts) for turn in turns]
+
+    def regrouper(self, group: int, team: int) -> Team:
+        member = group % self._turns % self._members
+        return team * self._members + member, self._teams * self._members
 
 
 class Plan:
@@ -73,18 +86,19 @@ class Plan:
         self.teams: dict[Hashable, Team] = {}  # where a source, or a section's user, should run
         self._topology = topology
         self._starts, self._users = topology.edges.reversed().by_owner()
-        self._inputs = topology.edges.reversed().uses()
+        self._input_counts = topology.edges.reversed().uses()
         self._is_output = np.isin(np.arange(len(topology.keys)), topology.outputs)
         meetings = of_kind(topology, Meeting)
-        self._inline_joins(meetings)
-        for meeting in meetings:
-            self._route(meeting, survey)
+        self._inline_merge_sides(meetings)
+        self._grids: dict[int, Grid] = {}  # by the number of teams, laid out for the largest
+        for meeting in sorted(meetings, key=lambda each: -len(topology.nodes[each].args)):
+            self._plan_hops(meeting, survey)
 
     def _users_of(self, number: int) -> Sequence[int]:
         return self._users[self._starts[number] : self._starts[number + 1]]
 
-    def _inline_joins(self, meetings: list[int]) -> None:
-        """Both sides of a merge are then put together where it runs, and are never stored."""
+    def _inline_merge_sides(self, meetings: list[int]) -> None:
+        """A merge then builds its two input frames itself, and they never become results."""
         keys, graph = self._topology.keys, self.graph
         paths: defaultdict[int, list[tuple[int, list[int]]]] = defaultdict(list)
         for meeting in meetings:
@@ -94,7 +108,7 @@ class Plan:
                     users = self._users_of(number)
                     if len(users) != 1 or not _takes_once(graph[keys[users[0]]], keys[number]):
                         break
-                    if self._inputs[number := users[0]] > 1:
+                    if self._input_counts[number := users[0]] > 1:
                         paths[number].append((meeting, path))
                         break
                     path.append(number)
@@ -105,30 +119,35 @@ class Plan:
                         nested = {keys[inner]: graph.pop(keys[inner])}
                         graph[keys[outer]] = graph[keys[outer]].substitute(nested)
 
-    def _route(self, number: int, survey: Survey) -> None:
+    def _plan_hops(self, number: int, survey: Survey) -> None:
+        """Wraps each source in `divide`, and adds a second hop if that is better."""
         topology, graph = self._topology, self.graph
-        meeting = topology.nodes[number]
-        count, *sources = meeting.args
+        count, *sources = topology.nodes[number].args
         teams = count_teams(len(sources), count, survey)
         keys = [topology.keys[topology.target[topology.index[each.key]]] for each in sources]
         for source, key in enumerate(keys):
             graph[key] = Task(key, steps.divide, graph[key], source, count, teams)
-        if not teams:
-            return
-        name, index = meeting.key
+        if teams:
+            grid = self._grids.setdefault(teams, Grid(len(sources), teams, survey()[0]))
+            self._add_hop(number, keys, teams, grid)
+
+    def _add_hop(self, number: int, keys: list[Hashable], teams: int, grid: Grid) -> None:
+        """Replaces a meeting by one for each group of sources, and one for each team."""
+        topology, graph = self._topology, self.graph
+        meeting = topology.nodes[number]
+        (name, index), (count, *sources) = meeting.key, meeting.args
         wanted = [topology.nodes[each] for each in self._users_of(number)]
         regrouped: dict[int, list[TaskRef]] = {each.args[1] % teams: [] for each in wanted}
-        within, size = -(-count // teams), REGROUPED * teams
-        for group, (makers, (member, members)) in enumerate(
-            _place_groups(len(sources), teams, survey()[0])
-        ):
-            start = group * size
+        within, size = -(-count // teams), grid.group_size
+        starts = range(0, len(sources), size)
+        for group, start in enumerate(starts):
             first = name, index, "from", start
             graph[first] = Meeting(first, steps.meet, teams, *sources[start : start + size])
-            self.teams.update(dict.fromkeys(keys[start : start + size], makers))
+            makers = cycle(grid.makers(group, len(starts)))
+            self.teams.update(zip(keys[start : start + size], makers, strict=False))
             for team, blocks in regrouped.items():
                 section = self._section((f"team-{name}", index, start, team), first, team)
-                self.teams[section.key] = team * members + member, teams * members
+                self.teams[section.key] = grid.regrouper(group, team)
                 key = f"regroup-{name}", index, start, team
                 graph[key] = Task(key, steps.regroup, section, within)
                 blocks.append(TaskRef(key))

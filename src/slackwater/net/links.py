@@ -34,12 +34,18 @@ async def connect(
     timeout: float = STALL_SECONDS,
     *,
     force_tls: bool = False,
+    patience: float = 0.0,
 ) -> Channel:
-    """Makes one attempt. `force_tls` encrypts even a link that stays on this machine."""
+    """Makes one attempt. `force_tls` encrypts even a link that stays on this machine.
+
+    `patience` is added to the timeout once the other machine's kernel has answered.
+    """
     host, port = parse_address(address)
+    deadline = (loop := asyncio.get_running_loop()).time() + timeout
     try:
-        async with asyncio.timeout(timeout):
-            _, channel = await asyncio.get_running_loop().create_connection(Channel, host, port)
+        async with asyncio.timeout_at(deadline) as limit:
+            _, channel = await loop.create_connection(Channel, host, port)
+            limit.reschedule(deadline + patience)
             try:
                 await introduce(channel, address, token, purpose, force_tls)
             except BaseException:
@@ -54,7 +60,10 @@ async def connect(
 class Pool:
     """Keeps at most `size` idle data channels, for a while. Those in use are not limited."""
 
-    def __init__(self, token: str, size: int, seconds: float | None = None) -> None:
+    def __init__(
+        self, token: str, size: int, seconds: float | None = None, patience: float = 0.0
+    ) -> None:
+        self._patience = patience
         self._seconds = seconds or POOL_IDLE_SECONDS
         self._token = token
         self._size = size
@@ -68,7 +77,9 @@ class Pool:
         ConnectionError on a `reused` one says nothing of the peer: try again with `fresh`.
         """
         channel = None if fresh else self._take(address)
-        channel = channel or await connect(address, self._token, Purpose.DATA)
+        channel = channel or await connect(
+            address, self._token, Purpose.DATA, patience=self._patience
+        )
         try:
             yield channel
         except BaseException:

@@ -27,12 +27,13 @@ from slackwater.serialization import buffer_head
 REQUESTS_A_SLOT = 6  # under way at once; more only overflow a machine that has many workers
 CAP_A_LINK = 4 * MIB // 3  # an encrypted link takes about 50 KiB at each end
 LINK_SECONDS = 30.0  # for which an unused link is kept: a holder's turn may come that seldom
+BUSY_SECONDS = 15.0  # more for a handshake, since giving up adds to a busy holder's work
 REQUEST_BLOCKS = 1_024  # so that a request stays within its limit
 RETRY_SECONDS = 0.2
 DETOUR_SECONDS = 30.0  # for which a holder that only the scheduler could reach is asked there
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Progress:
     """What has arrived of one result. It is kept from one try to the next."""
 
@@ -55,6 +56,8 @@ def count_links(cap: int) -> int:
 
 
 class Gathering:
+    """Each `start` ends in one Received. After a failure, what arrived is kept for the next try."""
+
     def __init__(
         self,
         cap: int,
@@ -70,16 +73,22 @@ class Gathering:
         self._sections = sections
         self._schedulers = schedulers
         self._ended = ended
-        self._pool = Pool(token, count_links(cap), LINK_SECONDS)
+        self._pool = Pool(token, count_links(cap), LINK_SECONDS, BUSY_SECONDS)
         self._turns = asyncio.Semaphore(REQUESTS_A_SLOT * slots)
         self._links: dict[str, asyncio.Lock] = {}  # one request at a time to each holder
         self._link_users: Counter[str] = Counter()
         self._detours: dict[str, float] = {}  # until when
         self._unfinished: dict[int, _Progress] = {}
         self._running = Errands()
+        self._requests: dict[_Progress, tuple[Holders, list[asyncio.Task[bool]]]] = {}
 
     def start(self, order: Gather) -> None:
         self._running.start(self._gather(order.copy, order.section, order.holders))
+
+    def stop(self, holders: Holders) -> None:
+        for given, requests in self._requests.values():
+            for request in requests if given is holders else ():
+                request.cancel()
 
     async def _gather(self, copy: Copy, section: int, holders: Holders) -> None:
         progress = self._unfinished.pop(copy.key, None)
@@ -93,7 +102,11 @@ class Gathering:
             for at in range(0, len(wanted), REQUEST_BLOCKS):
                 requests.append((address, wanted[at : at + REQUEST_BLOCKS]))
         random.shuffle(requests)  # or every reader would start at the same holder
-        arrived = await asyncio.gather(*(self._ask(progress, section, *each) for each in requests))
+        asking = [asyncio.create_task(self._ask(progress, section, *each)) for each in requests]
+        self._requests[progress] = holders, asking
+        await asyncio.gather(*asking, return_exceptions=True)
+        del self._requests[progress]
+        arrived = [not each.cancelled() and each.result() for each in asking]
         self._close_gaps(progress)
         if all(arrived) and progress.filled == copy.size:
             head = buffer_head(copy.size - blocks.GATHERED_HEAD)
@@ -140,9 +153,8 @@ class Gathering:
         """Asks the holder twice, as it may be busy or a kept link stale; then the scheduler."""
         holder, region = request.holder, None
         direct = self._detours.get(holder, 0.0) < time.monotonic()
-        routes = [(self._schedulers.leader, True), *[(holder, True), (holder, False)] * direct]
-        while routes:
-            target, fresh = routes.pop()
+        routes = [(holder, False), (holder, True)] if direct else []
+        for target, fresh in [*routes, (self._schedulers.leader, True)]:
             try:
                 async with self._pool.channel(target, fresh=fresh) as channel:
                     channel.send(request)

@@ -34,8 +34,8 @@ CAP_SHARE = 256
 BUFFERS = range(4, 17)  # so many reads of the disk can be under way
 BUFFER_BYTES = range(256 * KIB, MIB + 1)
 
-Piece = tuple[Copy, int, int, int]  # a block, where the contents start and end, their checksum
-Span = tuple[Piece, int, int, int]  # a part of a piece: its start and end, and its buffer offset
+Section = tuple[Copy, int, int, int]  # a block, where the contents start and end, their checksum
+Span = tuple[Section, int, int, int]  # a part of a piece: its start and end, and its buffer offset
 
 
 class Gone(OSError):
@@ -47,6 +47,8 @@ def _within(bounds: range, value: int) -> int:
 
 
 class Sections:
+    """Measures and serves sections. A damaged block is reported, and raises OSError."""
+
     def __init__(
         self,
         cap: int,
@@ -113,7 +115,7 @@ class Sections:
         async with contextlib.aclosing(parts()) as source:
             await send_slowly(channel, lambda: size, source)
 
-    async def locate(self, section: int, wanted: Blocks) -> tuple[list[Piece], int]:
+    async def locate(self, section: int, wanted: Blocks) -> tuple[list[Section], int]:
         """The pieces that are not empty, and how long `read` will make them. Raises OSError."""
         pieces, size = [], 0
         for key, checksum in wanted:
@@ -125,7 +127,7 @@ class Sections:
                 size += end - start
         return pieces, size
 
-    async def read(self, pieces: list[Piece]) -> AsyncGenerator[memoryview, None]:
+    async def read(self, pieces: list[Section]) -> AsyncGenerator[memoryview, None]:
         """Yields the pieces end to end, a buffer at a time. Raises OSError."""
         digest, left = xxh3_64(), pieces[::-1]
         position = left[-1][1] if left else 0
@@ -140,7 +142,7 @@ class Sections:
                 self._buffers.put_nowait(buffer)
 
     def _fill(
-        self, buffer: memoryview, left: list[Piece], position: int
+        self, buffer: memoryview, left: list[Section], position: int
     ) -> tuple[list[Span], list[tuple[memoryview, int]], int]:
         """Takes as much off `left` as a buffer holds: copies it, or lists the reads for it."""
         spans, reads, at = [], [], 0

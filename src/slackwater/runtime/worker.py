@@ -279,6 +279,8 @@ class Worker:
                     spill.catalogue.remove(effect.disk)
                 case effects.Exit():
                     self._stop()
+                case effects.StopGathering():
+                    self._gathering.stop(effect.holders)
                 case effects.Gather():
                     self._prepare(effect.copy)
                     self._gathering.start(effect)

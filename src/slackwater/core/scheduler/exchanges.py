@@ -25,9 +25,9 @@ from slackwater.protocol.exchanges import (
 )
 from slackwater.protocol.workers import Locate
 
-TIMES_IN_MEMORY = 2  # an output is there as sections, and then joined
+TIMES_IN_MEMORY = 2  # an output is there as gathered sections, and as what is made of them
 SKEWED = 3  # times the median output
-# An exchange fails once it has this share of all room, if it is set to need MARGIN times all.
+# An exchange fails early once its blocks take FILLED of all capacity, and point to MARGIN times it.
 FILLED, MARGIN = 0.4, 1.5
 
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from slackwater.core.worker.effects import Effect, Gather
+from slackwater.core.worker.effects import Effect, Gather, StopGathering
 from slackwater.core.worker.store import Store
 from slackwater.protocol.exchanges import (
     Assemble,
@@ -33,10 +33,14 @@ class Assembling:
                     self._effects.append(Gather(copy, event.section, holders))
                 else:
                     self._store.fetched(copy, "", intact=False)
-            case Directory(exchange, []):
-                self.directories.pop(exchange, None)
-            case Directory():
-                self.directories[event.exchange] = event.holders
+            case Directory(exchange, holders):
+                outdated = self.directories.pop(exchange, None)
+                if outdated == holders:
+                    holders = outdated
+                elif outdated:
+                    self._effects.append(StopGathering(outdated))
+                if holders:
+                    self.directories[exchange] = holders
             case MeasureSections():
                 self._measuring.add((event.exchange, event.round))
                 self._effects.append(event)

@@ -128,6 +128,12 @@ class Gather(Struct, gc=False):
     holders: Holders
 
 
+class StopGathering(Struct, gc=False):
+    """The Gathers that were given this very list should fail now: a holder in it may be dead."""
+
+    holders: Holders
+
+
 class Send(Struct, gc=False):
     """Answers a peer's request: from memory if the copy is `ready`, or else from disk.
 
@@ -143,4 +149,4 @@ class Exit(Struct, gc=False):
 
 
 CopyEffect = Punch | Warm | Fill | Move | Write | Read | Check | Fetch | Gather | Send
-Effect = CopyEffect | Catalogue | Uncatalogue | SlotEffect | MeasureSections | Exit
+Effect = StopGathering | CopyEffect | Catalogue | Uncatalogue | SlotEffect | MeasureSections | Exit
