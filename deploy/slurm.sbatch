@@ -10,7 +10,8 @@ SLACKWATER_TOKEN=$(python3 -c 'import secrets; print(secrets.token_hex(32))')
 export SLACKWATER_TOKEN
 state=$(mktemp -d)
 
-stop() {  # SIGINT lets the workers delete what they spilled; Slurm kills whatever is left
+# SIGINT lets the workers delete what they spilled, and srun then reports their status 130.
+stop() {
     scancel --signal=INT "$SLURM_JOB_ID"
     timeout 10 tail --sleep-interval=0.1 --pid=$! -f /dev/null || true
     rm -rf "$state"

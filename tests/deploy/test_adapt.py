@@ -22,6 +22,7 @@ def test_it_grows_with_the_backlog_and_shrinks_without_losing_results():
             cluster.adapt(minimum=3, maximum=2)
         cluster.adapt(maximum=2, interval="100ms")
         with Client(cluster, set_as_default=False) as client:
+            assert client.scatter(1).result() == 1
             futures = client.map(slow_noise, range(24))
             eventually(lambda: len(cluster.workers) == 2)
             seen = client.gather(futures)

@@ -38,8 +38,8 @@ class Operations(Connection):
     def wait_for_workers(self, n_workers: int, timeout: Timeout = None) -> None:
         wanted = whole_number("n_workers", n_workers, 0)
         deadline = Deadline(seconds(timeout))
-        pause = 0.01
-        while (count := len(self.session.ask("workers", {}, _at_least_1(deadline)))) < wanted:
+        pause, question = 0.01, {"awaited": wanted}
+        while (count := len(self.session.ask("workers", question, _at_least_1(deadline)))) < wanted:
             if deadline.left() == 0:
                 raise TimeoutError(f"only {count} of {wanted} workers came in {deadline.seconds} s")
             time.sleep(pause)

@@ -20,6 +20,7 @@ class Status(Question):
 
 class Workers(Question):
     names: list[str] | None = None  # names, addresses or hosts; all by default
+    awaited: int = 0  # the asker waits for this many, so an adaptive cluster should start them
 
 
 class WhoHas(Question):

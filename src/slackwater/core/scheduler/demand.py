@@ -10,6 +10,7 @@ from slackwater.core.state.cluster import SAMPLED_HOT
 from slackwater.core.state.records import Group
 
 TARGET_SECONDS = 5.0  # in which the backlog should be done; about twice a worker's start
+AWAIT_SECONDS = 3.0  # for which a client that asked for workers is taken to be waiting still
 FULLNESS = 0.7  # of their room that results should take, leaving the rest for tasks and copies
 
 
@@ -20,8 +21,21 @@ class Demand:
         self._cluster = engine.cluster
         self._placement = engine.placement
         self._progress: dict[Group, tuple[int, float]] = {}  # finished tasks, and since when
+        self._awaited = 0, 0.0  # workers, and until when
+
+    def expect(self, workers: int) -> None:
+        """A client is waiting for this many, as `scatter` does for one."""
+        if workers > len(self._cluster.workers):
+            self._awaited = max(workers, self._still_awaited()), self._cluster.now + AWAIT_SECONDS
+
+    def _still_awaited(self) -> int:
+        workers, until = self._awaited
+        return workers if self._cluster.now < until else 0
 
     def wanted_workers(self) -> int:
+        return max(self._needed(), self._still_awaited())
+
+    def _needed(self) -> int:
         cluster = self._cluster
         workers = cluster.workers.values()
         if cluster.recovering:

@@ -146,7 +146,8 @@ class Questions:
         match question:
             case q.Status():
                 return reports.status()
-            case q.Workers(names):
+            case q.Workers(names, awaited):
+                reports.demand.expect(awaited)
                 found = cluster.workers.values() if names is None else self._named(names)
                 return [reports.describe(worker) for worker in found]
             case q.WhoHas(keys):

@@ -39,7 +39,7 @@ class Reports:
         self._engine = engine
         self._durable = durable
         self._quota = quota
-        self._demand = Demand(engine)
+        self.demand = Demand(engine)
 
     def report(self, job: str) -> views.Report:
         return self._engine.accounts.report(self.job(job))
@@ -70,7 +70,7 @@ class Reports:
             self.standbys,
             sorted(self.users(), key=lambda user: -user.kept),
             list(cluster.lost.values()),
-            self._demand.wanted_workers(),
+            self.demand.wanted_workers(),
         )
 
     def users(self) -> list[views.UserView]:
