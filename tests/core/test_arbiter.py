@@ -26,7 +26,7 @@ class Bench:
     def __init__(self, holders="ab", others=""):
         self.cluster = cluster = Cluster(SchedulerSettings(), now=0.0)
         self.arbiter = Arbiter(cluster, Transfers(cluster))
-        job = SimpleNamespace(held=0, in_memory=0, peak=0, session=None)
+        job = SimpleNamespace(spilled_bytes=0, in_memory=0, peak=0, session=None)
         group = SimpleNamespace(job=job, in_memory=0, report=GroupReport("table"))
         self.table = Table(
             key=KEY, name="table", size=8 * MIB, checksum=7, group=group, holders=None

@@ -131,9 +131,10 @@ class Engine:
         if self.cluster.recovering:
             self.claims.withdraw(worker, messages)
         for message in messages:
+            if type(message) is workers.Done:  # most are, and a pattern takes far longer to match
+                outcomes.done(worker, message)
+                continue
             match message:
-                case workers.Done():
-                    outcomes.done(worker, message)
                 case workers.Health():
                     if message != worker.health or not worker.open:
                         self.membership.health(worker, message)

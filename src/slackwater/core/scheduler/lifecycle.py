@@ -214,8 +214,8 @@ class Lifecycle:
             self._states.recall(result.task, stop=True)
             self._failures.condemn(result.task, failure)
         elif result.cancelled is None and result.task.state < FAILED:
+            result.refs -= result.holds  # first, since watchers may let their holds go
             self._failures.cancel(result, failure)
-            result.refs -= result.holds
             self._states.unneeded.append(result)
 
     def _activate_all(self, stack: list[Task]) -> None:

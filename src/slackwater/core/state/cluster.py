@@ -48,8 +48,8 @@ class Cluster:
         self.lost: dict[str, LostWorker] = {}  # lately, oldest first
         self.slots = 0
         self.in_memory = 0  # bytes of results, on all workers
-        self.stored = 0  # the same, with those on disk
-        self.capacity = 0  # for those, short of pausing workers
+        self.spilled_bytes = 0  # of those that are only on disk
+        self.capacity = 0  # for both, short of pausing workers
         self.room = 0  # for results in memory, as of the last policy cycle; 0 with policies off
         self.sessions: dict[int, Session] = {}
         self.users = Users()
@@ -73,6 +73,10 @@ class Cluster:
     @property
     def staying(self) -> int:
         return len(self.workers) - len(self.retiring)
+
+    @property
+    def stored(self) -> int:
+        return self.in_memory + self.spilled_bytes
 
     def result(self, key: int) -> Result | None:
         task = self.tasks.get(key)
@@ -140,33 +144,30 @@ class Cluster:
 
     def record(self, result: Result, worker: Worker, copy: int) -> None:
         """From here on the copy counts: promise 1."""
-        if result.holders is None:
-            result.holders = {}
+        if (holders := result.holders) is None:
+            result.holders = {worker: copy}
             if result.size > self._least_large:
                 self._track_large(result)
-        if worker not in result.holders:
-            worker.held[result.key] = result
-            result.group.job.held += result.size
-            worker.stored += result.size
-            self.stored += result.size
-            self._count_in_memory(result, worker, result.size)
-        result.holders[worker] = copy
+        else:
+            is_known, holders[worker] = worker in holders, copy
+            if is_known:
+                return
+        worker.held[result.key] = result
+        self._count_in_memory(result, worker, result.size)
 
     def strike(self, result: Result, worker: Worker) -> None:
         """Takes a copy off the record for good, and has it deleted."""
-        assert result.holders is not None
-        key, size = result.key, result.size
-        worker.struck.append((key, result.holders.pop(worker)))
+        key, holders = result.key, result.holders
+        assert holders is not None
+        worker.struck.append((key, holders.pop(worker)))
         self.struck[worker] = None
         del worker.held[key]
-        if key in worker.on_disk:
+        if worker.on_disk and key in worker.on_disk:
             worker.on_disk.remove(key)
+            self._count_on_disk(result, worker, -result.size)
         else:
-            self._count_in_memory(result, worker, -size)
-        result.group.job.held -= size
-        worker.stored -= size
-        self.stored -= size
-        if not result.holders:
+            self._count_in_memory(result, worker, -result.size)
+        if not holders:
             result.holders = None
             if self.largest.pop(key, None) and len(self.largest) < TRACKED_LARGEST // 4:
                 self._least_large = 0
@@ -181,12 +182,11 @@ class Cluster:
         self.worker_mail[worker] = None
 
     def spilled(self, result: Result, worker: Worker, on_disk: bool) -> None:
-        if on_disk and result.key not in worker.on_disk:
-            worker.on_disk.add(result.key)
-            self._count_in_memory(result, worker, -result.size)
-        elif not on_disk and result.key in worker.on_disk:
-            worker.on_disk.remove(result.key)
-            self._count_in_memory(result, worker, result.size)
+        if on_disk != (result.key in worker.on_disk):
+            (worker.on_disk.add if on_disk else worker.on_disk.remove)(result.key)
+            moved = result.size if on_disk else -result.size
+            self._count_on_disk(result, worker, moved)
+            self._count_in_memory(result, worker, -moved)
 
     def idle_replica_bytes(self) -> int:
         """Memory in further copies of hot results that no task wants, which drops will free."""
@@ -214,10 +214,16 @@ class Cluster:
         worker.in_memory += change
         group.in_memory += change
         job.in_memory += change
-        if group.in_memory > group.report.peak_bytes:
-            group.report.peak_bytes = group.in_memory
-        if job.in_memory > job.peak:
-            job.peak = job.in_memory
+        if change > 0:
+            if group.in_memory > group.report.peak_bytes:
+                group.report.peak_bytes = group.in_memory
+            if job.in_memory > job.peak:
+                job.peak = job.in_memory
+
+    def _count_on_disk(self, result: Result, worker: Worker, change: int) -> None:
+        self.spilled_bytes += change
+        worker.spilled_bytes += change
+        result.group.job.spilled_bytes += change
 
     def _track_large(self, result: Result) -> None:
         self.largest[result.key] = result

@@ -249,10 +249,14 @@ class Job:
     outcome: str = ""  # "failed" or "cancelled"
     failed: int = 0  # tasks
     error: JobError | None = None
-    held: int = 0  # bytes of every copy of its results
-    in_memory: int = 0
+    in_memory: int = 0  # bytes of every copy of its results
+    spilled_bytes: int = 0  # and of those that are only on disk
     peak: int = 0
     groups: dict[str, Group] = field(default_factory=dict)
+
+    @property
+    def held(self) -> int:
+        return self.in_memory + self.spilled_bytes
 
 
 @dataclass(slots=True, eq=False, repr=False)
@@ -300,8 +304,8 @@ class Worker:
     held: dict[int, Result] = field(default_factory=dict)  # oldest first
     on_disk: set[int] = field(default_factory=set)
     in_memory: int = 0
-    stored: int = 0  # bytes of results, in memory or on disk
-    capacity: int = 0  # for those, short of pausing
+    spilled_bytes: int = 0  # of the results in `on_disk`
+    capacity: int = 0  # for results in memory and on disk, short of pausing
     assigned: dict[int, Task] = field(default_factory=dict)  # sent to it, and taking a slot
     seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
@@ -313,6 +317,10 @@ class Worker:
 
     def task(self, key: int) -> Task | None:
         return self.assigned.get(key) or self.seceded.get(key)
+
+    @property
+    def stored(self) -> int:
+        return self.in_memory + self.spilled_bytes
 
     @property
     def has_tasks(self) -> bool:
