@@ -13,7 +13,7 @@ class Input(Record):
     checksum: int
     hot: bool = False
     data: bytes | None = None
-    single: bool = False  # one of a kind, and held by a client: likely to be used again
+    single: bool = False  # one of a kind, and held or taken by several: likely to be used again
     stays: bool = False  # see Done.stays
 
 

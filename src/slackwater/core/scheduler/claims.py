@@ -124,7 +124,7 @@ class Claims:
 
 def _is_current(task: Task, held: link.Held) -> bool:
     cause = task.failure.cause if task.failure else None
-    orphaned = cause is Cause.LOST and not (task.deps or task.result.literal or task.is_rank)
+    orphaned = cause is Cause.LOST and not (task.deps or task.result.literal or task.in_gang)
     if task.exchange is not None or cause is Cause.CANCELLED or orphaned:
         return False
     if task.result.checksum:
@@ -135,4 +135,4 @@ def _is_current(task: Task, held: link.Held) -> bool:
 def _is_abandoned(task: Task | None) -> bool:
     """Whether it may have been cancelled, or have lost its client, while its link was down."""
     error = task.result.error if task else None
-    return task is None or (error is not None and (task.is_rank or error.cause is Cause.CANCELLED))
+    return task is None or (error is not None and (task.in_gang or error.cause is Cause.CANCELLED))

@@ -14,6 +14,7 @@ from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler import invariants
 from slackwater.core.scheduler.accounts import Accounts
 from slackwater.core.scheduler.batches import Batches
+from slackwater.core.scheduler.capacity import Capacity
 from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.delivery import Delivery
 from slackwater.core.scheduler.exchanges import Exchanges
@@ -29,7 +30,6 @@ from slackwater.core.scheduler.probes import Probes
 from slackwater.core.scheduler.reachability import Reachability
 from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.scheduler.reservations import Reservations
-from slackwater.core.scheduler.room import Room
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
@@ -77,7 +77,7 @@ class Engine:
         self.saving = saving = Saving(cluster, history, facts, lifecycle, generations)
         self.delivery = Delivery(cluster, history, facts, lifecycle, failures, generations)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, placement, gangs)
-        self.room = room = Room(cluster, states, lifecycle, placement, reservations)
+        self.capacity = capacity = Capacity(cluster, states, lifecycle, placement, reservations)
         self.probes = Probes(cluster)
         self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
         self.recovery = Recovery(cluster, lifecycle, generations, forgetting, claims)
@@ -92,7 +92,7 @@ class Engine:
             [arbiter.left, transfers.left, self.exchanges.left],
         )
         self.accounts = Accounts(
-            cluster, history, room.held_back, placement.paced_slots, members.silence
+            cluster, history, capacity.held_back, placement.paced_slots, members.silence
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
         self.orders = Orders(cluster, history, arbiter, members.reinstate)
@@ -103,7 +103,7 @@ class Engine:
             lifecycle,
             generations,
             claims,
-            room,
+            capacity,
             transfers,
             arbiter,
             manager,
@@ -206,7 +206,7 @@ class Engine:
             self.outcomes.start_reserved(self.gangs.tick())
             self.accounts.tick()
             self.saving.tick()
-            self.room.tick()
+            self.capacity.tick()
             cluster.send_frees()
             self.orders.tick(cluster.weakened.values())
             self.manager.changed.extend(cluster.weakened.values())
@@ -226,7 +226,7 @@ class Engine:
             self.states.wait_again(task)
         self.reachability.tick()
         self.exchanges.tick()
-        self.room.cycle(elapsed)
+        self.capacity.cycle(elapsed)
         self.placement.tick()
         rates = (worker.health.network_rate for worker in cluster.workers.values())
         if measured := list(islice(filter(None, rates), SAMPLED_RATES)):

@@ -29,7 +29,7 @@ def _may_run_again(task: Task, failure: Failure) -> bool:
     orphaned = failure.cause is Cause.LOST and not task.deps
     if failure.cause is Cause.CANCELLED or disputed or orphaned:
         return False
-    return not (task.result.literal or task.is_rank)
+    return not (task.result.literal or task.in_gang)
 
 
 class Failures:
@@ -153,7 +153,7 @@ class Failures:
         stack = [task]
         while stack:
             for each in [t for result in stack.pop().results for t in result.dependents or ()]:
-                if each.state == FAILED and each.failure is failure and not each.is_rank:
+                if each.state == FAILED and each.failure is failure and not each.in_gang:
                     self._facts.assume(each.result, Fact.CLEARED, 1)
                     self._revive(each)
                     stack.append(each)

@@ -65,23 +65,23 @@ class Gangs:
             self._gangs[task.options.gang].returned[task] = worker
 
     def tick(self) -> list[Task]:
-        """Returns the ranks to send now, which have been granted their workers."""
-        granted = []
+        """Returns the ranks to send now, which have been booked their workers."""
+        booked = []
         for name, gang in list(self._gangs.items()):
             gang.started |= any(each.made or each.state == RUNNING for each in gang.ranks)
             gang.broken = gang.broken or self._fault(gang)
             if not gang.broken:
                 for task, worker in self._places(gang).items():
-                    self._reservations.grant(task, worker)
+                    self._reservations.book(task, worker)
                     gang.returned.pop(task, None)
                     gang.started = True
-                    granted.append(task)
+                    booked.append(task)
             if gang.broken:
                 self._end(gang)
             all_here = len(gang.ranks) >= gang.size or self._is_overdue(gang)
             if all_here and all(map(_is_over, gang.ranks)):
                 del self._gangs[name]
-        return granted
+        return booked
 
     def _fault(self, gang: _Gang) -> str:
         for task in gang.ranks:
@@ -119,7 +119,7 @@ class Gangs:
         taken = {t.worker for each in self._gangs.values() if each.started for t in each.ranks}
         taken.update(w for each in self._gangs.values() for w in each.returned.values())
         places = self._fit(gang, {w for w in self._cluster.workers.values() if w.open} - taken)
-        if not places and (self._reservations.granted or any(taken)):
+        if not places and (self._reservations.booked or any(taken)):
             gang.since = self._cluster.now  # what it needs may be in use
         elif not places and self._is_overdue(gang):
             gang.broken = (

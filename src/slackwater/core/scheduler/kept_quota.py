@@ -22,7 +22,7 @@ from slackwater.core.state.records import RUNNING, Task
 from slackwater.core.state.users import User
 
 
-def growth(task: Task) -> int:
+def kept_growth(task: Task) -> int:
     """What running a task is expected to add to the bytes that are kept."""
     if task.group.size <= INLINE_BYTES:
         return 0
@@ -71,7 +71,7 @@ class KeptQuota:
         for worker in cluster.workers.values():
             for task in worker.assigned.values():
                 if task.state == RUNNING:
-                    self._coming[task.group.session.principal] += growth(task)
+                    self._coming[task.group.session.principal] += kept_growth(task)
         self._present = {each.principal for each in cluster.sessions.values()}
         self._free = cluster.capacity - self.kept.total() - self._coming.total()
         return True
@@ -80,7 +80,7 @@ class KeptQuota:
         self.next_survey = float("-inf")
 
     def admits(self, task: Task) -> bool:
-        user, size = task.group.session.principal, growth(task)
+        user, size = task.group.session.principal, kept_growth(task)
         total, free = self.kept[user] + self._coming[user] + size, self._free - size
         if not size:
             return True
@@ -95,7 +95,7 @@ class KeptQuota:
 
     def count(self, task: Task) -> None:
         """It has been admitted, and is being sent."""
-        self._coming[task.group.session.principal] += (size := growth(task))
+        self._coming[task.group.session.principal] += (size := kept_growth(task))
         self._free -= size
 
     def explain(self, task: Task) -> str:

@@ -254,7 +254,7 @@ class Lifecycle:
 
     def _reserve(self, task: Task) -> None:
         homes, allowed = keepers(task), self._cluster.find_workers(tied_to(task))
-        if task.is_rank and task.made:
+        if task.in_gang and task.made:
             text = "was lost, and is a rank that can't be run again without the others"
             self._failures.fail(task, Failure(Cause.LOST, text))
         elif len(homes) > 1 or (homes and tied_to(task) and homes.isdisjoint(allowed)):
@@ -281,8 +281,10 @@ class Lifecycle:
                 if not result.children:
                     self._forgetting.consider(task)
             else:
-                inputs += len(task.deps)
+                state = task.state
                 self._release(result)
+                if task.state != state:  # an exchange lets its inputs go with its last result only
+                    inputs += len(task.deps)
 
     def _release(self, result: Result) -> None:
         task = result.task

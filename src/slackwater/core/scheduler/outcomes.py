@@ -8,6 +8,7 @@ from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler.accounts import charged_for_copy
+from slackwater.core.scheduler.capacity import Capacity
 from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.exchanges import with_skew_named
 from slackwater.core.scheduler.gangs import Gangs
@@ -15,7 +16,6 @@ from slackwater.core.scheduler.generations import Generations, made_from_current
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.reservations import could_run, keepers
-from slackwater.core.scheduler.room import Room
 from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.transitions import Transitions
@@ -38,7 +38,7 @@ class Outcomes:
         lifecycle: Lifecycle,
         generations: Generations,
         claims: Claims,
-        room: Room,
+        capacity: Capacity,
         transfers: Transfers,
         arbiter: Arbiter,
         manager: Manager,
@@ -51,7 +51,7 @@ class Outcomes:
         self._lifecycle = lifecycle
         self._generations = generations
         self._claims = claims
-        self._room = room
+        self._capacity = capacity
         self._transfers = transfers
         self._arbiter = arbiter
         self._manager = manager
@@ -61,7 +61,7 @@ class Outcomes:
     def start(self, assignments: list[Assignment]) -> None:
         cluster, states = self._cluster, self._states
         if assignments:
-            self._room.hold_back(assignments)
+            self._capacity.hold_back(assignments)
         for task, worker, urgent in assignments:
             if task.state != QUEUED:
                 continue
@@ -78,9 +78,9 @@ class Outcomes:
         assignments = []
         for task in tasks:
             assert task.worker is not None
-            self._states.grant(task)
+            self._states.book(task)
             if keepers(task) <= {task.worker}:
-                assignments.append((task, task.worker, task.is_rank))
+                assignments.append((task, task.worker, task.in_gang))
             else:  # an input was made again elsewhere while it waited
                 self._states.wait_again(task)
         self.start(assignments)
@@ -191,10 +191,10 @@ class Outcomes:
 
     def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
         cluster, options = self._cluster, task.options or Options()
-        if task.is_rank:
+        if task.in_gang:
             return False
         if failure.cause is Cause.NO_ROOM:
-            return self._room.may_retry(task, worker)
+            return self._capacity.may_retry(task, worker)
         if failure.cause is Cause.MEMORY:
             tied = options.workers and not options.allow_other_workers
             pool = cluster.find_workers(options.workers) if tied else cluster.workers.values()

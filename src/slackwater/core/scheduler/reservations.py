@@ -58,7 +58,7 @@ class Reservations:
     def __init__(self, cluster: Cluster, placement: Placement) -> None:
         self._cluster = cluster
         self._placement = placement
-        self.granted: dict[Task, Worker] = {}
+        self.booked: dict[Task, Worker] = {}
         self._by_worker: dict[Worker, list[Task]] = {}
         self._by_user: Counter[User] = Counter()
         self._queues: dict[_Demand, list[int]] = {}  # heaps of ranks; stale entries are skipped
@@ -85,14 +85,14 @@ class Reservations:
             for name, amount in resources_of(task).items()
         )
 
-    def grant(self, task: Task, worker: Worker) -> None:
+    def book(self, task: Task, worker: Worker) -> None:
         self._placement.adopt(task, worker)
-        self.granted[task] = worker
+        self.booked[task] = worker
         self._by_worker.setdefault(worker, []).append(task)
         self._by_user[task.group.session.principal] += 1
 
     def release(self, task: Task) -> None:
-        if (worker := self.granted.pop(task, None)) is not None:
+        if (worker := self.booked.pop(task, None)) is not None:
             self._by_worker[worker].remove(task)
             if not self._by_worker[worker]:
                 del self._by_worker[worker]
@@ -100,23 +100,23 @@ class Reservations:
             self._freed[worker] = None
 
     def assignments(self) -> list[Task]:
-        """Grants what it can, each time to the user who has least for their weight."""
+        """Books what it can, each time to the user who has least for their weight."""
         freed, untried = list(self._freed), self._untried
         self._freed, self._untried = {}, set()
         pools = {
             demand: self._pool(demand, None if demand in untried else freed)
             for demand in self._queues
         }
-        granted = []
+        booked = []
         while pools:
             demand = min(pools, key=lambda each: self._by_user[each.user] / each.user.weight)
             if (task := self._first(demand)) and (worker := self._choose(task, pools[demand])):
                 heappop(self._queues[demand])
-                self.grant(task, worker)
-                granted.append(task)
+                self.book(task, worker)
+                booked.append(task)
             else:
                 del pools[demand]
-        return granted
+        return booked
 
     def tick(self) -> list[Task]:
         """Workers may have come or gone. Returns the tasks that wait for one that has gone."""
@@ -156,7 +156,7 @@ class Reservations:
         queue = self._queues[demand]
         while queue:
             task = self._cluster.tasks.get(queue[0] & KEY_MASK)
-            if task is not None and task.state == RESERVING and task not in self.granted:
+            if task is not None and task.state == RESERVING and task not in self.booked:
                 return task
             heappop(queue)
         del self._queues[demand]

@@ -4,7 +4,7 @@
     WAITING    needed, and its inputs are not all known to be ready
     MISSING    could not be made again, but a worker that had its result may be about to return
     HELD_BACK  could run, but the cluster has no room for its result
-    RESERVING  could run, but waits for a resource, or for the other ranks of its gang
+    RESERVING  could run, but waits for a resource, the worker that keeps an input, or its gang
     QUEUED     with placement
     RUNNING    sent to a worker or, for an exchange, being measured
     DONE       its results are ready
@@ -147,10 +147,10 @@ class Transitions:
     def reserve(self, task: Task) -> None:
         task.state = _TO[RESERVING][task.state]
         task.group.job.runnable += 1
-        if not task.is_rank:
+        if not task.in_gang:
             self._reservations.add(task)
 
-    def grant(self, task: Task) -> None:
+    def book(self, task: Task) -> None:
         """It has what it reserved, and a place in its worker's window."""
         task.state = _TO[QUEUED][task.state]
 
@@ -170,7 +170,7 @@ class Transitions:
 
     def adopt(self, task: Task, worker: Worker) -> None:
         """A task turns out to be running on this worker already."""
-        (self._reservations.grant if task.reserves else self._placement.adopt)(task, worker)
+        (self._reservations.book if task.reserves else self._placement.adopt)(task, worker)
         task.group.job.runnable += task.state == WAITING
         task.state = _TO[RUNNING][task.state]
 
@@ -266,7 +266,7 @@ class Transitions:
         if (worker := task.worker) is not None:
             if worker.seceded:
                 worker.seceded.pop(task.key, None)
-            if self._reservations.granted:
+            if self._reservations.booked:
                 self._reservations.release(task)
             self._placement.remove(task)
 

@@ -127,7 +127,7 @@ class Task(Struct, gc=False, eq=False):
         return IDLE < self.state < DONE
 
     @property
-    def is_rank(self) -> bool:
+    def in_gang(self) -> bool:
         return self.options is not None and self.options.gang is not None
 
     @property
@@ -217,9 +217,9 @@ class Group:
     active: int = 0  # waiting, queued or running
     last_key: int = 0
     in_memory: int = 0
-    seconds: float = UNKNOWN_SECONDS
-    size: int = 0
-    scratch: int = 0
+    seconds: float = UNKNOWN_SECONDS  # of one task: a moving mean
+    size: int = 0  # of one result: a decaying maximum, and 0 until one has finished
+    scratch: int = 0  # memory that one task needed: a decaying maximum
     writes_inputs: bool = False
 
     def learn(self, seconds: float, size: int) -> None:
@@ -301,12 +301,12 @@ class Worker:
     unreachable: bool = False  # the scheduler has lately failed to read from it
     outbox: list[ToWorker] = field(default_factory=list)
     struck: list[tuple[int, int]] = field(default_factory=list)  # not yet sent
-    held: dict[int, Result] = field(default_factory=dict)  # oldest first
+    held: dict[int, Result] = field(default_factory=dict)  # its copies, oldest first
     on_disk: set[int] = field(default_factory=set)
     in_memory: int = 0
     spilled_bytes: int = 0  # of the results in `on_disk`
     capacity: int = 0  # for results in memory and on disk, short of pausing
-    assigned: dict[int, Task] = field(default_factory=dict)  # sent to it, and taking a slot
+    assigned: dict[int, Task] = field(default_factory=dict)  # its window: running or queued there
     seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered

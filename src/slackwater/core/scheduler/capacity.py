@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.kept_quota import KeptQuota, growth
+from slackwater.core.scheduler.kept_quota import KeptQuota, kept_growth
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment, Placement
 from slackwater.core.scheduler.reservations import Reservations, could_run, tied_to
@@ -32,9 +32,10 @@ class _HeldBack:
     finished: int = 0  # of that group, at that time
 
 
-class Room:
+class Capacity:
     """Holds back the tasks of large users before they fill the last of the workers' room.
 
+    That is room in memory and on disk together, where `Cluster.room` is memory alone.
     So workers don't all pause, and small jobs go on. A job fails with NO_ROOM once it has been
     held back or refused for `full_timeout` with nothing running that would free room.
     """
@@ -70,7 +71,7 @@ class Room:
             return
         self._survey()
         for task, _, _ in limited:
-            if task.is_rank or quota.admits(task):
+            if task.in_gang or quota.admits(task):
                 quota.count(task)
             else:
                 self._hold(task)
@@ -140,12 +141,12 @@ class Room:
 
     def _is_limited(self, task: Task) -> bool:
         small = self._quota.is_small(task.group.session.principal)
-        return growth(task) > 0 and not (small or task.is_rank)
+        return kept_growth(task) > 0 and not (small or task.in_gang)
 
     def _overfills(self, task: Task, worker: Worker) -> bool:
         if not self._is_limited(task):
             return False
-        if sum(map(growth, worker.assigned.values())) <= self._free(worker):
+        if sum(map(kept_growth, worker.assigned.values())) <= self._free(worker):
             return False
         # One that can't be steered to another of its workers pauses this one instead.
         return not (tied_to(task) and self._roomiest(task, self._free_by_worker()))
@@ -154,12 +155,12 @@ class Room:
         """Counts further copies as free, since they are dropped before anything is refused."""
         if worker not in self._spare:
             hot = (result for key, result in self._cluster.hot.items() if key in worker.held)
-            self._spare[worker] = sum(r.size - r.size // len(r.holders or "1") for r in hot)
+            self._spare[worker] = sum(r.size - r.size // max(len(r.holders or ()), 1) for r in hot)
         return worker.capacity - worker.stored + self._spare[worker]
 
     def _free_by_worker(self) -> dict[Worker, int]:
         return {
-            worker: self._free(worker) - sum(map(growth, worker.assigned.values()))
+            worker: self._free(worker) - sum(map(kept_growth, worker.assigned.values()))
             for worker in self._cluster.workers.values()
             if worker.open
         }
@@ -170,7 +171,7 @@ class Room:
         if task.reserves:
             able = [worker for worker in able if could_run(task, worker)]
         best = max(able, key=free.__getitem__, default=None)
-        return best if best is not None and free[best] >= growth(task) else None
+        return best if best is not None and free[best] >= kept_growth(task) else None
 
     def _let_through(self) -> None:
         """Users who keep least go first, and within a job the earliest tasks."""
@@ -188,7 +189,7 @@ class Room:
                 if self._scarce and self._is_limited(task):
                     if (worker := self._roomiest(task, free)) is None:
                         break
-                    free[worker] -= growth(task)
+                    free[worker] -= kept_growth(task)
                     if not tied_to(task):
                         _steer(task, [worker.name])
                 quota.count(task)
@@ -302,4 +303,5 @@ def _depth(task: Task) -> int:
 
 
 def _steer(task: Task, names: list[str]) -> None:
+    """Placement then takes these for workers that the user would prefer."""
     task.options = replace(task.options or Options(), workers=names, allow_other_workers=True)
