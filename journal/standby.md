@@ -29,7 +29,11 @@ members, all on one 32-core machine that was about half busy with other work.
 | 62% | 6.2 and 6.6 s | 0 |
 | 90% | 6.0 and 6.4 s | 0 |
 
-About 3 s of that is the lease, and in the first run 1.2 s was the pass over the tasks. On a small
+The scheduler was the bottleneck in those runs, and the last worker waited 5.9, 25 and 9.5 s for a
+task. At 30 ms a task and 62%, on an overloaded machine, all had one between 7.3 and 9.7 s. A standby
+that was started on an empty folder in mid-job was in step after 12 s.
+
+About 3 s of a takeover is the lease, and in the first run 1.2 s was the pass over the tasks. On a small
 real cluster a takeover took 3.1 to 3.6 s, 6.0 s when etcd's own leader froze too, and 0.5 s after
 SIGTERM.
 
@@ -45,5 +49,12 @@ of the leader's time, without TLS. The standby used 9 s of CPU to the leader's 6
   answers. So a probe asks who has answered.
 - A leader with a failing disk kept its lease, and a healthy standby waited for ever. It now yields
   once a standby has been ahead of it for 10 s.
+- A standby never refunded a deleted batch, so after a takeover each user would have been charged
+  for all that they had ever submitted. Comparing the size of every collection in a leader and its
+  standby showed it, and the simulator now compares their charges.
+- A standby whose disk hung on a literal went on saying that it was in step, which would have held
+  up every acknowledgement.
+- A leader that was cut off still listened, and refused for good a token that its successor had
+  issued. Once its lease is in doubt it now only tells peers to try again.
 - A deposed leader can't reuse its task records, which the collector does not track. It starts
   again as a new program in the same process.
