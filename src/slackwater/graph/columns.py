@@ -13,7 +13,6 @@ from typing import Any
 
 from dask.task_spec import GraphNode, Task, TaskRef
 
-from slackwater.dask_compat.filtered_reads import filter_while_reading
 from slackwater.dask_compat.private import (
     Expr,
     HLGExpr,
@@ -21,6 +20,7 @@ from slackwater.dask_compat.private import (
     execute_subgraph,
     name_of_expression,
 )
+from slackwater.dask_compat.reads import filter_while_reading
 from slackwater.graph.nodes import modernise
 
 

@@ -7,7 +7,7 @@ that is made from them changes.
 from __future__ import annotations
 
 from collections.abc import Hashable
-from itertools import pairwise
+from itertools import chain, pairwise
 from operator import getitem
 from typing import Any
 
@@ -17,6 +17,7 @@ from dask.task_spec import Alias, DataNode, Task, TaskRef
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.stages import MAX_BRANCH, count_stages
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.reads import read_apart
 from slackwater.exchange.declaring import declare
 
 Layer = dict[Hashable, Any]
@@ -59,17 +60,18 @@ def _shuffle(original: Any, *args: Any, **kwargs: Any) -> Any:
 def _graph(original: Any, top: Any) -> Any:
     if not is_on():
         return original(top)
-    from slackwater.dask_compat.exchanges.indexes import with_unused_index
+    from slackwater.dask_compat.exchanges.indexes import users_of, with_unused_index
 
     exprs = list(top.walk())
     shuffles = {expr._name: _is_direct(expr) for expr in exprs if type(expr).__name__ in _SHUFFLES}
     # Another graph may be merged with this one, so what has other contents needs other keys.
     bare = with_unused_index(exprs, {name for name, is_direct in shuffles.items() if is_direct})
     graph: Layer = {}
+    users = users_of(exprs)
     for expr in exprs:
         name, kind = expr._name, type(expr).__name__
         if name in shuffles:
-            graph.update(_direct(expr, name in bare) if shuffles[name] else _staged(expr))
+            graph.update(_direct(expr, name in bare, users) if shuffles[name] else _staged(expr))
         elif kind in _REPARTITIONS:
             graph.update(_with_splits_exchanged(expr._layer()))
         elif bare and any(each._name in bare for each in expr.dependencies()):
@@ -127,15 +129,20 @@ def _is_direct(shuffle: Any) -> bool:
     return not _has_unknown_categories(shuffle.frame._meta) or _stages(shuffle)[0] == 1
 
 
-def _parts_of_sources(frame: Any) -> list[list[Any]]:
-    """Before a shuffle to fewer partitions, Dask joins neighbours, only to cut them up again.
+def _parts_of_sources(frame: Any, users: dict[str, list[Any]], layer: Layer) -> list[list[Any]]:
+    """Dask joins files, and neighbours before a shuffle to fewer partitions, only to cut them up.
 
     They are cut as they come instead, so that they need neither be stored nor fit together.
+    `layer` gets the tasks that read the files.
     """
-    if type(frame).__name__ != "RepartitionToFewer" or _has_unknown_categories(frame._meta):
-        return [[key] for key in frame.__dask_keys__()]
-    keys = frame.frame.__dask_keys__()
-    return [keys[start:end] for start, end in pairwise(frame._partitions_boundaries)]
+    may_part = not _has_unknown_categories(frame._meta)
+    if may_part and type(frame).__name__ == "RepartitionToFewer":
+        parts, bounds = _parts_of_sources(frame.frame, users, layer), frame._partitions_boundaries
+        return [list(chain(*parts[start:end])) for start, end in pairwise(bounds)]
+    if may_part and len(users[frame._name]) == 1 and (files := read_apart(frame, users)):
+        layer.update((task.key, task) for task in chain(*files))
+        return [[task.key for task in each] for each in files]
+    return [[key] for key in frame.__dask_keys__()]
 
 
 def _ignores_index(shuffle: Any) -> bool:
@@ -143,7 +150,7 @@ def _ignores_index(shuffle: Any) -> bool:
     return bool(shuffle.ignore_index) and type(shuffle).__name__ != "DiskShuffle"
 
 
-def _direct(shuffle: Any, is_bare: bool) -> Layer:
+def _direct(shuffle: Any, is_bare: bool, users: dict[str, list[Any]]) -> Layer:
     from slackwater.exchange import frames
 
     name = _NO_INDEX * is_bare + shuffle._name
@@ -156,19 +163,19 @@ def _direct(shuffle: Any, is_bare: bool) -> Layer:
         index = frames.DROPPED if is_bare or (stages > 1 and count != sources) else splits
     wanted = [int(each) for each in shuffle._partitions]
     only = wanted if len(set(wanted)) < count else None
+    layer: Layer = {}
     cuts = [
         Task(None, frames.cut, TaskRef(key), by, meta, index, source // together, only)
-        for source, keys in enumerate(_parts_of_sources(shuffle.frame))
+        for source, keys in enumerate(_parts_of_sources(shuffle.frame, users, layer))
         for key in keys
     ]
     joins: dict[int, tuple[Any, ...]] = {}
-    repeated: Layer = {}
     for place, output in enumerate(wanted):
         if output in joins:
-            repeated[name, place] = Alias((name, place), joins[output][0])
+            layer[name, place] = Alias((name, place), joins[output][0])
         else:
             joins[output] = (name, place), frames.join, by, meta, index, output
-    return declare(name, cuts, joins, count) | repeated
+    return declare(name, cuts, joins, count) | layer
 
 
 def _staged(shuffle: Any) -> Layer:

@@ -22,7 +22,7 @@ class _Use(IntEnum):
 
 def with_unused_index(exprs: list[Any], shuffles: set[str]) -> set[str]:
     """The names of those `shuffles`, and of the expressions that pass their index on."""
-    users = _users(exprs)
+    users = users_of(exprs)
     found: set[str] = set()
     for name in shuffles:
         carriers: set[str] = set()
@@ -31,7 +31,7 @@ def with_unused_index(exprs: list[Any], shuffles: set[str]) -> set[str]:
     return found
 
 
-def _users(exprs: list[Any]) -> dict[str, list[Any]]:
+def users_of(exprs: list[Any]) -> dict[str, list[Any]]:
     users = defaultdict(list)
     for expr in exprs:
         for each in expr.dependencies():
@@ -52,7 +52,7 @@ def _follow(name: str, users: dict[str, list[Any]], carriers: set[str]) -> _Use:
 def _use(expr: Any, name: str) -> _Use:
     kind = type(expr)
     if kind is Fused:
-        users = _users(expr.exprs)
+        users = users_of(expr.exprs)
         return _follow(name, users, set()) if name in users else _Use.READS
     if kind in (Projection, RenameFrame):
         return _Use.PASSES_ON

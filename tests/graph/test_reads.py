@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from slackwater.dask_compat import filtered_reads
+from slackwater.dask_compat import reads
 from slackwater.graph import DASK_CONFIG
 
 FILES = 9
@@ -70,13 +70,33 @@ def test_random_pipelines_give_dasks_own_frame(machine, folder, seed):
 
 
 def test_only_rows_that_pass_are_joined(machine, folder, monkeypatch):
-    joined, alike = [], filtered_reads._alike
+    joined, alike = [], reads._alike
 
     def watched(outcomes):
         joined.extend(pieces := alike(outcomes))
         return pieces
 
-    monkeypatch.setattr(filtered_reads, "_alike", watched)
+    monkeypatch.setattr(reads, "_alike", watched)
     rows = dd.read_parquet(folder)
     found = rows[(rows.x > 0.9) & (rows.n > 2)].n.compute(scheduler=machine.get)
     assert len(joined) == FILES and sum(map(len, joined)) == len(found) > 0
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_shuffle_takes_files_one_by_one_and_gives_dasks_own_frame(
+    machine, folder, seed, monkeypatch
+):
+    monkeypatch.setattr(reads, "LEAST_APART", 0)
+    rng, rows = random.Random(seed), dd.read_parquet(folder)
+    for step in rng.sample(STEPS, seed % 3):
+        rows = step(rows)
+    rows = rows[["x", "n", "word"]]
+    other = dd.from_dict({"n": range(9), "y": range(9)}, 5)
+    with dask.config.set({"dataframe.shuffle.method": "tasks"}):
+        if seed % 2:
+            rows = rows.merge(other, on="n", broadcast=False)
+        else:
+            rows = rows.shuffle("word", ignore_index=seed % 4 == 0, npartitions=2 + seed % 3)
+        ours, theirs = rows.compute(scheduler=machine.get), rows.compute(scheduler="sync")
+    pd.testing.assert_frame_equal(ours, theirs, check_exact=True)
+    assert seed % 3 or len(machine.tasks) > FILES
