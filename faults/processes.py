@@ -92,7 +92,7 @@ class Launcher:
             *("etcd", f"--name={name}", f"--data-dir={state}", f"--initial-cluster={members}"),
             *(f"--listen-client-urls={url}", f"--advertise-client-urls={url}"),
             *(f"--listen-peer-urls={peers[name]}", f"--initial-advertise-peer-urls={peers[name]}"),
-            *("--logger=zap", "--log-level=error"),
+            *("--pre-vote", "--logger=zap", "--log-level=error"),
         )
 
     async def worker(self, node: NodePlan, scheduler: str) -> Process:

@@ -161,6 +161,8 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
     record.began, injector = time.monotonic(), Injector(cluster)
     with injector.lasting:
         await injector.inject_all()
+        if plan.routed:
+            await _await_return(cluster)
         assert clients.child.stdin
         clients.child.stdin.close()
         # A run that is merely slow has not hung, and computing the references takes a while too.
@@ -173,6 +175,15 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
     if status != 0:
         record.violate("crash" if status else "hang", f"the clients' exit status is {status}")
     return status == 0
+
+
+async def _await_return(cluster: Cluster) -> None:
+    """A result that was given up is back only with its holder, which may be in mid-dial."""
+    deadline = time.monotonic() + TIDY_SECONDS
+    while len((await cluster.observer.ask("status"))["workers"]) < len(cluster.nodes):
+        if time.monotonic() > deadline:
+            return cluster.record.violate("hang", "a worker did not return after the faults")
+        await asyncio.sleep(0.1)
 
 
 async def _read_outcomes(record: Record, clients: Process, working: asyncio.Event) -> None:
