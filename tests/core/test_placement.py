@@ -240,14 +240,29 @@ def test_a_task_that_was_sent_but_has_not_started_is_recalled_for_its_thief():
     assert sent(thief) == [waiting]
 
 
-def test_a_full_worker_waits_for_earlier_tasks_to_use_its_results_but_not_for_ever():
-    scene = Scene(workers=1)
-    (worker,) = scene.workers
+def full_worker_and_straggler():
+    scene = Scene()
+    worker, other = scene.workers
+    (straggler,) = scene.ready(scene.task(workers=[other.name], group="slow"))
     scene.task(*(scene.result(worker, 100 * MIB) for _ in range(8)), group="sum")
-    (later,) = scene.ready(scene.task(size=100 * MIB, seconds=0.01))
-    assert sent(worker) == []
-    scene.cluster.now += 60
-    scene.dispatch()
+    (later,) = scene.ready(scene.task(size=100 * MIB, seconds=0.01, workers=[worker.name]))
+    return scene, worker, later, straggler
+
+
+def test_a_full_worker_waits_for_earlier_tasks_to_use_its_results_but_not_for_ever():
+    scene, worker, later, _ = full_worker_and_straggler()
+    for seconds, tasks in (2, []), (60, [later]):
+        scene.cluster.now += seconds
+        scene.dispatch()
+        assert sent(worker) == tasks
+
+
+def test_a_full_worker_stops_waiting_once_nothing_runs_that_could_free_its_memory():
+    scene, worker, later, straggler = full_worker_and_straggler()
+    scene.finish(straggler)
+    for _ in range(2):
+        scene.cluster.now += 0.1
+        scene.dispatch()
     assert sent(worker) == [later]
 
 

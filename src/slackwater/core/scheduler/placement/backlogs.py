@@ -22,13 +22,11 @@ class Backlog:
     due: float = 0.0  # when one of the worker's slots is expected to come free
 
     @property
-    def tasks(self) -> int:
-        """With those that have been sent."""
+    def queued_and_sent(self) -> int:
         return len(self.worker.assigned) + sum(map(len, self.queues.values()))
 
     def seconds_to_a_free_slot(self, now: float) -> float:
-        """A task that is overdue is likely to stay so for as long again."""
-        return abs(self.due - now)
+        return abs(self.due - now)  # an overdue task is likely to stay so for as long again
 
 
 class Backlogs(dict[Worker, Backlog]):
@@ -76,7 +74,7 @@ class Backlogs(dict[Worker, Backlog]):
 
     def surpluses(self) -> list[tuple[Worker, int]]:
         """The workers that have more tasks than they can run now, with how many more."""
-        counts = ((w, self[w].tasks - w.slots * w.open) for w in self._long if w.alive)
+        counts = ((w, self[w].queued_and_sent - w.slots * w.open) for w in self._long if w.alive)
         surpluses = [each for each in counts if each[1] > 0]
         self._long = dict.fromkeys(worker for worker, _ in surpluses)
         return surpluses

@@ -25,7 +25,7 @@ from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import QUEUED, Result, Session, Task, Worker
 
-Assignment = tuple[Task, Worker, bool]  # true if the task goes ahead of that worker's queue
+Assignment = tuple[Task, Worker, bool]  # true if the task jumps that worker's own queue
 
 
 class Placement:
@@ -64,7 +64,9 @@ class Placement:
 
     def count_ready(self) -> int:
         """About how many tasks are queued or running. Cancelled ones may still be counted."""
-        backlogs = sum(each.tasks for worker, each in self._backlogs.items() if worker.alive)
+        backlogs = sum(
+            each.queued_and_sent for each in self._backlogs.values() if each.worker.alive
+        )
         return len(self._new) + len(self._parked) + self._lanes.count_tasks() + backlogs
 
     def paced_slots(self) -> Counter[Session]:
@@ -89,7 +91,7 @@ class Placement:
         self._new += tasks
 
     def adopt(self, task: Task, worker: Worker) -> None:
-        """A task turns out to be running on this worker already."""
+        """Puts a task straight into a window: it runs there already, or has reserved the worker."""
         self._enter_window(task, self._shares.of(task), self._backlogs[worker], False)
 
     def remove(self, task: Task) -> None:
@@ -135,14 +137,14 @@ class Placement:
         # Every free slot is filled before any window, so that no task queues beside an idle worker.
         for worker in workers:
             if worker.open and len(worker.assigned) < worker.slots:
-                self._fill(worker, ahead=False)
+                self._fill(worker, whole_window=False)
                 if len(worker.assigned) < worker.slots and not self._pacing.is_waiting(worker):
                     self._idle.add(worker)
         for lane in self._lanes.take_grown():
             workers.update(dict.fromkeys(self._offer(lane)))
         for worker in workers:
             if worker.open:
-                self._fill(worker, ahead=True)
+                self._fill(worker, whole_window=True)
                 if self._shares.any_nested:
                     self._fill_nested(worker)
         assignments, self._assignments = self._assignments, []
@@ -212,7 +214,7 @@ class Placement:
 
         def deal(worker: Worker) -> None:
             self._lanes.take_run(lane, worker)
-            self._fill(worker, ahead=False, from_lanes=False)
+            self._fill(worker, whole_window=False, from_lanes=False)
             self._idle.move_to_end(worker)
             takers.append(worker)
 
@@ -226,46 +228,46 @@ class Placement:
             deal(worker)
         return takers
 
-    def _fill(self, worker: Worker, ahead: bool, from_lanes: bool = True) -> None:
-        """Assigns tasks to a worker's free slots and, with `ahead`, to the rest of its window."""
+    def _fill(self, worker: Worker, whole_window: bool, from_lanes: bool = True) -> None:
+        """Assigns tasks to a worker's free slots, or to its whole window."""
         backlog = self._backlogs[worker]
-        while ahead or len(worker.assigned) < worker.slots:
+        while whole_window or len(worker.assigned) < worker.slots:
             if (share := self._next_share(backlog, from_lanes)) is None:
                 self._pacing.release(worker)
                 return
-            if not self._serve(share, backlog, ahead, from_lanes):
+            if not self._serve(share, backlog, whole_window, from_lanes):
                 return
 
-    def _serve(self, share: Share, backlog: Backlog, ahead: bool, from_lanes: bool) -> bool:
-        """Assigns one task of a client's, or many if no other waits. False if no more will go."""
-        worker, queue, pacing, lanes = (
-            backlog.worker,
-            backlog.queues[share],
-            self._pacing,
-            self._lanes,
-        )
-        assigned, slots = worker.assigned, worker.slots
-        is_paced = len(backlog.queues) == 1 and not share.has_priorities
-        is_alone = is_paced and not lanes.has_others_than(share)
+    def _serve(self, share: Share, backlog: Backlog, whole_window: bool, from_lanes: bool) -> bool:
+        """Assigns one task of a client's, or many if no other client waits.
+
+        Returns False once the worker should be sent no more.
+        """
+        worker, queue = backlog.worker, backlog.queues[share]
+        pacing, lanes, assigned = self._pacing, self._lanes, worker.assigned
+        in_key_order = len(backlog.queues) == 1 and not share.has_priorities  # as pacing assumes
+        no_other_waits = in_key_order and not lanes.has_others_than(share)
         from_lanes = from_lanes and share in lanes
         group, window = None, 0
         while (task := queue.first()) is not None:
             if task.group is not group:
-                group, window = task.group, slots * _depth(task.group.seconds) if ahead else slots
+                group = task.group
+                window = worker.slots * (_depth(group.seconds) if whole_window else 1)
             if len(assigned) >= window:
                 return False
             if from_lanes and lanes.take_earlier_step(task, share, worker):
                 continue
-            if ahead and pacing.overfills_window(task, worker):
+            if whole_window and pacing.overfills_window(task, worker):
                 return False
-            if is_paced and pacing.delays(task, worker):
+            if in_key_order and pacing.delays(task, share, worker):
                 if self._take_earlier_run(task, share, worker):
                     return True
                 self._idle.discard(worker)
                 return False
-            self._assignments.append((task, worker, queue.drop_first()))
-            self._enter_window(task, share, backlog, False)
-            if not is_alone and queue:
+            hurried = queue.drop_first()  # urgent at the worker, but not part of its user's burst
+            self._assignments.append((task, worker, hurried))
+            self._enter_window(task, share, backlog, urgent=False)
+            if queue and not no_other_waits:
                 return True
         del backlog.queues[share]
         return True

@@ -21,6 +21,7 @@ from slackwater.core.scheduler.placement.tuning import (
     RUN_ROOM,
     SAMPLE,
     SHORTEST_RUN_SECONDS,
+    TASK_OVERHEAD,
     TASKS_A_ROOT,
 )
 from slackwater.core.state.cluster import Cluster
@@ -205,7 +206,7 @@ class Lanes:
     def _run_length(self, lane: Lane, head: Task, worker: Worker) -> int:
         """A worker's part of the lane, but at least enough to be worth a message."""
         part = round(_foreseen(lane, head) * worker.slots / self._cluster.slots)
-        return max(part, int(SHORTEST_RUN_SECONDS / (head.group.seconds + 5e-5)), 1)
+        return max(part, int(SHORTEST_RUN_SECONDS / (head.group.seconds + TASK_OVERHEAD)), 1)
 
 
 def _foreseen(lane: Lane, head: Task) -> int:

@@ -14,6 +14,7 @@ from slackwater.core.scheduler.placement.tuning import (
     HOT_HOLDERS,
     NEGLIGIBLE_INPUT,
     SAMPLE,
+    SMALL_PART,
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task, Worker
@@ -29,7 +30,7 @@ def missing_bytes(inputs: Iterable[Result], worker: Worker) -> int:
     )
 
 
-def growth(task: Task, worker: Worker) -> int:
+def memory_growth(task: Task, worker: Worker) -> int:
     """The bytes that a task is expected to add to memory, less those that it lets go there."""
     freed = (dep for dep in task.deps if dep.refs == 1 and dep.key not in worker.on_disk)
     return task.group.size - sum(dep.size for dep in freed)
@@ -48,7 +49,10 @@ def _is_crossing(task: Task, largest: Result) -> bool:
 
 
 class Locality:
-    """Answers questions about the best worker for a task. It queues nothing."""
+    """Answers questions about the best worker for a task. It queues nothing.
+
+    `home` may mark an input as hot, and take the worker that it returns out of `Idle`.
+    """
 
     def __init__(self, cluster: Cluster, backlogs: Backlogs, idle: Idle, by_memory: bool) -> None:
         self._cluster = cluster
@@ -89,7 +93,8 @@ class Locality:
 
         def wait(worker: Worker) -> float:
             copying = missing_bytes(task.deps, worker) / self._cluster.network_rate
-            return self._backlogs[worker].tasks * task.group.seconds / worker.slots + copying
+            queueing = self._backlogs[worker].queued_and_sent * task.group.seconds / worker.slots
+            return queueing + copying
 
         return min(workers, key=wait)
 
@@ -126,11 +131,11 @@ class Locality:
             for holder in local:
                 local[holder] -= missing_bytes(hot_inputs, holder)
         backlogs = self._backlogs
-        return max(local, key=lambda w: (w.open, local[w], -backlogs[w].tasks / w.slots))
+        return max(local, key=lambda w: (w.open, local[w], -backlogs[w].queued_and_sent / w.slots))
 
     def _emptier(self, task: Task, largest: Result, filling: Worker) -> Worker | None:
         """An idle worker with more room, for a task that adds more to memory than it would copy."""
-        if growth(task, filling) <= largest.size // 4:
+        if memory_growth(task, filling) <= SMALL_PART * largest.size:
             return None
         emptiest = min(islice(self._idle.workers, SAMPLE), key=lambda each: each.load)
         if emptiest.load >= filling.load - FILLING / 2:

@@ -10,21 +10,28 @@ from __future__ import annotations
 from collections import Counter
 from dataclasses import dataclass
 from itertools import islice
+from math import inf
 
-from slackwater.core.scheduler.placement.locality import growth
+from slackwater.core.scheduler.placement.locality import memory_growth
+from slackwater.core.scheduler.placement.shares import Share
+from slackwater.core.scheduler.placement.teams import is_two_hop_source
 from slackwater.core.scheduler.placement.tuning import (
     ASSUMED_DISK_RATE,
     FILLING,
     FULL,
     LATEST_RESULTS,
-    LEAST_AHEAD,
     LEAST_DEPTH,
+    LEAST_FREED,
+    LEAST_PATIENCE,
+    LEAST_QUEUED,
+    MOST_PATIENCE,
     PACED_SIZE,
-    PATIENCE_SECONDS,
+    REVIEW_SECONDS,
     SAMPLE,
+    SMALL_PART,
     SPILL_RATE,
+    UNCHECKED,
     WINDOW_ROOM,
-    WORTH_WAITING,
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Session, Task, Worker
@@ -47,7 +54,7 @@ def saves_a_read(task: Task, worker: Worker) -> bool:
     for dep in task.deps[:SAMPLE]:
         is_fresh = dep.group.job is not task.group.job and dep.group.active and not dep.hot
         if is_fresh and dep.key in worker.held and dep.key not in worker.on_disk:
-            adds_no_writes = task.result.holds > 0 or 4 * task.group.size <= dep.size
+            adds_no_writes = task.result.holds > 0 or task.group.size <= SMALL_PART * dep.size
             return adds_no_writes and worker.load > FILLING
     return False
 
@@ -59,6 +66,7 @@ def _coming(task: Task, worker: Worker) -> int:
 @dataclass(slots=True)
 class _Wait:
     session: Session
+    share: Share
     awaited: int  # the key of the first task that will free any of the worker's memory
     patience: float
     since: float  # when the wait began, or work up to `awaited` was last seen to go on
@@ -76,28 +84,32 @@ class Pacing:
         self._unchecked: dict[Worker, int] = {}
 
     def overfills_window(self, task: Task, worker: Worker) -> bool:
-        """Whether a task would take too much memory to be sent beyond the least window."""
-        ahead = len(worker.assigned) - worker.slots
-        if ahead < LEAST_AHEAD * worker.slots:
+        """Whether a task would take too much memory to be sent long before a slot is free."""
+        queued = len(worker.assigned) - worker.slots
+        if queued < LEAST_QUEUED * worker.slots:
             return False
-        for dep in task.deps if ahead >= worker.slots else ():
+        for dep in task.deps if queued >= worker.slots else ():
             if not dep.holders and dep.data is None:
                 return True  # it would be gathered from many workers long before it is needed
         room = worker.health.room
         if not task.group.size:  # not known yet, so its inputs stand in
-            return sum(d.size for d in task.deps if not d.hot) * ahead > WINDOW_ROOM * room > 0
+            return sum(d.size for d in task.deps if not d.hot) * queued > WINDOW_ROOM * room > 0
         return self._is_large(task, worker) and _coming(task, worker) > WINDOW_ROOM * room
 
-    def delays(self, task: Task, worker: Worker) -> bool:
-        """If so, the worker is waiting until `woken` returns it, or it has other work."""
+    def delays(self, task: Task, share: Share, worker: Worker) -> bool:
+        """Whether a task must wait for memory to be freed.
+
+        If so, the worker is recorded as waiting, until `woken` returns it or it has other work.
+        """
         if not (self._is_large(task, worker) and (awaited := self._awaited(task, worker))):
             self._waits.pop(worker, None)
             return False
         now, group = self._cluster.now, task.group
         if (wait := self._waits.get(worker)) is None:
             spilling = worker.health.room / (worker.health.disk_rate or ASSUMED_DISK_RATE)
-            patience = max(spilling, PATIENCE_SECONDS) + LEAST_DEPTH * group.seconds
-            wait = self._waits[worker] = _Wait(group.session, awaited, patience, now)
+            patience = min(max(spilling, LEAST_PATIENCE), MOST_PATIENCE)
+            patience += LEAST_DEPTH * group.seconds
+            wait = self._waits[worker] = _Wait(group.session, share, awaited, patience, now)
         wait.awaited = awaited
         return now - wait.since < wait.patience
 
@@ -132,12 +144,15 @@ class Pacing:
             return []
         woken = [worker for worker in self._cluster.worker_mail if worker in waits]
         woken += islice(waits, SAMPLE if new_work else 0)
-        if (now := self._cluster.now) - self._reviewed > PATIENCE_SECONDS / 4:
+        if (now := self._cluster.now) - self._reviewed > REVIEW_SECONDS:
             earliest, self._earliest_ended, self._reviewed = self._earliest_ended, {}, now
             for worker, wait in waits.items():
                 if 0 < earliest.get(wait.session, 0) <= wait.awaited:
                     wait.since = now
-                elif now - wait.since >= wait.patience:
+                    continue
+                if not wait.share.sent and wait.session not in earliest:
+                    wait.since = -inf  # nothing is running that could end the wait
+                if now - wait.since >= wait.patience:
                     woken.append(worker)
         return woken
 
@@ -153,10 +168,9 @@ class Pacing:
         if unchecked := self._unchecked.get(worker):
             self._unchecked[worker] = unchecked - 1
             return 0
+        is_slow = memory_growth(task, worker) * worker.slots <= task.group.seconds * SPILL_RATE
         # What is made for a second hop would be written twice, and read back in small pieces.
-        is_relayed = task.options is not None and task.options.team and not task.deps
-        is_slow = growth(task, worker) * worker.slots <= task.group.seconds * SPILL_RATE
-        if is_slow and not is_relayed:
+        if is_slow and not is_two_hop_source(task):
             return 0
         first, freed, fitting = task.key, 0, room // task.group.size
         for sent in worker.assigned.values():
@@ -165,7 +179,7 @@ class Pacing:
         for each in islice(reversed(worker.held.values()), max(fitting // 2, LATEST_RESULTS)):
             if each.group.session is session and 0 < (use := last_use(each)) < task.key:
                 first, freed = min(first, use), freed + each.size
-        if freed >= WORTH_WAITING * room:
+        if freed >= LEAST_FREED * room:
             return first
-        self._unchecked[worker] = fitting // 16
+        self._unchecked[worker] = int(fitting * UNCHECKED)
         return 0

@@ -8,7 +8,8 @@ from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.records import QUEUED, Task, Worker
 from slackwater.protocol.base import KEY_MASK
 
-# A rank is a key, less this if its task is hurried, less twice this for each step of priority.
+# A rank is a key, less twice this for each step of priority. It is less by this as well if the
+# task is hurried, because its input is about to spill.
 _HURRIED = KEY_MASK + 1
 
 

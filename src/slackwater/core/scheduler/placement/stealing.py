@@ -12,6 +12,7 @@ from itertools import islice
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs, Idle
 from slackwater.core.scheduler.placement.locality import missing_bytes
+from slackwater.core.scheduler.placement.teams import is_two_hop_source
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_GAIN,
     LEAST_LEAVING_SECONDS,
@@ -85,8 +86,8 @@ class Stealing:
             part = -(-len(queue) * thief.slots // (thief.slots + victim.slots))
             stolen = 0
             for task in queue.last(min(part, STOLEN_AT_ONCE)):
-                ahead = (len(queue) - stolen - 1) * task.group.seconds / victim.slots
-                if not self._pays(task, victim, thief, wait + ahead, stolen):
+                before = (len(queue) - stolen - 1) * task.group.seconds / victim.slots
+                if not self._book(task, victim, thief, wait + before, stolen):
                     break
                 self._backlogs.add(task, share, thief)
                 stolen += 1
@@ -95,9 +96,9 @@ class Stealing:
                 return True
         for task in reversed(unstarted):
             wait -= task.group.seconds / victim.slots
-            if victim.open and any(dep.task.sections for dep in task.deps):
+            if victim.open and any(dep.task.exchange for dep in task.deps):
                 continue  # its inputs are being gathered there already
-            if task.key not in self.recalled and self._pays(task, victim, thief, wait, 0):
+            if task.key not in self.recalled and self._book(task, victim, thief, wait, 0):
                 self.recalled[task.key] = victim, thief
                 self._cluster.tell(victim, Recall([task.key]))
                 return True
@@ -115,19 +116,18 @@ class Stealing:
         named = self._cluster.find_workers(options.workers)
         return thief in named or (options.allow_other_workers and victim not in named)
 
-    def _pays(self, task: Task, victim: Worker, thief: Worker, wait: float, stolen: int) -> bool:
-        """Whether the task would start sooner on the thief. If so, its move is booked."""
+    def _book(self, task: Task, victim: Worker, thief: Worker, wait: float, stolen: int) -> bool:
+        """Books the links for a move, unless the task would start no sooner on the thief."""
         cluster = self._cluster
         if not self._may_move(task, victim, thief):
             return False
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
-        if task.options is not None and task.options.team:
-            if not any(dep.task.sections for dep in task.deps):
-                wait -= SOURCE_MOVE_SECONDS
-            elif victim.host != thief.host:
-                if task.group.seconds < LEAST_LEAVING_SECONDS:
-                    return False
-                size = sum(dep.size for dep in task.deps)  # its team's machine has or wants them
+        if is_two_hop_source(task):
+            wait -= SOURCE_MOVE_SECONDS
+        elif task.options is not None and task.options.team and victim.host != thief.host:
+            if task.group.seconds < LEAST_LEAVING_SECONDS:
+                return False
+            size = sum(dep.size for dep in task.deps)  # its team's machine has or wants them
         wait -= stolen * task.group.seconds / thief.slots + LEAST_GAIN + 2 * cluster.lag
         if victim.host == thief.host:
             return wait > (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)

@@ -8,7 +8,14 @@ from itertools import islice
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.tuning import MEMBERS_COMPARED, ONE_MACHINE
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Worker
+from slackwater.core.state.records import Task, Worker
+
+
+def is_two_hop_source(task: Task) -> bool:
+    """Whether it makes a block for an exchange's first hop. Other tasks of teams take sections."""
+    if task.options is None or task.options.team is None:
+        return False
+    return all(dep.task.exchange is None for dep in task.deps)
 
 
 class Teams:
@@ -34,7 +41,7 @@ class Teams:
             members = self._members[team] = self._find(*team)
         members.rotate(-1)
         sample = islice((each for each in members if each.worth_waiting_for), MEMBERS_COMPARED)
-        return min(sample, key=lambda w: self._backlogs[w].tasks / w.slots, default=None)
+        return min(sample, key=lambda w: self._backlogs[w].queued_and_sent / w.slots, default=None)
 
     def _find(self, index: int, count: int) -> deque[Worker]:
         if not self._slots:

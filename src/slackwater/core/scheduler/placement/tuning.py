@@ -15,6 +15,7 @@ HOT_HOLDERS = 8  # also bounds the holders that are compared for each input of a
 
 NEGLIGIBLE_INPUT = 16 * KIB  # copied sooner than a particular worker would come free
 CROSSING_USES = 8  # of each of two blocks; with fewer, staying with one of them saves more
+SMALL_PART = 1 / 4  # of an input; a result of no more is a summary, not a successor
 FILLING = 0.6  # of a worker's room; a growing chain that moves on here spills nothing
 
 # --- Teams
@@ -28,6 +29,7 @@ LANE_INPUT = 256 * KIB  # a smaller hot input costs any worker about one message
 CHEAP_TO_JOIN = MIB  # of a lane's inputs; copying less needs no weighing
 LONGEST_RUN = 48  # a graph that pairs neighbours then copies about one part in fifty
 SHORTEST_RUN_SECONDS = 0.001  # of work, to be worth the frame that carries it
+TASK_OVERHEAD = 5e-5  # seconds, at the least, beyond what a task reports
 TASKS_A_ROOT = 16  # assumed of the part of a graph that has not arrived yet
 RUN_ROOM = 1 / 4  # of a worker's room, for a run's results that are waiting for their users
 LEAST_WAITING = 3  # results that may always wait there, as when their size is not yet known
@@ -37,17 +39,19 @@ LEAST_WAITING = 3  # results that may always wait there, as when their size is n
 LEAST_DEPTH = 2  # one running, and one whose inputs are being fetched
 WINDOW_SECONDS = 0.06  # of further work, to cover a round trip to a busy scheduler
 MOST_DEPTH = 16
-LEAST_AHEAD = 1 / 3  # of large tasks that are not running; many slots seldom come free together
+LEAST_QUEUED = 1 / 3  # beside those running, however large: slots seldom come free together
 WINDOW_ROOM = 1 / 6  # of a worker's room, for results of tasks sent ahead: their inputs come early
 
 # --- Pacing, in shares of a worker's room
 
 PACED_SIZE = 1 / 2048  # smaller results are not paced, which bounds the time of a search
 FULL = 0.7
-WORTH_WAITING = 0.25  # must be about to be freed, or a full worker is better off spilling
+LEAST_FREED = 0.25  # a full worker waits only if this much is about to be freed; else it spills
+UNCHECKED = 1 / 16  # may be made before a search that found too little is repeated
 LATEST_RESULTS = 64  # that are searched for those, or as many as fill half of the room
-# A worker waits for a straggler for as long as spilling its room would take, and at least this.
-PATIENCE_SECONDS = 0.3
+# A worker waits for a straggler for as long as spilling its room would take, within these seconds.
+LEAST_PATIENCE, MOST_PATIENCE = 0.3, 10.0
+REVIEW_SECONDS = LEAST_PATIENCE / 4
 ASSUMED_DISK_RATE = 250e6  # bytes a second, until a worker has measured its own
 SPILL_RATE = 50e6  # results that are made more slowly than this are spilled at no cost in time
 
@@ -74,4 +78,4 @@ ROUND_SECONDS_A_WORKER = 1e-4
 # --- Turns
 
 WORKERS_AT_ONCE = 128  # filled in one turn of the scheduler
-WORKERS_WHEN_BEHIND = 8  # whose windows bring fewer reports than were just read
+WORKERS_WHEN_BEHIND = 8  # so few that their windows bring fewer reports than were just read
