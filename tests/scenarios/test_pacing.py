@@ -69,6 +69,27 @@ def test_a_later_job_reads_each_part_before_it_is_spilled():
     assert stage.totals.bytes_read_back < stage.totals.bytes_spilled // 10
 
 
+def submit_maps(client, *rows):
+    """Each row is a job, and only the last is still wanted."""
+    for row in rows:
+        client.submit(row, row)
+    client.release([task for row in rows[:-1] for task in row])
+    yield from client.wait(rows[-1])
+    client.release(rows[-1])
+
+
+def test_maps_of_maps_run_part_by_part():
+    def program(client):
+        left, right = ([client.task(side, size=8 * MIB) for _ in range(400)] for side in "ab")
+        doubled = [client.task("double", [each], 8 * MIB) for each in right]
+        dots = [client.task("dot", pair) for pair in zip(left, doubled, strict=True)]
+        yield from submit_maps(client, left, right, doubled, dots)
+
+    stage = warmed_stage()
+    stage.play(program)
+    assert stage.totals.bytes_spilled + stage.totals.bytes_copied < 800 * 8 * MIB // 10
+
+
 def test_workers_go_on_past_a_straggler():
     stage = warmed_stage()
     stage.add_client(lambda client: anomalies(client, 5, 140, slow_mean=60))

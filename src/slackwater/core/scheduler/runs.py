@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from slackwater.config.limits import KIB, MIB
+from slackwater.core.scheduler.placement.following import follower
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task
@@ -66,7 +67,7 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
 def _overflow(task: Task, next_use: int, cluster: Cluster) -> float:
     """The share of a group that must be spilled, if none is let go before the last is made."""
     group = task.group
-    if next_use < group.last_key and not task.result.holds:
+    if (next_use < group.last_key and not task.result.holds) or follower(task):
         return 0.0
     kept = group.in_memory + group.report.bytes_spilled + group.active * group.size
     room = cluster.room - cluster.in_memory + group.in_memory

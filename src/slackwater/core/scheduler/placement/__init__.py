@@ -18,7 +18,7 @@ from its backlog before the lanes, and in order of *rank* (`queues`). Six things
 
 - Tasks that other tasks wait for go first, and past a window that is full of shallower ones.
 - A small job's tasks are *urgent*: they skip these queues, and the worker's own (`shares`).
-- A task whose input is about to spill is *hurried* to the front of its client's queue (`pacing`).
+- A later job's task is *hurried* to the front, if its input is about to spill (`following`).
 - A nearly full worker waits for its results to be used before it makes more (`pacing`).
 - An idle worker takes tasks that would wait longer than their inputs take to move (`stealing`).
 - When the scheduler is the bottleneck, workers take turns to be filled (`turns`).

@@ -8,9 +8,10 @@ from itertools import islice
 
 from slackwater.core.scheduler.placement import hot
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs, Idle
+from slackwater.core.scheduler.placement.following import follows_input, partners
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
 from slackwater.core.scheduler.placement.locality import Locality
-from slackwater.core.scheduler.placement.pacing import Pacing, saves_a_read
+from slackwater.core.scheduler.placement.pacing import Pacing
 from slackwater.core.scheduler.placement.queues import priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
@@ -206,7 +207,7 @@ class Placement:
             backlog.due += task.group.seconds / worker.slots
             self._assign(task, share, backlog, urgent=True)
         else:
-            self._backlogs.add(task, share, worker, saves_a_read(task, worker))
+            self._backlogs.add(task, share, worker, follows_input(task, worker))
 
     def _offer(self, lane: Lane) -> list[Worker]:
         """Deals a lane's runs to idle workers, those that have its inputs first. Returns them."""
@@ -259,14 +260,18 @@ class Placement:
                 continue
             if whole_window and pacing.overfills_window(task, worker):
                 return False
-            if in_key_order and pacing.delays(task, share, worker):
+            hurried = queue.is_first_hurried()  # urgent at the worker, but no part of a burst
+            if in_key_order and not hurried and pacing.delays(task, share, worker):
                 if self._take_earlier_run(task, share, worker):
                     return True
                 self._idle.discard(worker)
                 return False
-            hurried = queue.drop_first()  # urgent at the worker, but not part of its user's burst
+            queue.drop_first()
             self._assignments.append((task, worker, hurried))
             self._enter_window(task, share, backlog, urgent=False)
+            if len(group.session.jobs) > 1 and not share.depth:
+                for root in partners(task, worker):
+                    queue.push(root, hurried=True)
             if queue and not no_other_waits:
                 return True
         del backlog.queues[share]

@@ -17,7 +17,6 @@ from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.teams import is_two_hop_source
 from slackwater.core.scheduler.placement.tuning import (
     ASSUMED_DISK_RATE,
-    FILLING,
     FULL,
     LATEST_RESULTS,
     LEAST_DEPTH,
@@ -28,7 +27,6 @@ from slackwater.core.scheduler.placement.tuning import (
     PACED_SIZE,
     REVIEW_SECONDS,
     SAMPLE,
-    SMALL_PART,
     SPILL_RATE,
     UNCHECKED,
     WINDOW_ROOM,
@@ -46,17 +44,8 @@ def last_use(result: Result) -> int:
     return user.key if user.exchange is None else last_use(user.results[-1])
 
 
-def saves_a_read(task: Task, worker: Worker) -> bool:
-    """Whether a task should go at once, because an input from an earlier job is about to spill.
-
-    A graph is ordered by itself, so its tasks would otherwise wait for the whole of that job.
-    """
-    for dep in task.deps[:SAMPLE]:
-        is_fresh = dep.group.job is not task.group.job and dep.group.active and not dep.hot
-        if is_fresh and dep.key in worker.held and dep.key not in worker.on_disk:
-            adds_no_writes = task.result.holds > 0 or task.group.size <= SMALL_PART * dep.size
-            return adds_no_writes and worker.load > FILLING
-    return False
+def is_large(task: Task, worker: Worker) -> bool:
+    return task.group.size >= PACED_SIZE * worker.health.room > 0
 
 
 def _coming(task: Task, worker: Worker) -> int:
@@ -94,14 +83,14 @@ class Pacing:
         room = worker.health.room
         if not task.group.size:  # not known yet, so its inputs stand in
             return sum(d.size for d in task.deps if not d.hot) * queued > WINDOW_ROOM * room > 0
-        return self._is_large(task, worker) and _coming(task, worker) > WINDOW_ROOM * room
+        return self._is_paced(task, worker) and _coming(task, worker) > WINDOW_ROOM * room
 
     def delays(self, task: Task, share: Share, worker: Worker) -> bool:
         """Whether a task must wait for memory to be freed.
 
         If so, the worker is recorded as waiting, until `woken` returns it or it has other work.
         """
-        if not (self._is_large(task, worker) and (awaited := self._awaited(task, worker))):
+        if not (self._is_paced(task, worker) and (awaited := self._awaited(task, worker))):
             self._waits.pop(worker, None)
             return False
         now, group = self._cluster.now, task.group
@@ -156,9 +145,8 @@ class Pacing:
                     woken.append(worker)
         return woken
 
-    def _is_large(self, task: Task, worker: Worker) -> bool:
-        large = task.group.size >= PACED_SIZE * worker.health.room > 0
-        return large and self._cluster.room > 0
+    def _is_paced(self, task: Task, worker: Worker) -> bool:
+        return is_large(task, worker) and self._cluster.room > 0
 
     def _awaited(self, task: Task, worker: Worker) -> int:
         """If a task should wait for earlier ones to free memory, the key of the first. Else 0."""

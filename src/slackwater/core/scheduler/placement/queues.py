@@ -52,9 +52,11 @@ class Queue:
             heappop(ranks)
         return None
 
-    def drop_first(self) -> bool:
-        """Returns whether it was hurried."""
-        return bool(heappop(self._ranks) & _HURRIED)
+    def is_first_hurried(self) -> bool:
+        return bool(self._ranks[0] & _HURRIED)
+
+    def drop_first(self) -> None:
+        heappop(self._ranks)
 
     def last(self, count: int) -> list[Task]:
         """Up to `count` tasks, the last first. Those that are pushed elsewhere have left."""

@@ -18,6 +18,10 @@ CROSSING_USES = 8  # of each of two blocks; with fewer, staying with one of them
 SMALL_PART = 1 / 4  # of an input; a result of no more is a summary, not a successor
 FILLING = 0.6  # of a worker's room; a growing chain that moves on here spills nothing
 
+# --- Following
+
+FEW_USERS = 4  # of an input that is not made yet; with more, it is a barrier such as a model
+
 # --- Teams
 
 ONE_MACHINE = 0.75  # of a team's slots; with that many on one machine, it keeps to that machine

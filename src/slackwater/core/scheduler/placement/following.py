@@ -1,0 +1,55 @@
+"""Runs a chain of jobs part by part, where job by job would spill what lies between them.
+
+A client orders each graph by itself, and keys put a later job after the whole of an earlier one.
+That holds for `map` after `map` too, and for `persist` after `persist`. So the inputs of a
+later job's task are made side by side, and once a worker is filling up, it *follows* them at once.
+"""
+
+from __future__ import annotations
+
+from slackwater.core.scheduler.placement.locality import memory_growth
+from slackwater.core.scheduler.placement.pacing import is_large
+from slackwater.core.scheduler.placement.tuning import FEW_USERS, FILLING, SAMPLE, SMALL_PART
+from slackwater.core.state.records import QUEUED, WAITING, Task, Worker
+
+
+def follows_input(task: Task, worker: Worker) -> bool:
+    """Whether a ready task should go first, before an input from an earlier job is spilled."""
+    for dep in task.deps[:SAMPLE]:
+        is_fresh = dep.group.job is not task.group.job and dep.group.active and not dep.hot
+        if is_fresh and dep.key in worker.held and dep.key not in worker.on_disk:
+            adds_little = memory_growth(task, worker) <= SMALL_PART * dep.size
+            return (adds_little or task.result.holds > 0) and worker.load > FILLING
+    return False
+
+
+def follower(task: Task) -> Task | None:
+    """The task of a later job that will let this one's result go, if it waits for no barrier."""
+    result = task.result
+    if result.holds or not result.dependents:
+        return None
+    user = result.dependents[-1]
+    if user.group.job is task.group.job or len(user.deps) > SAMPLE:
+        return None
+    return user if all(dep.ready or dep.refs <= FEW_USERS for dep in user.deps) else None
+
+
+def partners(task: Task, worker: Worker) -> list[Task]:
+    """The roots that a task's follower still waits for, if they are few and can run beside it."""
+    if not is_large(task, worker) or (user := follower(task)) is None:
+        return []
+    reached, roots = [user], []
+    for each in reached:  # grows as we go
+        if len(reached) > SAMPLE:
+            return []
+        if each.state == WAITING:
+            reached += [dep.task for dep in each.deps[: SAMPLE + 1] if not dep.ready]
+        elif each.state == QUEUED and each.key not in worker.assigned and _is_loose(each, task):
+            roots += [each] if each.worker in (None, worker) else []
+    return roots
+
+
+def _is_loose(root: Task, task: Task) -> bool:
+    """Whether it is the same client's, and would be as well off on any worker."""
+    is_plain = root.options is None and root.group.session is task.group.session
+    return is_plain and all(dep.hot or dep.data is not None for dep in root.deps)
