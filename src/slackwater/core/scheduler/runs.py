@@ -9,7 +9,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task
 from slackwater.protocol.workers import Input, Run
 
-MOST_UNRESERVED = 256 * KIB  # of a worker's memory, for each task in its queue
+MOST_UNRESERVED = 80 * KIB  # of a worker's memory, for each task in its queue
 MOST_INLINE_BYTES = 16 * MIB  # of tiny inputs that travel with one task
 INLINE_BOOKKEEPING, STORED_BOOKKEEPING = 400, 1024  # bytes of heap for each input
 FEW_SIBLINGS = 2  # a model and its successor, say

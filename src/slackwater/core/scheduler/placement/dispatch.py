@@ -20,6 +20,7 @@ from slackwater.core.scheduler.placement.tuning import (
     LEAST_DEPTH,
     MOST_DEPTH,
     SAMPLE,
+    SATURATED_DEPTH,
     WINDOW_SECONDS,
 )
 from slackwater.core.scheduler.placement.turns import Turns
@@ -253,7 +254,8 @@ class Placement:
         while (task := queue.first()) is not None:
             if task.group is not group:
                 group = task.group
-                window = worker.slots * (_depth(group.seconds) if whole_window else 1)
+                most = SATURATED_DEPTH if self._turns else MOST_DEPTH
+                window = worker.slots * (_depth(group.seconds, most) if whole_window else 1)
             if len(assigned) >= window:
                 return False
             if from_lanes and lanes.take_earlier_step(task, share, worker):
@@ -339,8 +341,8 @@ class Placement:
         self._shares.sent(share, task.key, urgent)
 
 
-def _depth(seconds: float) -> int:
+def _depth(seconds: float, most: int) -> int:
     """How many tasks of this length a worker is sent for each slot."""
-    if seconds * (MOST_DEPTH - LEAST_DEPTH) <= WINDOW_SECONDS:
-        return MOST_DEPTH
+    if seconds * (most - LEAST_DEPTH) <= WINDOW_SECONDS:
+        return most
     return LEAST_DEPTH + int(WINDOW_SECONDS / seconds)

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Iterable
+from itertools import chain
 
 from slackwater.core.scheduler.placement.tuning import HOT_HOLDERS, HOT_USES, HOT_USES_A_SIBLING
 from slackwater.core.state.cluster import Cluster
@@ -31,6 +32,6 @@ def mark(cluster: Cluster, results: Iterable[Result]) -> None:
 
 def mark_inputs(cluster: Cluster, ready: list[Task]) -> None:
     if len(ready) >= HOT_USES:
-        for result, count in Counter(dep for task in ready for dep in task.deps).items():
+        for result, count in Counter(chain.from_iterable([task.deps for task in ready])).items():
             if count >= HOT_USES and not result.hot and is_hot(result, count):
                 cluster.mark_hot(result)
