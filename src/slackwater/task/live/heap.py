@@ -7,6 +7,7 @@ import ctypes
 import sys
 from collections.abc import Iterator
 
+from slackwater.system.cgroups import usable_cores
 from slackwater.system.linux import memfd_create
 from slackwater.task.live import native
 
@@ -19,11 +20,11 @@ def laid_out_for_forks() -> Iterator[None]:
     if tracer and tracer.is_tracing():  # it would remove our allocator when it stops
         yield
         return
-    native.library().heap_set_loading(True)
+    native.library().heap_set_loading(usable_cores())
     try:
         yield
     finally:
-        native.library().heap_set_loading(False)
+        native.library().heap_set_loading(0)
 
 
 def share_numbers() -> None:

@@ -7,6 +7,8 @@
  */
 #include "watch.h"
 
+#include <pthread.h>
+#include <stdatomic.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -19,7 +21,8 @@
 #define FEW_BLOCKS 16384 /* of a kind, which are left to Python */
 #define KINDS 1024
 #define FREED ((void *)1) /* in place of a type */
-#define COLLAPSE 25       /* MADV_COLLAPSE */
+#define MOST_THREADS 8
+enum { POPULATE_WRITE = 23, COLLAPSE = 25 }; /* for madvise */
 
 struct allocator {
     void *context, *(*malloc)(void *, size_t), *calloc, *(*realloc)(void *, void *, size_t);
@@ -40,11 +43,32 @@ static struct arenas python_arenas;
 static struct chunk *newest;
 static struct kind kinds[KINDS];
 static uint64_t *ours; /* a bit for each CHUNK of the address space */
-static int is_loading;
+static struct slab chunks;
+static int64_t chunks_taken; /* by this load */
+static int threads;         /* that it may use, or 0 between loads */
 
 static void *reserve(size_t size) {
     void *start = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON | MAP_NORESERVE, -1, 0);
     return start == MAP_FAILED ? NULL : start;
+}
+
+struct pieces { char *_Atomic next, *end; };
+
+static void *touch(void *given) {
+    struct pieces *pieces = given;
+    for (char *at; (at = atomic_fetch_add(&pieces->next, CHUNK)) < pieces->end;) madvise(at, CHUNK, POPULATE_WRITE);
+    return NULL;
+}
+
+/* First touches can take half of a load's time on a virtual machine, and the other slots wait. */
+static void touch_together(char *start, char *end) {
+    struct pieces pieces = {start, end};
+    pthread_t helpers[MOST_THREADS];
+    int count = 0;
+    while (count < threads - 1 && count < MOST_THREADS && !pthread_create(&helpers[count], NULL, touch, &pieces))
+        count++;
+    touch(&pieces);
+    while (count) pthread_join(helpers[--count], NULL);
 }
 
 static void *take(struct slab *slab, size_t size) {
@@ -59,7 +83,7 @@ static void *take(struct slab *slab, size_t size) {
 
 static void *allocate_arena(void *context, size_t size) {
     static struct slab slab;
-    return (is_loading ? take(&slab, size) : NULL) ?: python_arenas.allocate(context, size);
+    return (threads ? take(&slab, size) : NULL) ?: python_arenas.allocate(context, size);
 }
 
 static struct chunk *chunk_of(void *block) {
@@ -76,14 +100,16 @@ static void finish(struct kind *kind) {
 }
 
 static void *in_huge_pages(char *block, size_t size) {
-    if (block && size >= 4 * CHUNK) madvise(block + -(uintptr_t)block % CHUNK, (size - CHUNK) & -CHUNK, MADV_HUGEPAGE);
+    if (!block || size < 4 * CHUNK) return block;
+    char *start = block + -(uintptr_t)block % CHUNK, *end = start + ((size - CHUNK) & -CHUNK);
+    madvise(start, end - start, MADV_HUGEPAGE);
+    if (size >= SLAB) touch_together(start, end);
     return block;
 }
 
 /* A block's type is not set yet, but the code that asks for it tells as much. */
 static void *allocate(void *context, size_t size) {
-    static struct slab slab;
-    if (!is_loading || !size) return python.malloc(context, size);
+    if (!threads || !size) return python.malloc(context, size);
     if (size > LARGEST) return in_huge_pages(python.malloc(context, size), size);
     uintptr_t rounded = size + -size % 16, name = (uintptr_t)__builtin_return_address(0) << 10 | rounded;
     struct kind *kind = &kinds[mix(name, 0) % (KINDS - 1)];
@@ -93,7 +119,8 @@ static void *allocate(void *context, size_t size) {
     struct chunk *chunk = kind->filling;
     if (!chunk || !(chunk->freed || chunk->used + rounded <= CHUNK)) {
         finish(kind);
-        if (!(chunk = take(&slab, CHUNK))) return python.malloc(context, size);
+        if (!(chunk = take(&chunks, CHUNK))) return python.malloc(context, size);
+        if (++chunks_taken > 2 * SLAB / CHUNK && (char *)chunk == chunks.end - SLAB) touch_together((char *)chunk, chunks.end);
         *chunk = (struct chunk){newest, NULL, rounded, sizeof *chunk, 0, 1};
         ADD(ours, (uintptr_t)chunk / CHUNK);
         newest = kind->filling = chunk;
@@ -125,14 +152,15 @@ static void *reallocate(void *context, void *block, size_t size) {
     return moved;
 }
 
-EXPORT void heap_set_loading(int loading) {
+EXPORT void heap_set_loading(int cores) {
     if (!ours && (ours = reserve(MOST_CHUNKS / 8))) {
         PyMem_GetAllocator(OBJECTS, &python);
         PyMem_SetAllocator(OBJECTS, &(struct allocator){python.context, allocate, python.calloc, reallocate, release});
         PyObject_GetArenaAllocator(&python_arenas);
         PyObject_SetArenaAllocator(&(struct arenas){python_arenas.context, allocate_arena, python_arenas.free});
     }
-    is_loading = loading;
+    threads = cores, chunks_taken = 0;
+    madvise(chunks.next, chunks.end - chunks.next, MADV_DONTNEED);
     for (struct kind *kind = kinds; kind < kinds + KINDS; kind++) finish(kind), *kind = (struct kind){0};
 }
 
