@@ -22,7 +22,6 @@ _X87_MANTISSA_BITS = 63
 _X87_BYTES = 10  # of the 12 or 16 that such a long double takes
 _TREE_NODE_WORDS = 9  # in SciPy's ckdtreenode
 _TREE_NODE_POINTERS = slice(5, 7)  # SciPy sets them again as it loads a tree
-_LEAST_VIEWED = 1 << 16  # bytes of a torch storage
 _SLICE_SLACK_BYTES = 256  # Arrow rounds its buffers up
 
 
@@ -165,11 +164,10 @@ def _torch_storage(storage: Any) -> Any:
 
 
 def load_torch_storage(data: Any, dtype: Any, device: Any) -> Any:
-    """Stored results name this function. A large storage is a view, as in Dask, and can't grow."""
+    """Stored results name this function."""
     torch: Any = importlib.import_module("torch")
-    if len(data) >= _LEAST_VIEWED and not memoryview(data).readonly:
-        whole = torch.frombuffer(data, dtype=torch.uint8).untyped_storage()
-    elif len(whole := torch.UntypedStorage(len(data))):
+    whole = torch.UntypedStorage(len(data))
+    if len(data):
         memoryview(bytes_of_storage(whole)).cast("B")[:] = data
     typed = dtype or torch.uint8  # as torch's own loader gives it
     return torch.TypedStorage(wrap_storage=whole.to(device=device), dtype=typed, _internal=True)
