@@ -25,7 +25,7 @@ class Parents:
 
     def start(self, origin: Slot | None, is_parent: bool = True) -> Slot:
         """Forks `origin` once it has carried out its earlier orders, or starts a new Python."""
-        parent = self._slots.create(next(self._indices), origin, is_parent)
+        parent = self._slots.new_process(next(self._indices), origin, is_parent)
         if is_parent:  # or else it is a spare, which is numbered and charged in the same way
             self.living.append(parent)
         self.by_index[parent.index] = parent

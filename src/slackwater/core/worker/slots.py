@@ -52,11 +52,13 @@ class Phase(Enum):
 
 @dataclass(slots=True, eq=False)
 class Slot(Account):
+    """A task process, a spare or a parent. The record outlives each replacement of its process."""
+
     index: int
     is_parent: bool = False
     phase: Phase = Phase.STARTING
-    fresh_size: int = FRESH_PROCESS
-    shrunk: bool = True
+    fresh_size: int = FRESH_PROCESS  # what it held when it had just started
+    shrunk: bool = True  # it has run nothing since it started or last shrank
     outdated: bool = False  # it must be replaced when its task ends
     job: Job | None = None
     started: float = 0.0
@@ -86,6 +88,7 @@ class Slots:
     """A worker's task processes: what each is doing, and what is pinned and reserved for it."""
 
     def __init__(self, count: int, ledger: Ledger, store: Store, effects: list[Any]) -> None:
+        # The processes that run tasks. `everyone` has their parents too.
         self.all = [Slot(index, memory=ledger.for_process()) for index in range(count)]
         self.count = count  # those of `all` past this are spares, for tasks that have seceded
         self.seceded: list[Slot] = []
@@ -121,7 +124,7 @@ class Slots:
         return self.share // 24
 
     def idle_for(self, job: Job) -> Slot | None:
-        """A process that can start this task now. Without one, later tasks may still go."""
+        """A process that can start this task now. If it has none, a later task may still have."""
         if job.run.sets_up:
             return self._setup.idle_base()
         if self._catch_up() or job.run.depth < self.least_depth:
@@ -204,34 +207,38 @@ class Slots:
         is_replaceable = not (slot.is_parent or slot in self.staying.keepers)
         return is_replaceable and slot.allowance - slot.fresh_size > most
 
-    def allow(self, slot: Slot, allowance: int) -> None:
+    def _charge(self, slot: Slot, allowance: int) -> None:
         """For a process that is starting or gone, which can't be asked to wait."""
         slot.memory.record(allowance)
         slot.held = allowance
 
     def tell(self, slot: Slot, message: process.ToSlot | ToGate) -> None:
         if isinstance(message, process.Execute) and slot.job is not None:
-            code = self.files.code(slot.job.run.files, session_of(message.key))
-            if (context := self._setup.context(slot, code)) != slot.context:
-                slot.context = message.context = context
-            if slot is self._setup.base:
-                message.sets_up = True
-                self._setup.began()
-            self.live.place(slot, slot.job, message.inputs or [])
+            self._complete(message, slot, slot.job)
         self._effects.append(Tell(slot.index, message))
 
+    def _complete(self, order: process.Execute, slot: Slot, job: Job) -> None:
+        """Adds what depends on the process that is to run the task."""
+        code = self.files.code(job.run.files, session_of(order.key))
+        if (context := self._setup.context(slot, code)) != slot.context:
+            slot.context = order.context = context
+        if slot is self._setup.base:
+            order.sets_up = True
+            self._setup.began()
+        self.live.place(slot, job, order.inputs or [])
+
     def respawn(self, slot: Slot) -> None:
-        """Replaces a task process. A parent is given up instead."""
+        """Replaces a task process, or gives up a parent. The caller must retry or end its task."""
         if not slot.is_parent:
-            self.start(slot, self.live.origin_for(slot))
+            self.refork(slot, self.live.origin_for(slot))
         else:
             self._setup.lost(slot)
             self.live.holders.retire(self.live.holders.all.get(slot))
             self._parents.end(slot)
 
-    def start(self, slot: Slot, holder: Slot | None) -> None:
+    def refork(self, slot: Slot, holder: Slot | None) -> None:
         """Replaces a task process by a fork of this holder, or else by a plain one."""
-        self._start(slot, holder or self._setup.template)
+        self._replace_process(slot, holder or self._setup.template)
 
     def outdate(self, slot: Slot) -> None:
         """Replaces a task process as soon as it has no task."""
@@ -239,20 +246,17 @@ class Slots:
         if slot.job is None:
             self.respawn(slot)
 
-    def create(self, index: int, origin: Slot | None, is_parent: bool) -> Slot:
+    def new_process(self, index: int, origin: Slot | None, is_parent: bool) -> Slot:
         """Only for Parents, as are `hand_over`, `end` and `release`."""
         fresh_size = FRESH_FORK if origin else FRESH_PROCESS
         parent = Slot(index, is_parent, fresh_size=fresh_size, memory=self._ledger.for_process())
-        self._start(parent, origin)
+        self._replace_process(parent, origin)
         return parent
 
     def hand_over(self, slot: Slot, index: int) -> Slot:
         parent = Slot(index, True, Phase.PREPARING, slot.held, memory=slot.memory, held=slot.held)
-        parent.origin, parent.origins, parent.recounting = (
-            slot.origin,
-            slot.origins,
-            slot.recounting,
-        )
+        parent.origin, parent.origins = slot.origin, slot.origins
+        parent.recounting = slot.recounting
         slot.memory, slot.origins, slot.fresh_size = self._ledger.for_process(), [], FRESH_FORK
         self._effects.append(Promote(slot.index, index))
         self.prepare(parent, Hold())
@@ -263,15 +267,15 @@ class Slots:
         self._effects.append(End(parent.index))
 
     def release(self, parent: Slot) -> None:
-        self.allow(parent, 0)
+        self._charge(parent, 0)
 
-    def _start(self, slot: Slot, origin: Slot | None) -> None:
+    def _replace_process(self, slot: Slot, origin: Slot | None) -> None:
         self._retire(slot)
         self.libraries.replaced(slot)
         self.live.replaced(slot)
         slot.origin = origin
         slot.origins += filter(None, [origin])
-        self.allow(slot, max(slot.allowance, slot.fresh_size, 0 if origin else FRESH_PROCESS))
+        self._charge(slot, max(slot.allowance, slot.fresh_size, 0 if origin else FRESH_PROCESS))
         self._effects.append(Respawn(slot.index, origin.index if origin else None))
 
     def _retire(self, slot: Slot) -> None:
@@ -337,7 +341,7 @@ class Slots:
             self.seceded.remove(slot)
         self.unpin(slot)
         self.drop_output(slot)
-        slot.outdated |= self.live.task_ended(slot)
+        self.live.task_ended(slot)
         slot.phase, slot.job, slot.shrunk = Phase.IDLE, None, False
         if slot.outdated:
             self.respawn(slot)

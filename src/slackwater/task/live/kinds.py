@@ -1,4 +1,4 @@
-"""Sorts types by where their objects keep their state, for native/watch/walk.c."""
+"""Sorts types by where their objects keep their state, for native/live/walk.c."""
 
 from __future__ import annotations
 

@@ -1,6 +1,6 @@
 """Tells whether a loaded value has changed, in a small part of the time that loading it takes.
 
-Containers, instances and arrays are watched as words of memory, by native/watch. Objects that
+Containers, instances and arrays are watched as words of memory, by native/live. Objects that
 keep their state elsewhere are pickled again, with their large parts watched and left out.
 """
 

@@ -34,7 +34,7 @@ class Holder:
         return total_size(self.values)
 
     def note_wear(self, fork: Slot, is_first_task: bool, slots: int) -> bool:
-        """Comes after a task that took its values. True if the fork is best replaced."""
+        """Comes after a task that took its values. True if the fork is worn out."""
         wear, added = wear_of(fork), max(fork.held - fork.base, 0)
         if is_first_task:
             self.first_wear = wear
@@ -73,7 +73,7 @@ class Holders:
         parent = self._parents.promote(slot)
         holder = Holder(parent, {*values, *(below.values if below else ())}, below, self._store.now)
         holder.wear, self.all[parent] = holder.size // 3, holder
-        self._slots.start(slot, parent)
+        self._slots.refork(slot, parent)
 
     def note_use(self, holder: Holder | None) -> None:
         while holder is not None:

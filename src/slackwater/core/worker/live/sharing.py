@@ -25,7 +25,7 @@ class Live:
         self._taken: dict[Slot, list[Value]] = {}  # by the running tasks
         self._offered: dict[Slot, list[Value]] = {}  # others wait until the process says Loaded
         self._claims: dict[Slot, Job] = {}  # the forks that are starting, and for whom
-        self._worn: set[Slot] = set()  # the forks that have run a task
+        self._worn: dict[Slot, bool] = {}  # the forks that have run a task; True if worn out
 
     def has_values(self, slot: Slot) -> bool:
         return slot.origin in self.holders.all or slot in self._values.kept_by
@@ -55,7 +55,12 @@ class Live:
         if any(value in offered for offered in self._offered.values() for value in values):
             return None
         if owners := [slot for slot in idle if not self._lacking(slot, values)]:
-            return max(owners, key=lambda slot: slot.started)
+            slot = max(owners, key=lambda slot: slot.started)
+            return (
+                self._replace_one(job, [slot], self.origin_for(slot))
+                if self._worn.get(slot)
+                else slot
+            )
         if (holder := self._holder_for(values)) is None:
             return self._plain(job, idle)
         forks = (slot for slot in idle if slot.origin is holder.parent)
@@ -114,18 +119,14 @@ class Live:
         slots.tell(slot, Granted())
         return True
 
-    def task_ended(self, slot: Slot) -> bool:
-        """True if the process is so worn that it is best replaced."""
+    def task_ended(self, slot: Slot) -> None:
         if not (values := self._taken.pop(slot, None)):
-            return False
+            return
         self._offered.pop(slot, None)
         holder = self.holders.of(slot)
-        if holder is None or holder.values.isdisjoint(values):
-            return False
-        self.holders.note_use(holder)
-        is_worn = holder.note_wear(slot, slot not in self._worn, self._slots.count)
-        self._worn.add(slot)
-        return is_worn and slot not in self._slots.staying.keepers
+        if holder is not None and not holder.values.isdisjoint(values):
+            self.holders.note_use(holder)
+            self._worn[slot] = holder.note_wear(slot, slot not in self._worn, self._slots.count)
 
     def give_way(self, slot: Slot) -> bool:
         """For a task that can't fit beside the holder of its process. False if there is none."""
@@ -138,9 +139,8 @@ class Live:
         return True
 
     def replaced(self, slot: Slot) -> None:
-        for table in self._taken, self._offered, self._values.kept_by:
+        for table in self._taken, self._offered, self._worn, self._values.kept_by:
             table.pop(slot, None)
-        self._worn.discard(slot)
 
     def rested(self, slot: Slot) -> None:
         """A process has started, or has dropped the values that it kept for itself."""
@@ -183,6 +183,6 @@ class Live:
         if not (spare := [each for each in idle if each not in self._slots.staying.keepers]):
             return idle[0]
         slot = min(spare, key=lambda each: each.started)
-        self._slots.start(slot, parent)
+        self._slots.refork(slot, parent)
         self._claims[slot] = job
         return None

@@ -3,26 +3,20 @@
  * Reading an object writes to its reference count, so a fork copies its page. Each kind of object
  * gets chunks of its own, so that such a page holds nothing else. Numbers are then made immortal.
  * Their counts mean nothing after that, and forks can share their pages for writing.
- * All of it is in huge pages, which makes a fork twenty times as fast.
  */
-#include "watch.h"
+#include "live.h"
 
-#include <pthread.h>
-#include <stdatomic.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#define CHUNK ((uintptr_t)2 << 20)
-#define SLAB (16 * CHUNK)
 #define MOST_CHUNKS (((uintptr_t)1 << 48) / CHUNK)
 #define LARGEST 512      /* of a block */
 #define FEW_BLOCKS 16384 /* of a kind, which are left to Python */
 #define KINDS 1024
+#define COLLAPSE 25      /* for madvise */
 #define FREED ((void *)1) /* in place of a type */
-#define MOST_THREADS 8
-enum { POPULATE_WRITE = 23, COLLAPSE = 25 }; /* for madvise */
 
 struct allocator {
     void *context, *(*malloc)(void *, size_t), *calloc, *(*realloc)(void *, void *, size_t);
@@ -36,54 +30,16 @@ enum { OBJECTS = 2 };
 struct block { union { intptr_t references; struct block *next; }; void *type; };
 struct chunk { struct chunk *older; struct block *freed; uintptr_t size, used, live, is_filling; };
 struct kind { uintptr_t name, blocks; struct chunk *filling; };
-struct slab { char *next, *end; };
 
 static struct allocator python;
 static struct arenas python_arenas;
 static struct chunk *newest;
 static struct kind kinds[KINDS];
 static uint64_t *ours; /* a bit for each CHUNK of the address space */
-static struct slab chunks;
-static int64_t chunks_taken; /* by this load */
-static int threads;         /* that it may use, or 0 between loads */
-
-static void *reserve(size_t size) {
-    void *start = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON | MAP_NORESERVE, -1, 0);
-    return start == MAP_FAILED ? NULL : start;
-}
-
-struct pieces { char *_Atomic next, *end; };
-
-static void *touch(void *given) {
-    struct pieces *pieces = given;
-    for (char *at; (at = atomic_fetch_add(&pieces->next, CHUNK)) < pieces->end;) madvise(at, CHUNK, POPULATE_WRITE);
-    return NULL;
-}
-
-/* First touches can take half of a load's time on a virtual machine, and the other slots wait. */
-static void touch_together(char *start, char *end) {
-    struct pieces pieces = {start, end};
-    pthread_t helpers[MOST_THREADS];
-    int count = 0;
-    while (count < threads - 1 && count < MOST_THREADS && !pthread_create(&helpers[count], NULL, touch, &pieces))
-        count++;
-    touch(&pieces);
-    while (count) pthread_join(helpers[--count], NULL);
-}
-
-static void *take(struct slab *slab, size_t size) {
-    if (slab->next + size > slab->end) {
-        char *start = size <= SLAB ? reserve(SLAB + CHUNK) : NULL;
-        if (!start) return NULL;
-        slab->next = start + -(uintptr_t)start % CHUNK, slab->end = slab->next + SLAB;
-        madvise(slab->next, SLAB, MADV_HUGEPAGE);
-    }
-    return (slab->next += size) - size;
-}
+static struct slab arenas, chunks;
 
 static void *allocate_arena(void *context, size_t size) {
-    static struct slab slab;
-    return (threads ? take(&slab, size) : NULL) ?: python_arenas.allocate(context, size);
+    return (load_threads ? take(&arenas, size) : NULL) ?: python_arenas.allocate(context, size);
 }
 
 static struct chunk *chunk_of(void *block) {
@@ -99,19 +55,12 @@ static void finish(struct kind *kind) {
     chunk->is_filling = 0, kind->filling = NULL;
 }
 
-static void *in_huge_pages(char *block, size_t size) {
-    if (!block || size < 4 * CHUNK) return block;
-    char *start = block + -(uintptr_t)block % CHUNK, *end = start + ((size - CHUNK) & -CHUNK);
-    madvise(start, end - start, MADV_HUGEPAGE);
-    if (size >= SLAB) touch_together(start, end);
-    return block;
-}
-
 /* A block's type is not set yet, but the code that asks for it tells as much. */
 static void *allocate(void *context, size_t size) {
-    if (!threads || !size) return python.malloc(context, size);
+    if (!load_threads || !size) return python.malloc(context, size);
     if (size > LARGEST) return in_huge_pages(python.malloc(context, size), size);
-    uintptr_t rounded = size + -size % 16, name = (uintptr_t)__builtin_return_address(0) << 10 | rounded;
+    uintptr_t rounded = size + -size % 16;
+    uintptr_t name = (uintptr_t)__builtin_return_address(0) << 10 | rounded;
     struct kind *kind = &kinds[mix(name, 0) % (KINDS - 1)];
     kind += kind->name && kind->name != name;
     if ((kind->name = kind->name ?: name) != name || ++kind->blocks < FEW_BLOCKS)
@@ -120,7 +69,6 @@ static void *allocate(void *context, size_t size) {
     if (!chunk || !(chunk->freed || chunk->used + rounded <= CHUNK)) {
         finish(kind);
         if (!(chunk = take(&chunks, CHUNK))) return python.malloc(context, size);
-        if (++chunks_taken > 2 * SLAB / CHUNK && (char *)chunk == chunks.end - SLAB) touch_together((char *)chunk, chunks.end);
         *chunk = (struct chunk){newest, NULL, rounded, sizeof *chunk, 0, 1};
         ADD(ours, (uintptr_t)chunk / CHUNK);
         newest = kind->filling = chunk;
@@ -152,16 +100,22 @@ static void *reallocate(void *context, void *block, size_t size) {
     return moved;
 }
 
+static void install(void) {
+    PyMem_GetAllocator(OBJECTS, &python);
+    PyObject_GetArenaAllocator(&python_arenas);
+    struct allocator blocks = {python.context, allocate, python.calloc, reallocate, release};
+    struct arenas huge = {python_arenas.context, allocate_arena, python_arenas.free};
+    PyMem_SetAllocator(OBJECTS, &blocks);
+    PyObject_SetArenaAllocator(&huge);
+}
+
+/* With 0 `cores` when the load has ended. */
 EXPORT void heap_set_loading(int cores) {
-    if (!ours && (ours = reserve(MOST_CHUNKS / 8))) {
-        PyMem_GetAllocator(OBJECTS, &python);
-        PyMem_SetAllocator(OBJECTS, &(struct allocator){python.context, allocate, python.calloc, reallocate, release});
-        PyObject_GetArenaAllocator(&python_arenas);
-        PyObject_SetArenaAllocator(&(struct arenas){python_arenas.context, allocate_arena, python_arenas.free});
-    }
-    threads = cores, chunks_taken = 0;
-    madvise(chunks.next, chunks.end - chunks.next, MADV_DONTNEED);
-    for (struct kind *kind = kinds; kind < kinds + KINDS; kind++) finish(kind), *kind = (struct kind){0};
+    if (!ours && (ours = reserve(MOST_CHUNKS / 8))) install();
+    load_threads = cores;
+    trim(&arenas), trim(&chunks);
+    for (struct kind *kind = kinds; kind < kinds + KINDS; kind++) finish(kind);
+    memset(kinds, 0, sizeof kinds);
 }
 
 #define EACH_BLOCK(chunk) \
@@ -180,8 +134,7 @@ static int has_only_numbers(struct chunk *chunk, void **types) {
 }
 
 static int share(struct chunk *chunk, int file, off_t offset, intptr_t immortal) {
-    static struct slab slab;
-    void *copy = take(&slab, CHUNK);
+    void *copy = take(&chunks, CHUNK);
     long how = MAP_SHARED | MAP_FIXED; /* past the gate, which would charge each fork for it */
     if (!copy || ftruncate(file, offset + CHUNK)) return 0;
     if (syscall(SYS_mmap, copy, CHUNK, PROT_READ | PROT_WRITE, how, file, offset) == -1) return 0;
@@ -200,8 +153,8 @@ EXPORT void heap_share_numbers(int file, void **types, intptr_t immortal, void (
             link = &chunk->older;
             continue;
         }
-        *link = chunk->older;
         if (!share(chunk, file, size, immortal)) return;
+        *link = chunk->older;
         size += CHUNK;
         charge(CHUNK);
     }

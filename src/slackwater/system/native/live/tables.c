@@ -1,10 +1,11 @@
 /* Fills a large dict. Each insertion misses the cache four times, one after the other. So the
  * probes of a group of keys are first followed side by side, only to fetch what they will read.
  */
-#include "watch.h"
+#include "live.h"
 
 #define GROUP 32
 #define PROBES 4
+#define HASH_AT 24 /* in a string */
 
 typedef struct {
     intptr_t references;
@@ -32,14 +33,15 @@ static void fetch(Keys *keys, const uintptr_t *hashes, int count) {
             at[i] = (5 * at[i] + (hashes[i] >> 5 * probe) + 1) & mask;
             __builtin_prefetch(&keys->indices[at[i]]);
         }
-        while (keys->has_only_text && meetings--) __builtin_prefetch(*met[meetings] + 24); /* its hash */
+        while (keys->has_only_text && meetings--) __builtin_prefetch(*met[meetings] + HASH_AT);
     }
 }
 
 /* `pairs` has keys and values in turn. */
 EXPORT int table_insert(Dict *dict, List *pairs) {
     uintptr_t hashes[GROUP];
-    for (Object **first = pairs->items, **end = first + pairs->length; first < end; first += 2 * GROUP) {
+    Object **end = pairs->items + pairs->length;
+    for (Object **first = pairs->items; first < end; first += 2 * GROUP) {
         int count = end - first < 2 * GROUP ? (end - first) / 2 : GROUP;
         for (int i = 0; i < count; i++)
             if ((hashes[i] = PyObject_Hash(first[2 * i])) == (uintptr_t)-1) return -1;

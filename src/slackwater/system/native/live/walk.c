@@ -1,6 +1,4 @@
-#include "watch.h"
-
-#include <stddef.h>
+#include "live.h"
 
 typedef struct { Object head; intptr_t fill, used, mask; void *table; } Set;
 typedef int Traverse(Object *, int (*)(Object *, void *), void *);
@@ -14,7 +12,7 @@ extern void Py_DecRef(Object *), *PyType_GetSlot(void *, int);
 extern __attribute__((weak)) int PyDict_AddWatcher(void *), PyDict_Watch(int, Object *);
 enum { TP_TRAVERSE = 71, DICT_DEALLOCATED = 5, IS_DICT = 1 << 29 };
 
-/* A kind of object, as in task/live/kinds.py: these flags, its size, and where its weak references are. */
+/* A kind of object, as in task/live/kinds.py: flags, its size, and where weak references are. */
 enum { FIXED = 1, BODY = 2, LIST = 4, SET = 8, DICT = 16, ATTRIBUTES = 32, MANAGED = 64, OTHER = 128 };
 #define SIZE_OF(kind) ((kind) >> 8 & 0xFFFFFF)
 #define WEAK_AT(kind) ((kind) >> 32)
@@ -103,11 +101,13 @@ static int immortalise(Object *object, void *count) { return object->references 
 
 /* Since Python 3.12, reading an immortal object writes nothing. So its page is never copied. */
 EXPORT void watch_immortalise(List *objects, intptr_t count) {
-    for (Object **each = objects->items, *key, *value; each < objects->items + objects->length; each++) {
-        Traverse *traverse = PyType_GetSlot((*each)->type, TP_TRAVERSE);
-        immortalise(*each, (void *)count);
-        if (traverse) traverse(*each, immortalise, (void *)count);
-        for (intptr_t at = 0; PyType_GetFlags((*each)->type) & IS_DICT && PyDict_Next(*each, &at, &key, &value);)
-            immortalise(key, (void *)count);
+    for (intptr_t i = 0; i < objects->length; i++) {
+        Object *object = objects->items[i], *key, *value;
+        Traverse *traverse = PyType_GetSlot(object->type, TP_TRAVERSE);
+        immortalise(object, (void *)count);
+        if (traverse) traverse(object, immortalise, (void *)count);
+        if (PyType_GetFlags(object->type) & IS_DICT) /* whose keys of text are not traversed */
+            for (intptr_t at = 0; PyDict_Next(object, &at, &key, &value);)
+                immortalise(key, (void *)count);
     }
 }

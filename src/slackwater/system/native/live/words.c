@@ -1,4 +1,4 @@
-#include "watch.h"
+#include "live.h"
 
 #include <stdlib.h>
 #include <string.h>

@@ -2,7 +2,7 @@
  * those notes is forty times as fast as the other way, which serves only a fork: a page that it
  * still shares with its parent has not been written to.
  */
-#include "watch.h"
+#include "live.h"
 
 #include <fcntl.h>
 #include <linux/userfaultfd.h>

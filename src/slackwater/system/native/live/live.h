@@ -1,14 +1,19 @@
-/* Tells whether a Python value has changed, from the words of memory that make it up.
+/* Serves values that stay loaded from task to task. The Python side is task/live.
  *
+ * To tell whether such a value has changed, from the words of memory that make it up:
  *   walk.c     marks those words, which never include a reference count
  *   words.c    keeps the marks, and a digest of each page's marked words
  *   written.c  finds the pages that were written to, as only those need comparing
  *
- * Two more files serve the loading of such a value: heap.c and tables.c.
+ * To load one:
+ *   heap.c     lays its objects out so that forks copy few of them
+ *   slabs.c    provides the pages
+ *   tables.c   fills a large dict
  *
- * The Python side is task/live/watch.py. One build serves every Python, so it uses no Python header.
+ * One build serves every Python, so it uses no Python header.
  */
 #define _GNU_SOURCE
+#include <stddef.h>
 #include <stdint.h>
 
 #define EXPORT __attribute__((visibility("default")))
@@ -58,3 +63,14 @@ extern struct watch *watches;
 struct region *find_region(struct watch *watch, uintptr_t address);
 EXPORT int watch_mark(struct watch *watch, enum layer layer, uintptr_t start, int64_t size);
 uint64_t mix(uint64_t word, uint64_t place);
+
+#define CHUNK ((uintptr_t)2 << 20)
+
+struct slab { char *next, *end; int count; }; /* of slabs, in this load */
+
+extern int load_threads; /* that the load may use, or 0 between loads */
+
+void *reserve(size_t size);
+void *take(struct slab *slab, size_t size);
+void trim(struct slab *slab);
+void *in_huge_pages(char *block, size_t size);
