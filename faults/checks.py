@@ -110,7 +110,9 @@ def _names(record: Record) -> Iterator[Violation]:
 def _memory(record: Record) -> Iterator[Violation]:
     for name, peak, cap in record.peaks:
         if peak > cap:
-            yield Violation("over-cap", f"{name} held {peak / MIB:.1f} MiB of {cap / MIB:g}")
+            held = f"{peak / MIB:.1f} MiB of {cap / MIB:g}"
+            when = record.when(record.passed_cap.get(name, math.inf))
+            yield Violation("over-cap", f"{name} held {held}, by {when}")
 
 
 def _executions(record: Record) -> Iterator[Violation]:

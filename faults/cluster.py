@@ -7,6 +7,7 @@ import contextlib
 import math
 import time
 from collections.abc import Coroutine, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -36,7 +37,7 @@ class Cluster:
         self.nodes = {node.name: node for node in record.plan.nodes}
         self.processes: dict[str, Process] = {}
         self._audit = Audit([])
-        self._auditing = asyncio.Lock()
+        self._auditor = ThreadPoolExecutor(1)  # so that its calls take turns
         self._audited: dict[int, str] = {}
         self._registered: set[int] = set()
         self._duties: list[asyncio.Task[None]] = []
@@ -73,8 +74,7 @@ class Cluster:
         self.processes[name] = process
         self.spawn(self._await_exit(process))
         self._audited[process.child.pid] = name
-        async with self._auditing:
-            await asyncio.to_thread(self._audit.watch, [process.child.pid])
+        await self._peaks(process.child.pid)
 
     async def kill(self, name: str) -> None:
         self.network.addresses.pop(name, None)
@@ -102,13 +102,24 @@ class Cluster:
         await self.launcher.close()
         if self.router:
             self.router.close()
-        with self._audit:
-            for pid, peak in self._audit.usage().peaks.items():
+        with self._audit, self._auditor:
+            for pid, peak in (await self._peaks()).items():
                 node = self.nodes[self._audited[pid]]
                 self.record.peaks.append((node.name, peak, node.memory_limit))
         for end in ends:
             if isinstance(end, Exception):
                 raise end
+
+    async def time_peaks(self) -> None:
+        """Notes when a node was first seen over its cap, so that the trace can say what it ran."""
+        while True:
+            await asyncio.sleep(0.25)
+            for pid, peak in (await self._peaks()).items():
+                if peak > self.nodes[name := self._audited[pid]].memory_limit:
+                    self.record.passed_cap.setdefault(name, time.monotonic())
+
+    async def _peaks(self, *new_pids: int) -> dict[int, int]:
+        return (await asyncio.wrap_future(self._auditor.submit(self._audit.watch, new_pids))).peaks
 
     async def _await_exit(self, process: Process) -> None:
         status = await process.child.wait()

@@ -112,6 +112,7 @@ class Record:
     outcomes: list[Outcome] = field(default_factory=list)
     executions: dict[str, list[tuple[str, str]]] = field(default_factory=dict)  # event and place
     peaks: list[tuple[str, int, int]] = field(default_factory=list)  # node, peak and cap
+    passed_cap: dict[str, float] = field(default_factory=dict)  # by when
     logs: dict[str, str] = field(default_factory=dict)
     view_seconds: list[float] = field(default_factory=list)
     witnessed: list[Call] = field(default_factory=list)

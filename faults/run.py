@@ -126,6 +126,7 @@ async def _run(record: Record, folder: Path, skipped: list[str]) -> None:
     cluster = (StandbyCluster if record.plan.standbys else Cluster)(record, folder)
     try:
         await cluster.start()
+        cluster.spawn(cluster.time_peaks())
         if await _load_and_inject(cluster, skipped):
             await _await_tidy(cluster)
         else:
