@@ -143,7 +143,7 @@ class Result(Message):
 
 class Raised(Message):
     failure: Failure
-    tainted: bool = False
+    tainted: bool = False  # as in Result, or the task was interrupted
 
 
 ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget

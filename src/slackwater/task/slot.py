@@ -142,7 +142,8 @@ class Slot:
             outcome = Failure(Cause.CANCELLED, "was cancelled")
         waited = link.seconds_waited + max(allowance.seconds_waited, self._imports.seconds)
         seconds = max(time.perf_counter() - started - waited, 0.0)
-        tainted = not kit.inputs.let_go()
+        # An exception from outside can leave any library half-way through a change.
+        tainted = not kit.inputs.let_go() or (self._stopper.stopped and not staying.has_results())
         with link.lock:
             self._console.end_task()
             link.task = None

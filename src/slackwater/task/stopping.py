@@ -10,8 +10,11 @@ from slackwater import program
 from slackwater.protocol.slots import INTERRUPT_SIGNAL
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
-# An exception in these could leave half a message on the link.
-_DELICATE = tuple(os.path.join(os.path.dirname(__file__), name) for name in ("link.", "console."))
+# An exception in these could leave half a message on the link, or half of a package imported.
+_DELICATE = (
+    *(os.path.join(os.path.dirname(__file__), name) for name in ("link.", "console.")),
+    "<frozen importlib.",
+)
 
 
 class TaskCancelled(BaseException):
