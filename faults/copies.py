@@ -6,6 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+from faults.plan import FORGETTING
 from faults.record import Link, Record, Said, Violation
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import session_of
@@ -26,13 +27,8 @@ class Needs:
         released: dict[int, float] = {}
         checksums: defaultdict[int, set[int]] = defaultdict(set)
         sessions: dict[Link, int] = {}
-        schedulers: dict[str, None] = {}  # in the order in which they began
-        strays: set[int] = set()  # made for a superseded one, from inputs its successor never saw
         for said in record.said:
-            schedulers.setdefault(said.link.scheduler)
             match message := said.message:
-                case workers.Run(key) if said.link.scheduler != next(reversed(schedulers)):
-                    strays.add(key)
                 case clients.ClientHello():
                     sessions[said.link] = message.session
                 case clients.ClientWelcome():
@@ -57,7 +53,7 @@ class Needs:
                 wanted = min(made.get(key, math.inf), self._until[key])
                 self._until[dep] = max(self._until[dep], wanted)
         # What comes from a result with two generations is rightly thrown away and redone.
-        self.varying = set(strays)
+        self.varying = set(_unverifiable(record))
         for key in sorted(self.tasks):
             if len(checksums[key]) > 1 or self.varying.intersection(self.tasks[key].deps):
                 self.varying.add(key)
@@ -71,6 +67,21 @@ class Needs:
             for said, seq in self._sent[key]
         ) or all(said.link.scheduler == scheduler for said, _ in self._sent[key])
         return known and key not in self.varying and order.at < self._until[key]
+
+
+def _unverifiable(record: Record) -> Iterator[int]:
+    """What was made after a state folder was copied, from inputs that the copy may not know."""
+    copied = [
+        each.began
+        for each in record.injected
+        if each.fault.kind in FORGETTING and each.fault.manner != "empty"
+    ]
+    first_heard = {said.link.scheduler: said.at for said in reversed(record.said)}
+    for said in record.said:
+        if isinstance(run := said.message, workers.Run) and run.inputs:
+            began = first_heard[said.link.scheduler]
+            if any(began < moment < said.at + CROSSING_SECONDS for moment in copied):
+                yield run.key
 
 
 def _reported(message: object) -> list[workers.Held] | list[workers.Done | workers.Fetched]:
