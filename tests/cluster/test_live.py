@@ -15,6 +15,7 @@ from slackwater.bench.audit import process_tree
 from tests.cluster.rig import MIB, Rig, eventually
 
 ENTRIES = 150_000
+GENERATOR = np.random.default_rng()
 
 
 @pytest.fixture(scope="module")
@@ -82,6 +83,16 @@ def test_a_task_that_changes_it_changes_only_its_own_view(rig, log):
     seen = rig.client.gather(rig.client.map(change, range(60), table=table))
     assert seen == [([4, 8 << 40], 8, ENTRIES)] * 60
     assert log.read_text() == "x"
+
+
+def draw(_, table):
+    table.rows.clear()  # so each task has a new fork
+    return GENERATOR.random(), np.random.random()
+
+
+def test_forks_do_not_repeat_each_others_random_numbers(rig, log):
+    draws = rig.client.gather(rig.client.map(draw, range(60), table=rig.client.submit(Table, log)))
+    assert len(set(np.ravel(draws))) == 120
 
 
 def test_a_change_made_later_through_a_global_is_undone_too(rig, log):

@@ -104,7 +104,7 @@ class Slot:
             self._link.send(Stale())
             while True:
                 self._link.receive()
-        self._setup.seeds.forget()
+        self._setup.seeds.after_tasks()
         trim_heap()
         self._send_at_rest(Idle())
 
