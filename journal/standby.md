@@ -56,5 +56,9 @@ of the leader's time, without TLS. The standby used 9 s of CPU to the leader's 6
   up every acknowledgement.
 - A leader that was cut off still listened, and refused for good a token that its successor had
   issued. Once its lease is in doubt it now only tells peers to try again.
+- On SIGTERM the leader closed its standbys' links, stopped waiting for them, and marked its last
+  write alone. Nobody could then lead. The fault harness found it; marking now stops first.
+- A leader that could send but not hear gave its silent standbys up and marked a write alone, with
+  the same result. It now leaves one behind only after etcd has answered a later renewal.
 - A deposed leader can't reuse its task records, which the collector does not track. It starts
   again as a new program in the same process.

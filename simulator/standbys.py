@@ -216,7 +216,7 @@ class Leader(Scheduler):
                 self._step_down()
 
         etcd.call(self, partial(etcd.renew, self._lease), answered)
-        silent = self.term.beat()
+        silent = self.term.beat(asked_at)
         for socket in list(self._standbys):
             if socket in silent:
                 self._lose(socket)

@@ -61,7 +61,10 @@ def test_a_write_waits_for_this_disk_the_standby_and_the_mark(term):
 def test_a_silent_standby_is_left_behind_and_waited_for_again_when_it_is_back(term):
     term.stored(2)
     for _ in range(SILENT_BEATS + 1):
-        term.beat()
+        term.beat(now=1.0)
+    assert term.next_mark() is None  # it may be this leader that is deaf
+    term.renewed(asked_at=1.1)
+    term.beat(now=1.2)
     assert term.next_mark() == Head(5, 2, 7) and term.view().behind == ["b:1"]
     term.marked()
     term.heard("link", 1)
@@ -69,11 +72,21 @@ def test_a_silent_standby_is_left_behind_and_waited_for_again_when_it_is_back(te
     assert term.next_mark() is None and term.view().behind == ["b:1"]
 
 
+def test_a_standby_whose_link_has_closed_is_waited_for_until_etcd_answers_again(term):
+    term.stored(2)
+    term.left("link")
+    term.beat(now=1.0)
+    assert term.next_mark() is None and term.view().in_step == []
+    term.renewed(asked_at=1.1)
+    term.beat(now=1.2)
+    assert term.next_mark() == Head(5, 2, 7)
+
+
 def test_a_leader_whose_disk_is_stuck_yields_only_to_a_standby_that_is_ahead(term):
     for stored, yields in ((1, False), (2, True)):
         for _ in range(STUCK_BEATS + 1):
             term.heard("link", stored)
-            term.beat()
+            term.beat(now=0.5)
         assert term.is_outrun() is yields
 
 

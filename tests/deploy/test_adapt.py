@@ -42,5 +42,5 @@ def test_kept_results_call_for_workers_and_a_chain_for_only_one():
     assert client.ask("status").value["wanted_workers"] == 1
     desk.wait(20)
     assert client.ask("status").value["wanted_workers"] == 1
-    desk.cluster.stored += 2000 * MIB
+    desk.cluster.in_memory += 2000 * MIB
     assert client.ask("status").value["wanted_workers"] == 3

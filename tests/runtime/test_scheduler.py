@@ -14,6 +14,7 @@ from msgspec.msgpack import Decoder
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.net.links import Purpose, WrongToken, connect
+from slackwater.net.listener import Listener
 from slackwater.net.tokens import user_token
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Rejected
@@ -28,13 +29,13 @@ FRAMES = Decoder(list[clients.ToClient])
 
 
 class Running:
-    async def start(self, folder, journal):
+    async def start(self, folder, journal, leading=None):
         settings = SchedulerSettings(port=0, state_dir=str(folder))
         loop, self.journal = asyncio.get_running_loop(), journal
         self.stopped, port = loop.create_future(), loop.create_future()
         stop_on_error(self.stopped)
         machine = SchedulerMachine(settings, driver.now(), [], [], standby=True)
-        self.scheduler = driver.Scheduler(settings, TOKEN, journal, machine, self.stopped)
+        self.scheduler = driver.Scheduler(settings, TOKEN, journal, machine, self.stopped, leading)
         self.life = asyncio.create_task(self.scheduler.run(lambda n, _: port.set_result(n)))
         self.address = f"127.0.0.1:{await port}"
 
@@ -161,3 +162,21 @@ def test_a_leader_that_may_have_been_replaced_refuses_no_one_for_good(play):
         running.scheduler._leading = None
 
     play(story)
+
+
+def test_a_leader_that_stops_marks_nothing_after_its_standbys_links_close(tmp_path, monkeypatch):
+    order, close = [], Listener.close
+    monkeypatch.setattr(Listener, "close", lambda self: (order.append("close"), close(self)))
+    leading = SimpleNamespace(address="a:1", view=lambda: Standbys([], []))
+    leading.write = lambda number, _: asyncio.get_running_loop().call_soon(leading.confirm, number)
+    leading.stop_marking = lambda: order.append("stop marking")
+
+    async def main(journal):
+        await (running := Running()).start(tmp_path, journal, leading)
+        running.stopped.set_result(None)
+        await running.life
+
+    with contextlib.closing(Journal(tmp_path)) as journal:
+        uvloop.run(main(journal))
+    gc.unfreeze()
+    assert order[:2] == ["stop marking", "close"]

@@ -60,12 +60,26 @@ class Sharing(Connection):
     ) -> Any:
         """`allow_older` accepts a value that an old copy of the state folder has brought back."""
         refuse("get_dataset", unsupported)
-        if name not in self.list_datasets():
-            if default is _NO_DEFAULT:
-                raise KeyError(f"there is no dataset called {name!r}")
-            return default
-        _, description = self.session.ask("dataset", {"name": name, "allow_older": allow_older})
-        return revive(description, self)
+        description, value = None, default
+        while (latest := self._look_up(name, allow_older)) != description:
+            if latest is None:
+                value = default
+                break
+            description, (value, futures) = latest, _revive(latest, self)
+            # Otherwise the name may have changed, and let them go, before they could be held.
+            if all(future.status != "error" for future in futures):
+                break
+        if value is _NO_DEFAULT:
+            raise KeyError(f"there is no dataset called {name!r}")
+        return value
+
+    def _look_up(self, name: str, allow_older: bool) -> bytes | None:
+        try:
+            return bytes(self.session.ask("dataset", {"name": name, "allow_older": allow_older})[1])
+        except ClusterError as error:
+            if str(error) == f"no dataset is named {name!r}":
+                return None
+            raise
 
     def list_datasets(self) -> list[str]:
         return list(self.ask("datasets"))
@@ -114,13 +128,17 @@ def describe(value: Any, client: Connection) -> tuple[bytes, dict[int, Lease]]:
 
 
 def revive(description: bytes, client: Connection) -> Any:
+    return _revive(description, client)[0]
+
+
+def _revive(description: bytes, client: Connection) -> tuple[Any, list[Future[Any]]]:
     file, session = io.BytesIO(description), client.session
     outputs = pickle.load(file)
     futures: list[Future[Any]] = [
         Future(key, lease, session, client)
         for (key, _), lease in zip(outputs, session.want(outputs), strict=True)
     ]
-    return _Unpickler(file, futures).load()
+    return _Unpickler(file, futures).load(), futures
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]

@@ -83,10 +83,14 @@ class Leading:
         self._duties = asyncio.gather(self._mark(), self._beat())
         self._duties.add_done_callback(self._duties_ended)
 
-    def close(self) -> None:
-        """Gives up the lease, so that a standby need not wait for it to run out."""
+    def stop_marking(self) -> None:
+        """Comes before the standbys' links close, or a last write would leave them behind."""
         self._closed.set()
         self._duties.cancel()
+
+    def close(self) -> None:
+        """Gives up the lease, so that a standby need not wait for it to run out."""
+        self.stop_marking()
         with contextlib.closing(self._etcd()) as etcd, contextlib.suppress(OSError):
             etcd.resign(self._lease)
 
@@ -230,7 +234,7 @@ class Leading:
                 return self._stop(Deposed("its lease could not be renewed in etcd"))
             if self._term.is_outrun():
                 return self._stop(Deposed("its disk is stuck, and a standby's is not"))
-            silent = self._term.beat()
+            silent = self._term.beat(self._beaten)
             for channel, outbox in self._outboxes.items():
                 if channel in silent:
                     channel.abort()

@@ -131,6 +131,8 @@ class Scheduler:
                 host, settings.port, self._token, self._serve, MOST_CONNECTIONS
             )
             stack.callback(listener.close)
+            if self._leading:
+                stack.callback(self._leading.stop_marking)
             listener.use_certificate(certificate)
             self._errands.start(
                 hold_inquests(

@@ -11,6 +11,7 @@ from __future__ import annotations
 from collections.abc import Hashable
 from dataclasses import dataclass
 from enum import Enum, auto
+from math import inf
 
 from slackwater.core.state.history import encode
 from slackwater.core.state.stored import Head, Row, Shelf
@@ -64,6 +65,12 @@ class _Standby:
     stored: int = 0
     silent_beats: int = 0
     awaited: bool = False  # by every mark
+    gone: bool = False  # its link has closed
+    missed_at: float = inf  # when it was found to be gone, or silent for too long
+
+    @property
+    def is_heard(self) -> bool:
+        return self.awaited and not self.gone and self.missed_at == inf
 
 
 class Term:
@@ -91,18 +98,29 @@ class Term:
 
     def heard(self, link: Hashable, stored: int) -> None:
         if standby := self._standbys.get(link):
-            standby.stored, standby.silent_beats = stored, 0
+            standby.stored, standby.silent_beats, standby.missed_at = stored, 0, inf
             standby.awaited = stored >= max(self._marking - NEARLY_WRITES, 1)
 
     def left(self, link: Hashable) -> None:
-        self._standbys.pop(link, None)
+        if standby := self._standbys.get(link):
+            standby.gone = True
 
-    def beat(self) -> list[Hashable]:
-        """Returns the links to close. Beats are counted, so the leader's stalls blame no one."""
-        for standby in self._standbys.values():
+    def beat(self, now: float) -> list[Hashable]:
+        """Returns the links to close. Beats are counted, so the leader's stalls blame no one.
+
+        A standby is left behind only once etcd has answered a later renewal. Until then it may be
+        the leader that hears nothing, and a mark of its own would let no one succeed it.
+        """
+        for link, standby in list(self._standbys.items()):
             standby.silent_beats += 1
-            standby.awaited &= standby.silent_beats <= SILENT_BEATS
-        ahead = any(each.awaited and each.stored > self._stored for each in self._standbys.values())
+            if standby.gone or standby.silent_beats > SILENT_BEATS:
+                standby.missed_at = min(standby.missed_at, now)
+            standby.awaited &= self._renewed < standby.missed_at
+            if standby.gone and not standby.awaited:
+                del self._standbys[link]
+        ahead = any(
+            each.stored > self._stored and each.is_heard for each in self._standbys.values()
+        )
         self._stuck_beats = self._stuck_beats + 1 if ahead else 0
         return [link for link, each in self._standbys.items() if each.silent_beats > LOST_BEATS]
 
@@ -137,6 +155,7 @@ class Term:
     def view(self) -> Standbys:
         view = Standbys([], [])
         for each in self._standbys.values():
-            in_step = each.awaited and each.stored >= self._marking
-            (view.in_step if in_step else view.behind).append(each.address)
+            if not each.gone:
+                in_step = each.is_heard and each.stored >= self._marking
+                (view.in_step if in_step else view.behind).append(each.address)
         return view
