@@ -90,7 +90,7 @@ class Rebalance(Question):
 
 class Retire(Question):
     workers: list[str]
-    missing_ok: bool = False  # it is sent again after a reconnection, when some may have gone
+    missing_ok: bool = False  # it is sent again after a reconnection, when some may be retired
 
 
 class CancelJob(Question):

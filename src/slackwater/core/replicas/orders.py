@@ -6,9 +6,10 @@ tick, and returns its answer.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from heapq import heapify, heappop, heappush
 from itertools import islice
+from typing import Protocol
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
@@ -21,6 +22,12 @@ from slackwater.core.state.users import User
 from slackwater.protocol.workers import Stop
 
 Order = Generator[None, None, object]
+
+
+class Membership(Protocol):
+    def note_drained(self, worker: Worker) -> None: ...
+
+    def reinstate(self, worker: Worker) -> None: ...
 
 
 class OrderFailed(Exception):
@@ -75,9 +82,9 @@ class Orders:
         cluster: Cluster,
         history: History,
         arbiter: Arbiter,
-        reinstate: Callable[[Worker], None],
+        membership: Membership,
     ) -> None:
-        self._reinstate = reinstate
+        self._membership = membership
         self._cluster = cluster
         self._history = history
         self._arbiter = arbiter
@@ -120,9 +127,7 @@ class Orders:
                 facts.apply(cluster, result, Fact.COPIES, asked)
         with self._arbiter.gathering(results):
             yield from self._gather(results, asked, names)
-        self._short.update(
-            (result.key, result) for result in results
-        )  # for workers that join later
+        self._short.update((each.key, each) for each in results)  # for workers that join later
         return None
 
     def rebalance(self, results: list[Result] | None, names: list[str] | None) -> Order:
@@ -228,9 +233,7 @@ class Orders:
         cluster, reason = self._cluster, f"{worker.name} is retiring"
         for result in list(islice(worker.held.values(), ORDERED_AT_ONCE)):
             if result.key in cluster.requested_copies:
-                self._short[result.key] = (
-                    result  # too few workers may be staying for all its copies
-                )
+                self._short[result.key] = result  # too few may be staying for all its copies
             wanted = max(min(cluster.requested_copies.get(result.key, 1), cluster.staying), 1)
             if self._top_up(result, wanted, targets, reason):
                 self._arbiter.drop(result, worker, reason)
@@ -239,10 +242,12 @@ class Orders:
         drained = not (worker.held or worker.has_tasks or worker.sending)
         if (drained or hopeless) and worker not in self._stopped:
             self._stopped.add(worker)
+            if drained:
+                self._membership.note_drained(worker)
             cluster.tell(worker, Stop())
         elif worker not in self._stopped and self._is_stuck(worker):
             # Whoever asked may have gone, so giving up can't be left to them.
-            self._reinstate(worker)
+            self._membership.reinstate(worker)
 
     def _is_stuck(self, worker: Worker) -> bool:
         now = self._cluster.now

@@ -95,7 +95,7 @@ class Engine:
             cluster, history, capacity.held_back, placement.paced_slots, members.silence
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
-        self.orders = Orders(cluster, history, arbiter, members.reinstate)
+        self.orders = Orders(cluster, history, arbiter, members)
         self.outcomes = Outcomes(
             cluster,
             history,

@@ -54,8 +54,9 @@ class Lifecycle:
     @property
     def busy(self) -> bool:
         states = self._states
-        queues = states.unchecked, states.crowd, states.doomed, states.unneeded, self._ancestors
-        return any(queues) or self._failures.busy or self._forgetting.busy or self.chores.busy
+        if states.unchecked or states.crowd or states.doomed or states.unneeded or self._ancestors:
+            return True
+        return self._failures.busy or self._forgetting.busy or self.chores.busy
 
     @property
     def activating(self) -> bool:

@@ -23,6 +23,7 @@ from slackwater.core.state.records import Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.views import LostWorker
 
+PRESENT, DRAINED = 0, 1  # the rows of Shelf.WORKERS
 SHUN_REASON = "results can't be copied from it, or to it"
 
 
@@ -92,6 +93,10 @@ class Membership:
         )
         cluster.workers[worker.name] = cluster.addresses[worker.address] = worker
         cluster.lost.pop(worker.name, None)
+        if worker.name in cluster.drained or worker.address in cluster.drained:
+            cluster.drained.pop(worker.name, None)
+            cluster.drained.pop(worker.address, None)
+            self._history.replace(Shelf.WORKERS, DRAINED, list(cluster.drained))
         cluster.hosts[host] += 1
         cluster.slots += worker.slots
         if cluster.hosts[host] == 1 and len(cluster.hosts) == 2:
@@ -135,6 +140,14 @@ class Membership:
         self._cluster.note("retire", None, worker, reason)
         self._cluster.tell(worker, link.Recall(list(worker.assigned)))
         self._update_open(worker)
+
+    def note_drained(self, worker: Worker) -> None:
+        """Journalled, so that whoever asks again after a restart can tell it from a lost one."""
+        drained = self._cluster.drained
+        drained[worker.name] = drained[worker.address] = None
+        while len(drained) > REMEMBERED_PROCESSES:
+            del drained[next(iter(drained))]
+        self._history.replace(Shelf.WORKERS, DRAINED, list(drained))
 
     def reinstate(self, worker: Worker) -> None:
         if worker.process in self._told_to_retire:
@@ -227,7 +240,7 @@ class Membership:
             self.leave(worker, f"silent for {timeout:g} s", silent=True)
         if self._roster_changed and not cluster.recovering:
             self._roster_changed = False
-            self._history.replace(Shelf.WORKERS, 0, list(cluster.workers))
+            self._history.replace(Shelf.WORKERS, PRESENT, list(cluster.workers))
 
     def _end_incarnation(self, worker: Worker) -> None:
         """Ends an incarnation: from here on it neither counts nor vouches."""

@@ -214,6 +214,7 @@ class Questions:
     def _retire(self, question: q.Retire) -> Order:
         find = self._cluster.find_workers if question.missing_ok else self._named
         leaving, membership = find(question.workers), self._engine.membership
+        absent = [name for name in question.workers if not self._cluster.find_workers([name])]
         described = [self._reports.describe(worker) for worker in leaving]
         for worker in leaving:
             membership.retire(worker, "an operator asked")
@@ -223,6 +224,12 @@ class Questions:
             for worker in leaving:
                 membership.reinstate(worker)
             raise
+        names = [
+            *(name.strip().removeprefix("tcp://") for name in absent),
+            *(w.name for w in leaving),
+        ]
+        if lost := [name for name in names if name not in self._cluster.drained]:
+            raise OrderFailed(f"{', '.join(lost)} was lost before it had been drained")
         return described
 
     def _cancel_job(self, asker: Asker, name: str) -> Order:

@@ -46,6 +46,7 @@ class Cluster:
         self.hosts: Counter[str] = Counter()
         self.retiring: dict[Worker, None] = {}
         self.lost: dict[str, LostWorker] = {}  # lately, oldest first
+        self.drained: dict[str, None] = {}  # the names and addresses of workers that were retired
         self.slots = 0
         self.in_memory = 0  # bytes of results, on all workers
         self.spilled_bytes = 0  # of those that are only on disk

@@ -104,6 +104,8 @@ class Durable:
                 self.shared.apply_item(name, value)
             case Shelf.RECEIPT:
                 self.shared.apply_receipt(name, value)
+            case Shelf.WORKERS if name:
+                self._cluster.drained = dict.fromkeys(value)
             case Shelf.WORKERS:
                 self.roster = value
             case Shelf.FOLDER:
