@@ -7,6 +7,10 @@ from slackwater.protocol.base import Message
 
 # Modules that are safe to import before a fork, with about what each adds to those that it needs.
 LIBRARIES = {
+    "distributed": 20 * MIB,
+    "lightgbm": 5 * MIB,
+    "xgboost": 10 * MIB,
+    "xgboost.dask": 2 * MIB,
     "numpy": 12 * MIB,
     "pandas": 35 * MIB,
     "pyarrow": 5 * MIB,
