@@ -71,8 +71,8 @@ def read_apart(frame: Any, users: Mapping[str, list[Any]]) -> list[list[Task]] |
     is_uneven = any(type(expr).__name__ in ("Where", "Mask") for expr in region)
     if region[-1] is not frame or shared or is_uneven or not (files := _files(region[0])):
         return None
-    reader, first = files[0][0].func, files[0][0].args[0]
-    if reader.fs.size(first["piece"][0]) < LEAST_APART:
+    reader: Any = files[0][0].func
+    if reader.fs.size(files[0][0].args[0]["piece"][0]) < LEAST_APART:
         return None
     steps, label = _steps(region), f"read_parquet-file-{frame.deterministic_token}"
     return [
@@ -172,7 +172,7 @@ class Steps:
     """The first partition's tasks, which serve for the rows of any."""
 
     rows: Hashable  # the key that stands for them
-    outer: list[Hashable]  # the keys of single values that were made elsewhere
+    outer: list[Any]  # the keys of single values that were made elsewhere
     tasks: list[Task]
     join: Callable[[list[Any]], Any]
 

@@ -120,7 +120,7 @@ static void measure(int64_t allocated) {
     int64_t widening = statm[5] * page_size - resident - untouched;
     untouched += widening;
     if (is_root) widening += atomic_exchange(&reopened, 0) - MAX((int64_t)sbrk(0) - heap_end, 0);
-    if (atomic_exchange(&trimmed, 0) || page->untidy) widening = MIN(widening, 0);
+    if (atomic_exchange(&trimmed, 0) || page->untidy) widening += MIN(growth, 0);
     heap_end = (int64_t)sbrk(0); /* the heap has holes, so it is counted by block */
     int64_t unannounced = growth - pending - spent + (inherited || lent ? count_copies(growth) : 0);
     surge = MAX(2 * unannounced, surge >> MIN((now - measured_at) / HALF_LIFE_US, 62));

@@ -25,13 +25,13 @@ static int64_t absent_from(char *block, int64_t size) {
     return absent * unit;
 }
 
-/* Returns how much of a block that was just allocated needs new pages. */
+/* Returns how much of a block that was just allocated may need new pages. */
 int64_t take_from_heap(void *block, int64_t size) {
     if (size < LARGE || !is_in_heap(block)) return size;
-    int64_t absent = absent_from(block, size), warm = MIN(size - absent, page->loose);
-    page->loose -= warm;
+    int64_t absent = absent_from(block, size);
+    page->loose -= MIN(size - absent, page->loose);
     reopened += absent;
-    return size < LEAST_LOOKED_AT ? size - warm : absent;
+    return size < LEAST_LOOKED_AT ? size : absent;
 }
 
 /* As calloc does, but it touches no more pages than a new map would. */
