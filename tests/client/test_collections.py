@@ -228,3 +228,9 @@ def test_a_lost_result_may_come_back_but_a_failed_one_does_not():
     finished.hold.check()  # so `result` asks the scheduler again
     holds.end([1, 2])
     assert (finished.hold.status, unfinished.hold.status) == ("finished", "error")
+
+
+def test_collections_that_optimise_to_the_same_key_can_be_computed_together(client):
+    frame = dd.from_pandas(table(), npartitions=3).map_partitions(pd.DataFrame.copy)
+    sizes = [frame.v.size, frame.shuffle("v").v.size]
+    assert client.compute(sizes, sync=True) == [1_000, 1_000]

@@ -31,3 +31,12 @@ def test_a_large_argument_is_sent_once_and_its_changes_are_seen(client, monkeypa
             assert parallel(delayed(array.item)(n) for n in range(9)) == [value] * 9
             assert parallel(delayed(dict.get)(table, 7) for _ in range(3)) == [value] * 3
     assert len(sent) == 4
+
+
+def test_calls_that_fill_every_slot_can_use_the_backend_themselves(client):
+    def inner(count):
+        with parallel_config(backend="dask"):
+            return sum(Parallel(n_jobs=-1)(delayed(abs)(-n) for n in range(count)))
+
+    with parallel_config(backend="dask", client=client):
+        assert Parallel()(delayed(inner)(n) for n in range(6)) == [0, 0, 1, 3, 6, 10]

@@ -84,6 +84,10 @@ META = pd.DataFrame({"a": [], "b": []}, dtype=float)
 KINDS = {"f": FRAMES, "a": ARRAYS, "b": BAGS, "d": DELAYED}
 
 
+def compute_alone(collections, sync):
+    return dask.compute(*collections)
+
+
 def pipeline(seed, scheduler):
     pick = random.Random(seed).choice
     numbers = np.arange(2.0 * ROWS).reshape(ROWS, 2) % 7
@@ -101,7 +105,17 @@ def pipeline(seed, scheduler):
             value = pick(KINDS[kind])(pick=pick, **earlier)
             made[kind].append(dask.persist(value)[0] if pick(range(8)) == 0 else value)
         outputs = [each for values in made.values() for each in values[-2:]]
-        return [*dask.compute(*outputs), *(values[-1].compute() for values in made.values())]
+        together = getattr(getattr(scheduler, "__self__", None), "compute", compute_alone)
+        return [
+            *dask.compute(*outputs),
+            *together(
+                made["f"][-2:] * 2, sync=True
+            ),  # optimised with other kinds, an index differs
+            *together(
+                [each for each in outputs if not isinstance(each, dd.DataFrame)] * 2, sync=True
+            ),
+            *(values[-1].compute() for values in made.values()),
+        ]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 from operator import attrgetter
 from typing import TYPE_CHECKING, Any
 
+import dask
 from dask.base import is_dask_collection
 from dask.core import flatten
 from dask.delayed import delayed
@@ -232,7 +233,7 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
     @contextmanager
     def as_current(self) -> Iterator[None]:
         """Makes this the default client, for all threads, within the block."""
-        with defaults.using(self):
+        with defaults.using(self), dask.config.set(scheduler=self.get):
             yield
 
     def _start(self, items: list[Any], optimize: bool, options: Any, persist: bool) -> list[Any]:

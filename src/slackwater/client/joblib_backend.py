@@ -18,6 +18,7 @@ from slackwater.client.futures import Future
 from slackwater.config.limits import MIB
 from slackwater.graph.batch import REDUCE_HANDLE, notice
 from slackwater.serialization import serialize
+from slackwater.task.worker import seceded
 
 SHARED_BYTES = MIB  # a larger argument is sent once, however many calls take it
 MOST_KEPT = 8  # large lists and dicts, which take no weak reference, are kept to be recognised
@@ -80,6 +81,9 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         future.add_done_callback(callback)
         future.add_done_callback(lambda done: self._running.pop(done, None))
         return future
+
+    def retrieval_context(self) -> seceded:
+        return seceded()
 
     def retrieve_result_callback(self, out: Future[Any]) -> Any:
         return out.result()

@@ -76,7 +76,7 @@ class _Union(Expr):
         graph: dict[Any, Any] = {}
         for part in self.operands:
             graph.update(part.__dask_graph__())
-        graph.update({new: Alias(new, old) for new, old in self.sources.items() if new is not old})
+        graph.update({new: Alias(new, old) for new, old in self.sources.items() if new != old})
         return graph
 
 
