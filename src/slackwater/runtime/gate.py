@@ -30,7 +30,7 @@ class Gate:
         self._file = memfd_create("slackwater-gate")
         os.ftruncate(self._file, ctypes.sizeof(Page))
         self._map = mmap.mmap(self._file, 0)
-        self.bell, self._rope = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        self.bell, self._bell_write_end = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         self._page = page = Page.from_buffer(self._map)
         self._answers = ctypes.addressof(page) + Page.answers.offset
         self._surveyed = 0  # page.shared, when shared memory was last looked for
@@ -62,7 +62,7 @@ class Gate:
     def close(self) -> None:
         """Lets go of any process that is spared, such as one that removes shared memory."""
         self.allow(_UNLIMITED, tight=False)
-        for descriptor in (self._file, self.bell, self._rope):
+        for descriptor in (self._file, self.bell, self._bell_write_end):
             os.close(descriptor)
 
     def begin_task(self, limit: int) -> None:

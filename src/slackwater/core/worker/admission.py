@@ -15,7 +15,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.grants import Endings, Grants
 from slackwater.core.worker.jobs import Job
-from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, Room
+from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, When
 from slackwater.core.worker.slots import Phase, Slot, Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
@@ -38,21 +38,28 @@ class Outcomes(Endings, Protocol):
 class Admission:
     """Running tasks are served first, and then the queue, in order.
 
-    Memory is freed only for the first task that lacks any. Others pass it only with memory that is
-    available, and only while it must wait for an older task anyway, so nothing starves.
+    Only the first task that lacks memory may use all of the Reclaimer's means. The next few may
+    take back unused grants, and evict results that no task wants. They pass the first only while
+    it must wait for an older task anyway, so nothing starves.
+
+    The methods that work on the queue return True if something has changed, so that another pass
+    may get further.
     """
 
-    def __init__(self, store: Store, slots: Slots, outcomes: Outcomes) -> None:
+    def __init__(
+        self, store: Store, slots: Slots, outcomes: Outcomes, reserve_share: float
+    ) -> None:
+        """Inputs that are brought in early leave `reserve_share` of usable memory free."""
         self.queue: list[Job] = []
         self.blocked = False  # a task waits for memory to be freed
         self.holding_back = False  # a task has a slot, but is not expected to fit beside the others
-        self.reserve_share = 1 / 32  # of usable memory, which inputs fetched early leave free
         self.reclaimer = Reclaimer(store, slots)
         self._grants = Grants(store, slots, self.reclaimer, outcomes)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
         self._outcomes = outcomes
+        self._reserve_share = reserve_share
         self._lookahead = max(LEAST_LOOKAHEAD, 4 * len(slots.all))
 
     @property
@@ -71,26 +78,26 @@ class Admission:
                 growth += slot.expected - slot.held
         return growth + sum([job.scratch for job in self.queue[:free]])
 
-    def advance(self, depth: int | None = None) -> None:
-        """Answers running tasks, then works on the first `depth` queued ones (default: all)."""
-        room = self._grants.advance()
-        self.blocked, self.holding_back = room is not Room.NOW, False
+    def advance(self, count: int | None = None) -> None:
+        """Answers running tasks, then works on the first `count` queued ones (default: all)."""
+        when = self._grants.advance()
+        self.blocked, self.holding_back = when is not When.NOW, False
         if self.blocked:
             since = self._grants.waiting_since
             waited_long = self._store.now - since > PATIENCE_SECONDS
-            if not (room is Room.AFTER_TASKS and waited_long and self._runs_older_task(since)):
+            if not (when is When.AFTER_TASKS and waited_long and self._runs_older_task(since)):
                 return
         may_reclaim = not self.blocked
-        beyond = 0 if depth is None else max(len(self.queue) - depth, 0)
+        beyond = 0 if count is None else max(len(self.queue) - count, 0)
         while (left := len(self.queue) - beyond) > 0:
             if not self._pass_over_queue(min(left, self._lookahead), may_reclaim):
                 return
 
-    def _pass_over_queue(self, depth: int, may_reclaim: bool) -> bool:
-        """True if something has changed, so that another pass may get further."""
+    def _pass_over_queue(self, count: int, may_reclaim: bool) -> bool:
+        """`may_reclaim` holds while no earlier task is waiting for memory."""
         store, slots = self._store, self._slots
-        may_start = True
-        for place, job in enumerate(islice(self.queue, depth)):
+        may_start = True  # no earlier task keeps this one from an idle process
+        for place, job in enumerate(islice(self.queue, count)):
             slot = slots.idle_for(job) if may_start else None
             if slot is None and may_start and not job.run.sets_up:
                 may_start = slots.idle() is not None
@@ -98,17 +105,17 @@ class Admission:
                 job.waiting_since = job.waiting_since or store.now
                 self.holding_back, may_reclaim, slot = True, False, None
                 may_start = self._runs_older_task(job.waiting_since)
-            first = slot if may_reclaim else None
+            first_in_line = slot if may_reclaim else None
             if job.run.outline:
-                return first is not None and self._make_room_for_description(job, first)
+                return first_in_line is not None and self._describe(job, first_in_line)
             if job.from_disk:
-                return first is not None and self._start_from_disk(job, first)
-            if job.staged_at != store.losses and not job.stepwise:
-                short = stage(store, job, job.stored, 0 if first else self._keep_free())
+                return first_in_line is not None and self._start_from_disk(job, first_in_line)
+            if job.losses_when_staged != store.losses and not job.stepwise:
+                short = stage(store, job, job.stored, 0 if first_in_line else self._keep_free())
                 if short is None:
                     return self._dismiss(job, None)
-                if short > 0 and first is not None:
-                    return self._make_room(job, first, short)
+                if short > 0 and first_in_line is not None:
+                    return self._make_room(job, first_in_line, short)
                 if short > 0:
                     if place <= len(slots.all) and not self.holding_back:
                         self._make_way(short, slot)
@@ -124,7 +131,7 @@ class Admission:
     def _keep_free(self) -> int:
         """What inputs that are brought in early must leave for tasks that are running."""
         growth = sum(max(s.expected - s.allowance, 0) for s in self._slots.all if s.job)
-        return int(self._ledger.usable * self.reserve_share) + growth
+        return int(self._ledger.usable * self._reserve_share) + growth
 
     def _runs_older_task(self, since: float) -> bool:
         return any(s.job and s.waiting_since is None and s.started < since for s in self._slots.all)
@@ -134,35 +141,34 @@ class Admission:
         ledger, slots = self._ledger, self._slots
         if job.ousted >= OUSTED_BEFORE_ALONE:
             return not any(each.job for each in slots.all)
-        expected = job.expected(job.is_crowded(slots.share))
-        running = [each for each in slots.all if each.job]
-        expected += slots.live.foreseen(job, slot)
-        if expected <= slots.small_grant or not running:
+        if not (running := [each for each in slots.all if each.job]):
+            return True
+        expected = job.expected_growth(job.is_crowded(slots.share)) + slots.live.foreseen(job, slot)
+        if expected <= slots.small_grant:
             return True
         inputs = {copy.key: copy.size for each in running for copy in each.pinned}
-        if not (job.stepwise or job.from_disk):
-            inputs.update((each.key, each.size) for each in job.stored)
+        inputs.update((each.key, each.size) for each in job.resident_inputs)
         tasks = sum(max(each.held, each.expected) for each in running) + slot.held + expected
         rest = sum(each.held for each in slots.parents)
         rest += sum(each.fresh_size for each in slots.all if not each.job and each is not slot)
         return tasks + rest + sum(inputs.values()) + ledger.heap <= ledger.usable
 
     def _make_room(self, job: Job, slot: Slot, short: int) -> bool:
-        """For the first in line. False while it must wait."""
         job.waiting_since = job.waiting_since or self._store.now
-        inputs = () if job.stepwise or job.from_disk else {each.key for each in job.stored}
-        room = self.reclaimer.free(short, slot, inputs, job.waiting_since)
-        if room is Room.NEVER:
+        inputs = {each.key for each in job.resident_inputs}
+        when = self.reclaimer.free(short, slot, inputs, job.waiting_since)
+        if when is When.NEVER:
             return self._dismiss(job, Cause.MEMORY)
-        self.blocked = room is not Room.NOW
-        return room is Room.NOW
+        self.blocked = when is not When.NOW
+        return when is When.NOW
 
     def _make_way(self, short: int, slot: Slot | None) -> None:
         """For a task that is not first in line, so only by means that cost others little."""
         if not self.reclaimer.take_back(short, slot):
             self._store.evict(short)
 
-    def _make_room_for_description(self, job: Job, slot: Slot) -> bool:
+    def _describe(self, job: Job, slot: Slot) -> bool:
+        """Makes room for the whole of a Run that came in outline, and asks for it."""
         if job.description is not None:
             return False
         description = self._ledger.for_heap()
@@ -187,7 +193,7 @@ class Admission:
     def _start(self, job: Job, slot: Slot, may_reclaim: bool) -> bool:
         ledger, slots, run = self._ledger, self._slots, job.run
         crowded = job.is_crowded(slots.share)
-        expected = job.expected(crowded)
+        expected = job.expected_growth(crowded)
         if (run.once or expected > slots.small_grant) and self._clears_process(job, slot, expected):
             return True
         least = LEAST_GRANT + run.bulk // 2
@@ -213,7 +219,7 @@ class Admission:
         spare = (ledger.untouched if hint else ledger.available) // (2 * len(slots.all))
         planned = expected + slots.small_grant - slot.loose
         slot.memory.grow(min(max(planned, least, spare), ledger.available))
-        job.waiting_since, job.staged_at = None, -1
+        job.waiting_since, job.losses_when_staged = None, -1
         placed = None if job.stepwise else slots.pin(slot, job, run.inputs, crowded)
         order = process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)
         slots.tell(slot, order)
@@ -225,7 +231,7 @@ class Admission:
         A task that can't start again is taken to need nearly all that there is.
         """
         slots = self._slots
-        inputs = 0 if job.stepwise or job.from_disk else sum(each.size for each in job.stored)
+        inputs = sum(each.size for each in job.resident_inputs)
         room = self._ledger.usable - self._ledger.heap - inputs - expected
         room -= sum(each.fresh_size for each in slots.all if each is not slot)
         if job.run.once:

@@ -7,7 +7,13 @@ from typing import Protocol
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.jobs import Job
-from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, Room, next_inputs
+from slackwater.core.worker.reclaiming import (
+    PATIENCE_SECONDS,
+    Reclaimer,
+    When,
+    next_inputs,
+    pinned_bytes,
+)
 from slackwater.core.worker.slots import FRESH_FORK, Phase, Slot, Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
@@ -15,7 +21,7 @@ from slackwater.protocol import slots as process
 from slackwater.protocol.memory import Allow, NeedMemory, Stage
 
 DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read it back
-HEADROOM = 3  # a task that is still growing is expected to grow by this fraction again
+HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still growing
 
 
 class Endings(Protocol):
@@ -27,16 +33,16 @@ class Endings(Protocol):
     def cannot_fit(self, slot: Slot, size: int) -> None:
         """It needs this much in all, and there would be less even with no other task running."""
 
-    def give_back(self, slot: Slot) -> None:
+    def abort_stale(self, slot: Slot) -> None:
         """One of its inputs is out of date."""
 
 
 class Grants:
     """Results go first, since storing one ends a task. Then the oldest task goes first.
 
-    Memory is freed only for the first in line. The others get what is available while the first
-    waits for a task to end, as that may let one of them end. If every running task waits, the
-    youngest is ousted. So the oldest always gets what it asks for or all there is.
+    Memory is freed only for the first in line, or for a result. The others get what is available
+    while the first waits for a task to end, as that may let one of them end. If every running task
+    waits, the youngest is ousted. So the oldest always gets what it asks for or all there is.
     """
 
     def __init__(self, store: Store, slots: Slots, reclaimer: Reclaimer, endings: Endings) -> None:
@@ -47,20 +53,20 @@ class Grants:
         self._reclaimer = reclaimer
         self._endings = endings
 
-    def advance(self) -> Room:
+    def advance(self) -> When:
         """Returns what the first process that is left waiting waits for: NOW if there is none."""
         while line := self._line():
             first = line[0]
             self.waiting_since = first.waiting_since or 0.0
-            room = self._serve(first, line)
-            if room is Room.NOW:
+            when = self._serve(first, line)
+            if when is When.NOW:
                 continue
-            served = [slot for slot in line[1:] if self._serve_from_available(slot, room)]
-            if room is Room.NEVER and not served:
+            served = [slot for slot in line[1:] if self._serve_out_of_turn(slot, when)]
+            if when is When.NEVER and not served:
                 self._break_deadlock(first, line)
-            elif room is not Room.NEVER:
-                return room
-        return Room.NOW
+            elif when is not When.NEVER:
+                return when
+        return When.NOW
 
     def _line(self) -> list[Slot]:
         """Those that wait for memory. A task whose inputs are on their way is not among them."""
@@ -69,7 +75,7 @@ class Grants:
             job = slot.job
             if slot.is_parent and slot.hunger is not None:
                 self._pay_for_forks(slot, slot.hunger)
-            staged = job is not None and job.staged_at == store.losses
+            staged = job is not None and job.losses_when_staged == store.losses
             if job and staged and have_arrived(store, job):
                 self._serve_inputs(slot, job)  # before anyone can push them out again
             if slot.hunger is None and (slot.need is None or staged):
@@ -90,8 +96,7 @@ class Grants:
             parent.note_growth(need, self._store.now)
             self._slots.tell(parent, Allow(parent.allowance, parent.tight))
 
-    def _serve(self, slot: Slot, line: list[Slot]) -> Room:
-        """NOW means that something has changed, so that the line must be looked at again."""
+    def _serve(self, slot: Slot, line: list[Slot]) -> When:
         if slot.hunger is not None:
             return self._serve_memory(slot, slot.hunger, line)
         assert slot.job is not None
@@ -99,43 +104,43 @@ class Grants:
             return self._serve_output(slot, slot.job, slot.need.size)
         if short := self._serve_inputs(slot, slot.job):
             return self._reclaimer.free(short, slot, next_inputs(slot), self.waiting_since)
-        return Room.NOW
+        return When.NOW
 
-    def _serve_from_available(self, slot: Slot, first_waits: Room) -> bool:
+    def _serve_out_of_turn(self, slot: Slot, first_waits: When) -> bool:
         if slot.hunger is not None:
             growth = slot.hunger.wanted - slot.allowance
             # Memory that is being freed for the first in line is not for others to use up.
-            modest = first_waits is not Room.SOON or growth <= self._slots.small_grant
-            yields = first_waits is not Room.NEVER and self._must_yield(slot, slot.hunger)
+            modest = first_waits is not When.SOON or growth <= self._slots.small_grant
+            yields = first_waits is not When.NEVER and self._must_yield(slot, slot.hunger)
             return modest and not yields and self._grant(slot, slot.hunger)
-        if slot.job is None or first_waits is Room.SOON:
+        if slot.job is None or first_waits is When.SOON:
             return False
         if isinstance(slot.need, process.NeedOutput):
-            return self._serve_output(slot, slot.job, slot.need.size) is Room.NOW
+            return self._serve_output(slot, slot.job, slot.need.size) is When.NOW
         return not self._serve_inputs(slot, slot.job)
 
-    def _serve_memory(self, slot: Slot, need: NeedMemory, line: list[Slot]) -> Room:
+    def _serve_memory(self, slot: Slot, need: NeedMemory, line: list[Slot]) -> When:
         ledger = self._ledger
         if self._must_yield(slot, need):
-            return Room.AFTER_TASKS
+            return When.AFTER_TASKS
         if self._grant(slot, need, self._extra(slot, need) if len(line) == 1 else 0):
-            return Room.NOW
+            return When.NOW
         if slot.tight and need.stage is not Stage.STORING and slot.output is not None:
             self._slots.drop_output(slot)  # a process that is tight asks for that space afresh
-            return Room.NOW
+            return When.NOW
         if need.wanted > self._most_for(slot):  # so nothing is spilled or waited for in vain
             self._refuse(slot, need.wanted)
-            return Room.NOW
+            return When.NOW
         short = need.wanted - slot.allowance - ledger.available
-        room = self._reclaimer.free(short, slot, (), self.waiting_since)
-        if room is Room.AFTER_TASKS and self._store.now - self.waiting_since > PATIENCE_SECONDS:
+        when = self._reclaimer.free(short, slot, (), self.waiting_since)
+        if when is When.AFTER_TASKS and self._store.now - self.waiting_since > PATIENCE_SECONDS:
             if not slot.tight and need.least <= slot.allowance + ledger.available:
                 self._tighten(slot)
-                return Room.NOW
+                return When.NOW
             if slot.job is None and slot.phase is Phase.IDLE:  # a thread that outlived its task
                 self._slots.respawn(slot)
-                return Room.NOW
-        return room
+                return When.NOW
+        return when
 
     def _must_yield(self, slot: Slot, need: NeedMemory) -> bool:
         """Whether to leave what is left to older tasks that are growing past what was expected.
@@ -153,12 +158,12 @@ class Grants:
             lately = now - each.grew_at < max(each.grew_at - each.started, PATIENCE_SECONDS)
             if each.job and lately and each.started < each.grew_at and _age(each) < _age(slot):
                 growing |= each.waiting_since is None
-                claim = each.peak + (each.peak - each.base) // HEADROOM
+                claim = each.peak + int((each.peak - each.base) * HEADROOM)
             claims += claim
         if not growing:
             return False
-        pinned = {copy.key: copy.size for each in self._slots.all for copy in each.pinned}
-        return wanted + claims + sum(pinned.values()) + self._ledger.heap > self._ledger.usable
+        claims += pinned_bytes(self._slots.all) + self._ledger.heap
+        return wanted + claims > self._ledger.usable
 
     def _extra(self, slot: Slot, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
@@ -173,8 +178,7 @@ class Grants:
     def _most_for(self, slot: Slot) -> int:
         """What a process could have with every result spilled and every other process fresh."""
         others = sum(each.fresh_size for each in self._slots.all if each is not slot)
-        pinned = sum({copy.key: copy.size for copy in slot.pinned}.values())
-        return self._ledger.usable - self._ledger.heap - pinned - others
+        return self._ledger.usable - self._ledger.heap - pinned_bytes([slot]) - others
 
     def _grant(self, slot: Slot, need: NeedMemory, extra: int = 0) -> bool:
         if need.wanted > slot.allowance:
@@ -212,16 +216,16 @@ class Grants:
         else:
             self._endings.oust(line[-1])
 
-    def _serve_output(self, slot: Slot, job: Job, size: int) -> Room:
+    def _serve_output(self, slot: Slot, job: Job, size: int) -> When:
         ledger, store = self._ledger, self._store
         short = whole_pages(size) - ledger.available
         if short > 0 and size + slot.held < self._most_for(slot):
             if self._reclaimer.take_back(short, slot):
-                return Room.SOON
+                return When.SOON
             if size > ledger.usable // 8 and self._others_may_free(size, short):
-                return Room.SOON
+                return When.SOON
             if store.evict(short) and whole_pages(size) > ledger.available:
-                return Room.SOON
+                return When.SOON
         if (offset := ledger.reserve_pages(size)) is not None:
             slot.output = Copy(job.run.key, size, 0, offset=offset)
             self._answer(slot, process.Granted(offset=offset))
@@ -230,7 +234,7 @@ class Grants:
             self._answer(slot, process.Granted(offset=offset, to_disk=True))
         else:
             self._endings.cannot_fit(slot, slot.allowance + size)
-        return Room.NOW
+        return When.NOW
 
     def _others_may_free(self, size: int, short: int) -> bool:
         """Whether other processes may give back enough sooner than the disk could take a result."""
@@ -255,9 +259,9 @@ class Grants:
         inputs = [job.run.inputs[position] for position in slot.need.positions]
         short = stage(self._store, job, [each for each in inputs if each.data is None])
         if short is None:
-            self._endings.give_back(slot)
+            self._endings.abort_stale(slot)
         elif not short and have_arrived(self._store, job):
-            job.staged_at = -1
+            job.losses_when_staged = -1
             self._answer(slot, process.Granted(self._slots.pin(slot, job, inputs, crowded=True)))
         return short or 0
 

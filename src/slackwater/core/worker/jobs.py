@@ -15,7 +15,7 @@ SHARED_IF_HOT = 256 * KIB
 
 @dataclass(slots=True, eq=False)
 class Job:
-    """One task, from its arrival here to its end."""
+    """One task, from its arrival here to its end. Elsewhere a job is a whole graph."""
 
     run: Run
     stored: list[Input]  # the inputs that come from the store, not with the message
@@ -24,7 +24,7 @@ class Job:
     copies_inputs: bool  # it, or a similar task, kept an input after it had ended
     description: Reservation | None = None  # the worker's heap that a bulky Run takes
     awaited: list[Input] = field(default_factory=list)  # inputs on their way into memory
-    staged_at: int = -1  # Store.losses when every input was last in memory or on its way
+    losses_when_staged: int = -1  # Store.losses, once every input is in memory or on its way
     lost_inputs: bool = False  # inputs that were brought in for it have been pushed out again
     waiting_since: float | None = None  # for memory, with a slot free for it
     overtaken: int = 0  # by urgent tasks
@@ -41,6 +41,11 @@ class Job:
         stored = () if self.run.sets_up else self.stored
         self.reused = [e for e in stored if (e.hot or e.single) and e.size >= LARGE_VALUE]
 
+    @property
+    def resident_inputs(self) -> list[Input]:
+        """Those that must all be in memory while it runs."""
+        return [] if self.stepwise or self.from_disk else self.stored
+
     def shares(self, wanted: Input, crowded: bool) -> bool:
         """Whether an input is mapped from the arena, and not copied."""
         if self.copies_inputs or self.from_disk:
@@ -51,7 +56,7 @@ class Job:
         """Whether even modest inputs must be mapped, given one slot's share of memory."""
         return not self.stepwise and sum(e.size for e in self.stored if not e.hot) > share // 8
 
-    def expected(self, crowded: bool) -> int:
+    def expected_growth(self, crowded: bool) -> int:
         """The memory that it is likely to need, on top of what its process holds."""
         inputs = [] if self.stepwise else self.stored
         copied = sum(each.size for each in inputs if not self.shares(each, crowded))

@@ -67,9 +67,10 @@ class WorkerMachine:
         self._pausing = Pausing(
             settings, store, health, lambda: self.admission, self._pause_changed
         )
-        self._tasks = Tasks(store, self.slots, health, outbox, self._pausing.out_of_room)
+        self._tasks = Tasks(
+            store, self.slots, health, outbox, self._pausing.out_of_room, 1 - settings.pause_at
+        )
         self.jobs, self.admission = self._tasks.jobs, self._tasks.admission
-        self.admission.reserve_share = 1 - settings.pause_at
         self._acquiring = Acquiring(store, self._pausing, health, outbox)
         self._vouching = Vouching(store, effects, outbox)
         self._assembling = Assembling(store, effects, outbox)

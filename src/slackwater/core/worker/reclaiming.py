@@ -15,10 +15,10 @@ PATIENCE_SECONDS = 0.5
 RECOUNT_SECONDS = 0.1  # between looks at what a running task has freed, while another waits
 
 
-class Room(Enum):
+class When(Enum):
     """When the memory that was asked for will be there."""
 
-    NOW = "now"
+    NOW = "now"  # or something else has changed, so that the line must be looked at again
     SOON = "soon"  # the disk, a peer or an idle process is freeing it
     AFTER_TASKS = "after tasks"  # only a running task's end can free it
     NEVER = "never"  # unless a task that is itself waiting is ended
@@ -39,7 +39,7 @@ class Reclaimer:
         self._store = store
         self._slots = slots
 
-    def free(self, short: int, own: Slot, inputs: Iterable[int], since: float) -> Room:
+    def free(self, short: int, own: Slot, inputs: Iterable[int], since: float) -> When:
         """Frees `short` more bytes for the task that has waited for `own` from time `since`.
 
         That task's `inputs` stay in memory.
@@ -49,25 +49,25 @@ class Reclaimer:
         others = [slot for slot in slots.everyone if slot is not own]
         working = [slot for slot in others if slot.job and slot.waiting_since is None]
         if self.take_back(short, own):
-            return Room.SOON
+            return When.SOON
         enough = store.evict(short)
         if not enough:
             coming = self.recount(working, trim=True) | self._shrink_idle()
             if coming or any(map(_is_about_to_rest, others)):
-                return Room.SOON
+                return When.SOON
             patient = bool(working) and store.now - since < PATIENCE_SECONDS
             if own.job is not None or not patient:
                 kept = set(inputs).union(*map(next_inputs, working))
                 enough = store.evict(target - ledger.available, kept)
         if ledger.available >= target:
-            return Room.NOW
+            return When.NOW
         if enough or store.leaving:
-            return Room.SOON
+            return When.SOON
         if not (patient or store.in_flight) and self._end_idle_process():
-            return Room.NOW if ledger.available >= target else Room.SOON
+            return When.NOW if ledger.available >= target else When.SOON
         if working:
-            return Room.AFTER_TASKS
-        return Room.SOON if store.in_flight else Room.NEVER
+            return When.AFTER_TASKS
+        return When.SOON if store.in_flight else When.NEVER
 
     def take_back(self, short: int, own: Slot | None = None) -> bool:
         """The first of the means alone. True while memory may still come from it."""
@@ -75,7 +75,8 @@ class Reclaimer:
         urgent = own is not None and own.job is not None
         resting = [s for s in everyone if s.is_idle and s is not own and s.loose >= LEAST_LOOSE]
         if resting:
-            return self._ask(max(resting, key=lambda slot: slot.loose), keep=0)
+            self._ask(max(resting, key=lambda slot: slot.loose), keep=0)
+            return True
         for slot in everyone:
             if slot.job is None:
                 if slot.is_idle and slot.allowance - slot.held - slot.loose >= LEAST_LOOSE:
@@ -100,11 +101,10 @@ class Reclaimer:
     def _is_due(self, slot: Slot, age: float) -> bool:
         return slot.counted_at is None or self._store.now - slot.counted_at > age
 
-    def _ask(self, slot: Slot, keep: int | None) -> bool:
+    def _ask(self, slot: Slot, keep: int | None) -> None:
         if not slot.recounting:
             slot.recounting = True
             self._slots.tell(slot, Recount(keep))
-        return True
 
     def _shrink_idle(self) -> bool:
         idle = [slot for slot in self._slots.all if slot.phase is Phase.IDLE and not slot.shrunk]
@@ -118,6 +118,11 @@ class Reclaimer:
         if grown:
             slots.respawn(max(grown, key=lambda slot: slot.allowance))
         return bool(grown) or slots.live.holders.drop_unused()
+
+
+def pinned_bytes(slots: Iterable[Slot]) -> int:
+    """Of the inputs that these tasks are using, each counted once."""
+    return sum({copy.key: copy.size for slot in slots for copy in slot.pinned}.values())
 
 
 def next_inputs(slot: Slot) -> list[int]:

@@ -26,12 +26,12 @@ def stage(store: Store, job: Job, inputs: list[Input], keep_free: int = 0) -> in
                 absent.append(each)
                 size += footprint(each.size) + COPY_BOOKKEEPING
     if absent:
-        job.lost_inputs |= job.staged_at >= 0
+        job.lost_inputs |= job.losses_when_staged >= 0
         if (short := size + PAGE + keep_free - store.ledger.available) > 0:
             return short
         for each in absent:
             store.bring(each.key, each.size, each.checksum, each.hot)
-    job.awaited, job.staged_at = awaited, store.losses
+    job.awaited, job.losses_when_staged = awaited, store.losses
     return 0
 
 

@@ -10,6 +10,7 @@ from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.reclaiming import pinned_bytes
 from slackwater.core.worker.seceding import Seceding
 from slackwater.core.worker.slots import Slot, Slots
 from slackwater.core.worker.store import Store
@@ -25,7 +26,7 @@ MOST_CRASHES = 3  # as in Dask
 RECENT_RESULTS = 1_024
 MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
 UNWIND_SECONDS = 5.0  # for a cancelled task's `finally` blocks
-RECOUNT_SECONDS = 1.0  # between looks at what a long task holds
+LONG_TASK_SECONDS = 1.0  # between looks at what such a task holds
 
 
 class Tasks:
@@ -41,10 +42,11 @@ class Tasks:
         health: Health,
         outbox: list[FromWorker],
         out_of_room: Callable[[str], None],
+        reserve_share: float,
     ) -> None:
         """`out_of_room` pauses the worker, for the reason given."""
         self.jobs: dict[int, Job] = {}
-        self.admission = Admission(store, slots, self)
+        self.admission = Admission(store, slots, self, reserve_share)
         self.seceding = Seceding(store, slots, self.admission, self, outbox)
         self.recent: deque[link.Made] = deque(maxlen=RECENT_RESULTS)
         self._ledger = store.ledger
@@ -105,9 +107,9 @@ class Tasks:
             if job.abandoned and now > job.stopped_at + UNWIND_SECONDS:
                 self._slots.respawn(slot)
                 self._forget(job)
-            elif now > slot.started + RECOUNT_SECONDS and slot.waiting_since is None:
+            elif now > slot.started + LONG_TASK_SECONDS and slot.waiting_since is None:
                 long_running.append(slot)
-        self.admission.reclaimer.recount(long_running, RECOUNT_SECONDS)
+        self.admission.reclaimer.recount(long_running, LONG_TASK_SECONDS)
         self.seceding.tick(paused)
 
     def accept(self, run: link.Run) -> None:
@@ -163,7 +165,7 @@ class Tasks:
         for slot in self._slots.all:
             waiting = slot.job if isinstance(slot.need, process.NeedInputs) else None
             if waiting and any(each.key == key for each in waiting.awaited):
-                self.give_back(slot)
+                self.abort_stale(slot)
 
     def finish(self, slot: Slot, result: process.Result) -> None:
         job = slot.job
@@ -255,7 +257,7 @@ class Tasks:
     def cannot_fit(self, slot: Slot, size: int) -> None:
         job, usable, cap = slot.job, self._ledger.usable, self._ledger.cap
         assert job is not None
-        left_behind, pinned = slot.base - slot.fresh_size, sum(each.size for each in slot.pinned)
+        left_behind, pinned = slot.base - slot.fresh_size, pinned_bytes([slot])
         may_fit = not self._obstacle()
         # What was left behind is a low estimate, so the rest is held against the whole cap.
         if may_fit and left_behind > usable // 32 and size - left_behind + pinned < cap:
@@ -279,7 +281,7 @@ class Tasks:
             self._slots.respawn(next(slot for slot in self._slots.all if slot.job is job))
         self._fail(job, Failure(Cause.NO_ROOM, reason))
 
-    def give_back(self, slot: Slot) -> None:
+    def abort_stale(self, slot: Slot) -> None:
         job = slot.job
         assert job is not None
         self._slots.respawn(slot)
@@ -325,7 +327,7 @@ class Tasks:
         self._retry(job)
 
     def _retry(self, job: Job) -> None:
-        job.staged_at = -1
+        job.losses_when_staged = -1
         if job.abandoned or not self._store.connected:
             self.end(job, None)
         else:
@@ -352,6 +354,7 @@ class Tasks:
         return Failure(Cause.MEMORY, f"{what}, and does not fit a worker's cap of {cap:g} MiB")
 
     def end(self, job: Job, cause: Cause | None, needs: str = "") -> None:
+        """With no cause it goes back to the scheduler. Otherwise it fails for want of memory."""
         if cause is None:
             self._forget(job)
             if not job.abandoned:
