@@ -53,6 +53,7 @@ def wear_of(fork: Slot) -> int:
 class Holders:
     def __init__(self, slots: Slots, parents: Parents, store: Store) -> None:
         self.all: dict[Slot | None, Holder] = {}  # by their process, oldest first
+        self.ended = 0
         self._slots = slots
         self._parents = parents
         self._store = store
@@ -89,6 +90,7 @@ class Holders:
     def tick(self, is_short: bool) -> None:
         """`is_short` says that memory is wanted."""
         store = self._store
+        is_short |= store.leaving > 0
         for holder in self.sound():
             if self.is_wanted(holder):
                 self.note_use(holder)
@@ -96,9 +98,10 @@ class Holders:
             if not holder.is_tried and any(store.now > fork.started + 1 for fork in running):
                 holder.wear = max(map(wear_of, running))  # or long tasks would start few at once
             gone = [v for v in holder.values if not (v.key in store.copies or v.key in store.uses)]
-            is_spent = is_short or store.leaving or len(gone) == len(holder.values)
+            is_spent = is_short or len(gone) == len(holder.values)
             is_forgotten = store.now > holder.used_at + FORGOTTEN_SECONDS
-            is_wasteful = total_size(gone) > store.ledger.usable // 16
+            # Ending it costs a new load of its other values, and what its forks have imported.
+            is_wasteful = total_size(gone) > store.ledger.usable // (16 if is_short else 3)
             if (is_spent and self.is_unused(holder)) or is_forgotten or is_wasteful:
                 self.retire(holder)
         self.end_retired()
@@ -134,6 +137,7 @@ class Holders:
                 self._parents.end(holder.parent)
             if holder.parent.index not in self._parents.by_index:
                 del self.all[holder.parent]
+                self.ended += 1
 
     def _family(self, holder: Holder) -> list[Holder]:
         """It and the holders that descend from it."""

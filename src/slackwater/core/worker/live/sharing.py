@@ -31,8 +31,8 @@ class Live:
         return slot.origin in self.holders.all or slot in self._values.kept_by
 
     def is_offering(self, slot: Slot) -> bool:
-        """Whether it may be about to become a holder, whose forks will share its imports too."""
-        return slot in self._offered
+        """Whether its imports may be about to be shared for good, by its becoming a holder."""
+        return slot in self._offered and not self.holders.ended
 
     def origin_for(self, slot: Slot) -> Slot | None:
         """The holder to fork this process's successor from, if it was forked from one in use."""
