@@ -34,6 +34,7 @@ class SetUp:
         self._changed = changed
         self._working = False  # the base is running set-up
         self._spoilt = False  # and a fork of it would not work
+        self._held_before = 0  # by the base, when that began
         self._tried: tuple[str, ...] = ()  # the plugins that the base has been given
         self._new: set[str] = set()  # those of them that it is setting up
         self._apart: set[str] = set()  # plugins that each task process sets up for itself
@@ -59,6 +60,7 @@ class SetUp:
         """The base was given an order, and with it the present plugins."""
         plugins = self._plugins()
         self._working, self._spoilt = True, False
+        self._held_before = self.base.held if self.base else 0
         self._new, self._tried = set(plugins) ^ set(self._tried), plugins
 
     def spoilt(self, repeat: bytes) -> None:
@@ -72,6 +74,9 @@ class SetUp:
         if self._spoilt:
             self.lost(parent)
         else:
+            if self.template is not None:  # its forks keep what the base has freed, until they end
+                freed = min(max(parent.peak, self._held_before) - parent.held, self._held_before)
+                self.template.memory.record(self.template.allowance + max(freed, 0))
             self._parents.end(self.template)
             self.template = self._parents.start(parent)
         self._working, self._new = False, set()
