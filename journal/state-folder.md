@@ -15,5 +15,9 @@ statement took 12 ms, and a single row 1.2 ms.
 So the writer reduces all that is queued to its net effect, deletes and then appends, and applies
 each in statements of up to 4,000 rows.
 
+A loop of single tasks makes one small commit for each, and there compiling the statements counts.
+Caching eight of them, and asking a roomy disk for its free space only twice a second, took a small
+commit from 456-539 µs of CPU to 309-345, on a busy machine. A larger cache would pin more blobs.
+
 `auto_vacuum` alone did not give space back: in WAL mode the file shrinks only at a checkpoint, and
 44 MiB stayed after every row was deleted. The writer now checkpoints when 4 MiB can be freed.

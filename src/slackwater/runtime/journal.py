@@ -12,6 +12,7 @@ import shutil
 import sqlite3
 import struct
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -63,6 +64,7 @@ class Journal:
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self.error = ""  # why writes are stuck, while they are
         self.free = 0  # bytes that the disk had left a moment ago
+        self._measured = 0.0
         self._folder = Path(folder).expanduser().absolute()
         self._path = self._folder / "journal.sqlite"
         self._ballast = self._folder / "ballast"
@@ -102,10 +104,10 @@ class Journal:
         return StartError(f"the state folder {self._folder} {cause}")
 
     def _connect(self) -> contextlib.closing[sqlite3.Connection]:
-        # A cached statement would keep a copy of the last blobs that were bound to it.
+        # Few statements are cached, since each keeps a copy of the last blobs bound to it.
         return contextlib.closing(
             sqlite3.connect(
-                self._path, isolation_level=None, check_same_thread=False, cached_statements=0
+                self._path, isolation_level=None, check_same_thread=False, cached_statements=8
             )
         )
 
@@ -199,7 +201,8 @@ class Journal:
             last_turn = self._closing.is_set()
             calls.extend(self._calls.get() for _ in range(self._calls.qsize()))
             if self._try_commit(calls):
-                self._measure()
+                if self.free < _AMPLE_BYTES or time.monotonic() > self._measured + RETRY_SECONDS:
+                    self._measure()
                 for call in calls:
                     call.done()
                 calls.clear()
@@ -283,6 +286,7 @@ class Journal:
         return int(self._database.execute("PRAGMA freelist_count").fetchone()[0]) * _PAGE_BYTES
 
     def _measure(self) -> None:
+        self._measured = time.monotonic()
         with contextlib.suppress(OSError):
             self.free = shutil.disk_usage(self._folder).free
 
