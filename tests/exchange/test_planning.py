@@ -1,5 +1,4 @@
 import itertools
-from collections import Counter
 
 import dask
 import numpy as np
@@ -84,12 +83,3 @@ def test_a_worker_that_regroups_always_asks_the_same_makers():
     for makers in asked.values():
         assert sum(200 / parts for _, parts in makers) <= 1.5 * teams
     assert len(asked) >= 150
-
-
-def test_machines_make_equal_shares_of_a_large_exchange_of_one_hop():
-    def teams(sources, cluster):
-        tasks = specs(*exchange("x", sources, 50), cluster=cluster)
-        return Counter(task.options.team for task in tasks if task.options)
-
-    assert teams(300, (6, 3)) == {(0, 3): 100, (1, 3): 100, (2, 3): 100}
-    assert not teams(300, (6, 1)) and not teams(20, (6, 3))

@@ -130,11 +130,6 @@ class Plan:
         if teams:
             grid = self._grids.setdefault(teams, Grid(len(sources), teams, survey()[0]))
             self._add_hop(number, keys, teams, grid)
-        elif len(keys) > MOST_PEERS:
-            workers, machines = survey()
-            if machines > 1 and len(keys) >= SOURCES_A_WORKER[0] * workers:
-                # A fast machine would make more than its share, and then its link is the limit.
-                self.teams.update((key, (at % machines, machines)) for at, key in enumerate(keys))
 
     def _add_hop(self, number: int, keys: list[Hashable], teams: int, grid: Grid) -> None:
         """Replaces a meeting by one for each group of sources, and one for each team."""
