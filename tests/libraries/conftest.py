@@ -5,7 +5,7 @@ from slackwater import Client, LocalCluster
 
 @pytest.fixture(scope="package")
 def roomy_cluster():
-    with LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="1GiB") as cluster:
+    with LocalCluster(n_workers=2, threads_per_worker=2, memory_limit="2GiB") as cluster:
         yield cluster
 
 

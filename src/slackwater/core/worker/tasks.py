@@ -184,12 +184,12 @@ class Tasks:
             self._slots.respawn(slot)
             self._retry(job)
             return
+        if result.stays:  # before its process is idle, when it could be replaced
+            copy.stays = True
+            self._slots.staying.add(slot, copy)
         self._leave(slot, result.tainted)
         self._forget(job)
         self._store.add(copy)
-        if result.stays:
-            copy.stays = True
-            self._slots.staying.add(slot, copy)
         if run.overflow:
             self._store.write_ahead(copy, run.overflow)
         self.recent.append((run.key, copy.checksum, copy.basis))
