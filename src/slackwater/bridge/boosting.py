@@ -4,10 +4,16 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable, Sequence
+from contextlib import suppress
+from contextvars import ContextVar
 from importlib import import_module
 from typing import Any
 
 import slackwater
+
+IMPORT_SECONDS = 2.0  # past the tracker's start, for which a busy worker's import is awaited
+
+_imports: ContextVar[Sequence[Any]] = ContextVar("imports", default=())
 
 
 def change_xgboost(module: Any) -> None:
@@ -17,6 +23,9 @@ def change_xgboost(module: Any) -> None:
     async def counting_ranks(*args: Any, workers: Sequence[str]) -> Any:
         from slackwater.client.gangs import xgboost_ranks as ranks
 
+        if imports := _imports.get():
+            with suppress(TimeoutError):  # a rank that came sooner would import in another process
+                await slackwater.wait(imports, IMPORT_SECONDS)
         token = ranks.set((object(), len(workers)))
         try:
             return await submit_ranks(*args, workers=workers)
@@ -26,9 +35,8 @@ def change_xgboost(module: Any) -> None:
     async def importing_early(workers: Sequence[str], client: Any) -> None:
         """The tracker starts next, and its import takes as long as those of the ranks."""
         await check_workers(workers, client)
-        for worker in workers if isinstance(client, slackwater.Client) else ():
-            options = {"workers": worker, "allow_other_workers": True, "pure": False}
-            slackwater.fire_and_forget(client.submit(_import_xgboost, **options))
+        if isinstance(client, slackwater.Client):
+            _imports.set([client.submit(_import_xgboost, workers=w, pure=False) for w in workers])
 
     async def mapping_evenly(matrix: Any, *, client: Any, **options: Any) -> Any:
         await map_parts(matrix, client=client, **options)
