@@ -210,3 +210,9 @@ def test_an_exchange_survives_being_passed_to_a_delayed_call():
 def test_times_keep_their_frequency_where_dask_keeps_it(keys):
     frame = pd.DataFrame({"k": keys}, index=pd.date_range("2010-01-01", periods=6))
     check(lambda: dd.from_pandas(frame, npartitions=3).shuffle("k"), same_frame)
+
+
+def test_the_rows_of_dasks_meta_are_never_sent():
+    frame = pd.DataFrame({"x": np.random.default_rng(0).integers(0, 10_000, 500)})
+    table = dd.from_pandas(frame, npartitions=50)
+    check(lambda: table.x.astype("category").value_counts(), same_frame)

@@ -145,6 +145,11 @@ def _parts_of_sources(frame: Any, users: dict[str, list[Any]], layer: Layer) -> 
     return [[key] for key in frame.__dask_keys__()]
 
 
+def _empty_source(shuffle: Any) -> Any:
+    """Dask's description of a frame sometimes has rows, as after `value_counts`."""
+    return shuffle.frame._meta.iloc[:0]
+
+
 def _ignores_index(shuffle: Any) -> bool:
     """The "disk" method keeps the index even when told to ignore it."""
     return bool(shuffle.ignore_index) and type(shuffle).__name__ != "DiskShuffle"
@@ -155,7 +160,7 @@ def _direct(shuffle: Any, is_bare: bool, users: dict[str, list[Any]]) -> Layer:
 
     name = _NO_INDEX * is_bare + shuffle._name
     sources, count = shuffle.frame.npartitions, shuffle.npartitions_out
-    meta, by = shuffle.frame._meta, shuffle.partitioning_index
+    meta, by = _empty_source(shuffle), shuffle.partitioning_index
     stages, splits = _stages(shuffle)
     # Told to ignore the index, Dask numbers the rows of each piece of its last stage from 0.
     index, together = frames.KEPT, splits ** (stages - 1)
@@ -182,7 +187,7 @@ def _staged(shuffle: Any) -> Layer:
     """Dask's own stages, each as small exchanges."""
     from slackwater.exchange import frames
 
-    name, meta, by = shuffle._name, shuffle.frame._meta, shuffle.partitioning_index
+    name, meta, by = shuffle._name, _empty_source(shuffle), shuffle.partitioning_index
     sources, count = shuffle.frame.npartitions, shuffle.npartitions_out
     stages, splits = _stages(shuffle)
     index = splits if _ignores_index(shuffle) else frames.KEPT
