@@ -110,6 +110,15 @@ def test_futures_within_objects_reach_tasks_as_futures(client):
     assert client.submit(dict, defaultdict(list, a=boxed.future)).result() == {"a": -1}
 
 
+def test_a_client_that_a_task_makes_is_not_the_next_task_s(client, cluster):
+    def connect(address, token):
+        Client(address, token=token, name="someone else")
+
+    for worker in client.nthreads():
+        client.submit(connect, client.address, cluster.token, workers=worker, pure=False).result()
+    assert client.submit(lambda: get_client().name).result() == client.name
+
+
 def test_a_task_can_return_futures(client):
     outer = client.map(lambda n: get_client().map(neg, [n, n + 10]), range(3))
     assert client.gather(client.gather(outer)) == [[0, -10], [-1, -11], [-2, -12]]

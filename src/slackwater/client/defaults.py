@@ -5,6 +5,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 from weakref import WeakSet
 
@@ -48,6 +49,8 @@ def add(client: Any) -> None:
     with _lock:
         _clients.append(client)
         _apply()
+    if worker.task is not None:  # the process's next task may be another user's
+        worker.task.at_end.append(partial(remove, client))
 
 
 def remove(client: Any) -> None:

@@ -35,7 +35,8 @@ def lend_client(task: worker.Task) -> Client:
             _client = Client(access.scheduler, token=access.token, set_as_default=False)
             _client.depth = access.depth + 1
         defaults.add(_client)
-        task.at_end.append(_client.close if task.sets_up else partial(defaults.remove, _client))
+        if task.sets_up:  # its forks could not use the link
+            task.at_end.append(_client.close)
         task.cancel_children = partial(_cancel_from, _client, _client.session.next_id)
         task.at_end.append(coordination.release_abandoned)
         return _client
@@ -46,16 +47,14 @@ def _cancel_from(client: Client, first_id: int) -> None:
     session = client.link.session
     own = range(first_id, session.next_id)
     leases = [session.holds.with_id(id) for id in session.holds.keys_by_id() if id in own]
-    for piece in pieces(
-        [each.hold.id for each in leases if each and each.hold.status == "pending"]
-    ):
+    pending = [each.hold.id for each in leases if each and each.hold.status == "pending"]
+    for piece in pieces(pending):
         session.commit(Cancel(UNNUMBERED, piece))
 
 
 def _serves(client: Client, token: str) -> bool:
-    return (
-        client.link.token == token and client.link.pid == os.getpid() and client.status != "closed"
-    )
+    link = client.link
+    return link.token == token and link.pid == os.getpid() and client.status != "closed"
 
 
 @contextmanager
