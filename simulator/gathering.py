@@ -89,7 +89,7 @@ class Gathering:
         if relayed:
             pieces.by_way_of = world.scheduler
         if address == worker.address:
-            pieces.read_at(worker)
+            worker.after(0.0, pieces.read_at, worker)
         else:
             pieces.start(address)
 

@@ -151,15 +151,16 @@ class _Sampler:
         self.rested: dict[int, float] = {}  # when each node may next be measured exactly
         self.last_counts: dict[tuple[int, str], int] = {}
 
-    def sample(self, root: int) -> None:
+    def sample(self, root: int, asked: bool) -> None:
         usage, tree = self.usage, process_tree(root)
         counted, peak = tree if self.count_roots else tree[1:], usage.peaks.get(root, -1)
-        if memory_of(counted, exact=False) > peak and time.monotonic() >= self.rested.get(root, 0):
-            started = time.monotonic()
+        is_rested = asked or time.monotonic() >= self.rested.get(root, 0)
+        if is_rested and memory_of(counted, exact=False) > peak:
+            started = time.thread_time()
             memory = memory_of(counted)
             usage.at_start.setdefault(root, memory)
             usage.peaks[root] = max(memory, peak)
-            self.rested[root] = started + (time.monotonic() - started) / EXACT_SHARE
+            self.rested[root] = time.monotonic() + (time.thread_time() - started) / EXACT_SHARE
 
         # A parent inherits the counters of children that it reaps, so the living have them all.
         counters = [read_counters(f"/proc/{pid}/io", *_IO_FIELDS) for pid in tree]
@@ -176,7 +177,7 @@ class _Sampler:
             if not (line := sys.stdin.readline() if asked else "[]"):
                 return
             for root in {*self.usage.peaks, *msgspec.json.decode(line, type=list[int])}:
-                self.sample(root)
+                self.sample(root, bool(asked))
             if asked:
                 self.usage.loopback = loopback_bytes() - self.loopback_at_start
                 print(msgspec.json.encode(self.usage).decode(), flush=True)
