@@ -56,7 +56,7 @@ class Gate:
     @property
     def touched(self) -> int:
         page = self._page
-        own = sum(max(member.touched - member.freed, 0) for member in self._members())
+        own = sum(max(member.touched - _freed(member), 0) for member in self._members())
         return int(own + page.shared + page.correction + page.foreign)
 
     def close(self) -> None:
@@ -122,7 +122,7 @@ class Gate:
         page = self._page
         total: int = page.shared + page.correction + page.foreign
         for member in self._members():
-            total += (member.least if tight else member.wanted) - member.freed
+            total += (member.least if tight else member.wanted) - _freed(member)
         return total
 
     def _correct(self, pid: int, thoroughly: bool) -> None:
@@ -130,15 +130,28 @@ class Gate:
         page = self._page
         if thoroughly or page.count > 1:
             for member in self._members():
-                freed = member.resident - (resident := anonymous_memory(member.pid))
-                if resident == 0:
-                    member.wanted = member.least = member.touched = member.freed = member.pid = 0
-                elif freed < 0:  # growth that it has not announced, as by the kernel's doing
-                    member.freed = min(freed + member.least - member.touched, 0)
-                else:
-                    member.freed = min(max(freed - member.lent, 0), member.touched)
+                _measure(member)
         made = page.shared
         if thoroughly or made != self._surveyed or made + page.correction > MIB:
             in_maps = made != self._surveyed or made + page.correction > 0
             page.correction = shared_memory(list(process_tree(pid)), in_maps) - made
             self._surveyed = made
+
+
+def _measure(member: Member) -> None:
+    """Notes how a process differs from its latest report. Its next report makes that void."""
+    turn, reported = member.turn, member.resident
+    if not (resident := anonymous_memory(member.pid)):
+        member.wanted = member.least = member.touched = member.freed = member.pid = 0
+    elif turn % 2 == 0:
+        freed = reported - resident
+        if freed < 0:  # growth counts if it was not announced, as when it is the kernel's doing
+            member.freed = min(freed + member.least - member.touched, 0)
+        else:
+            member.freed = min(max(freed - member.lent, 0), member.touched)
+        member.freed_in = turn
+
+
+def _freed(member: Member) -> int:
+    """To be read after the figure that it corrects."""
+    return member.freed if member.freed_in == member.turn else 0

@@ -304,6 +304,8 @@ class Worker:
         """Reports the outcome of a thread's work."""
 
         def report() -> None:
+            if work.cancelled():  # the worker is stopping
+                return
             for event in events_of(work.result()):
                 self._report(event)
             self._step()

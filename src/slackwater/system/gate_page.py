@@ -13,7 +13,7 @@ def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
 
 
 class Member(ctypes.Structure):
-    _fields_ = _cells("pid wanted least resident touched lent freed")
+    _fields_ = _cells("pid wanted least resident touched lent turn freed freed_in")
 
 
 class Page(ctypes.Structure):

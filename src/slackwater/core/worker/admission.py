@@ -235,7 +235,7 @@ class Admission:
         room = self._ledger.usable - self._ledger.heap - inputs - expected
         room -= sum(each.fresh_size for each in slots.all if each is not slot)
         if job.run.once:
-            room = slot.fresh_size + self._ledger.usable // 32
+            room = slot.fresh_size + self._ledger.usable // 8
         if job.run.sets_up or not (slot.fresh_size <= room < slot.held and slots.is_bloated(slot)):
             return False
         (slots.respawn if slot.shrunk else slots.shrink)(slot)

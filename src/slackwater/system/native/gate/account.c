@@ -31,7 +31,7 @@ PER_THREAD int inside;
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static struct member *me;
-static int64_t page_size, resident, untouched, heap_end, issued, measured_at;
+static int64_t page_size, resident, outside_heap, heap_end, issued, measured_at;
 static int64_t pending; /* allocated by malloc, and still untouched */
 static int64_t surge;   /* twice the latest growth that no allocation announced */
 /* Forks share pages, and each page is charged to the parent. Copying one changes no size, so
@@ -117,11 +117,13 @@ static void measure(int64_t allocated) {
     }
     int64_t growth = (statm[1] - statm[2]) * page_size - resident;
     resident += growth;
-    int64_t widening = statm[5] * page_size - resident - untouched;
-    untouched += widening;
-    if (is_root) widening += atomic_exchange(&reopened, 0) - MAX((int64_t)sbrk(0) - heap_end, 0);
-    if (atomic_exchange(&trimmed, 0) || page->untidy) widening += MIN(growth, 0);
-    heap_end = (int64_t)sbrk(0); /* the heap has holes, so it is counted by block */
+    /* The heap has holes, so what is allocated there is counted by block, not by address space. */
+    int64_t end = is_root ? (int64_t)sbrk(0) : 0, mapped = statm[5] * page_size - end - outside_heap;
+    outside_heap += mapped;
+    int shrank = atomic_exchange(&trimmed, 0) || page->untidy || end < heap_end;
+    int64_t widening = shrank ? MAX(mapped, 0) - MAX(growth, 0) : mapped - growth;
+    widening += atomic_exchange(&reopened, 0);
+    heap_end = end;
     int64_t unannounced = growth - pending - spent + (inherited || lent ? count_copies(growth) : 0);
     surge = MAX(2 * unannounced, surge >> MIN((now - measured_at) / HALF_LIFE_US, 62));
     surge = MIN(surge, page->largest / 8);
@@ -133,8 +135,11 @@ static void measure(int64_t allocated) {
 
 static int64_t total(void) {
     int64_t sum = page->shared + page->correction + page->foreign, tight = page->tight;
-    for (struct member *each = page->members; each < page->members + page->count; each++)
-        if (each->pid) sum += (tight ? each->least : each->wanted) - each->freed;
+    for (struct member *each = page->members; each < page->members + page->count; each++) {
+        if (!each->pid) continue;
+        sum += tight ? each->least : each->wanted;
+        if (each->freed_in == each->turn) sum -= each->freed;
+    }
     return sum;
 }
 
@@ -146,12 +151,13 @@ static int is_sampled(void) { return pending > page->largest / 32; }
 static void publish(int64_t next) {
     int64_t sure = resident + held_for_forks - inherited + replaced + issued + surge + next;
     int64_t unsure = MAX(pending - next, 0);
+    me->turn |= 1;
     me->resident = resident;
     me->touched = resident + held_for_forks - inherited;
     me->lent = lent - replaced;
-    me->freed = 0;
     me->wanted = sure + unsure;
     me->least = sure + (is_sampled() ? MIN(unsure, FILL_A_TICK * MIN(threads, 8)) : unsure);
+    me->turn++;
 }
 
 static int join(void) {
@@ -293,7 +299,7 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
     page = (struct page *)next, is_root = as_root, page_size = getpagesize();
     if (old) munmap(old, sizeof *page);
     else begin(), start_ticking(), pthread_atfork(before_fork, NULL, after_fork);
-    if (as_root) start_lookout();
+    if (as_root) start_lookout(), measure(0), pending = 0;
     inside = 0;
     settle(0, 0);
     return page;

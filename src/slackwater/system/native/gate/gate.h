@@ -39,7 +39,9 @@ struct member {
     cell resident; /* its anonymous memory when it last looked, */
     cell touched;  /* and the part that is not its parent's too */
     cell lent;     /* the part that its forks may share, which freeing would not give back */
-    cell freed;    /* set by the worker: what it has given back since */
+    cell turn;     /* rises before and after those change */
+    cell freed;    /* set by the worker: what it has given back since, */
+    cell freed_in; /* which holds only during this turn */
 };
 
 struct page {

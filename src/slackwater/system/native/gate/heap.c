@@ -9,15 +9,12 @@
 #include <string.h>
 #include <sys/mman.h>
 
-#define LEAST_LOOKED_AT (2 * MIB) /* a smaller block is taken to have its pages */
-
 int is_in_heap(void *block) { return is_root && block && block < sbrk(0); }
 
 static int64_t absent_from(char *block, int64_t size) {
     unsigned char flags[2048];
     int64_t unit = getpagesize(), absent = 0, count;
     char *at = block + -(uintptr_t)block % unit;
-    if (size < LEAST_LOOKED_AT) return 0;
     for (; (count = MIN((block + size - at) / unit, 2048)) > 0; at += count * unit) {
         if (mincore(at, count * unit, flags)) return size;
         for (int i = 0; i < count; i++) absent += ~flags[i] & 1;
@@ -25,21 +22,24 @@ static int64_t absent_from(char *block, int64_t size) {
     return absent * unit;
 }
 
-/* Returns how much of a block that was just allocated may need new pages. */
+/* Returns how much of a block that was just allocated needs new pages. */
 int64_t take_from_heap(void *block, int64_t size) {
     if (size < LARGE || !is_in_heap(block)) return size;
     int64_t absent = absent_from(block, size);
     page->loose -= MIN(size - absent, page->loose);
     reopened += absent;
-    return size < LEAST_LOOKED_AT ? size : absent;
+    return absent;
 }
 
 /* As calloc does, but it touches no more pages than a new map would. */
 void *zeroed(char *block, int64_t size) {
-    int64_t unit = getpagesize(), head = -(uintptr_t)block % unit, whole = (size - head) & -unit;
-    if (!block || !absent_from(block, size)) return block ? memset(block, 0, size) : NULL;
-    memset(block, 0, head), memset(block + head + whole, 0, size - head - whole);
-    return madvise(block + head, whole, MADV_DONTNEED) ? memset(block, 0, size) : block;
+    if (!block) return NULL;
+    for (char *at = block, *end = block + size, *next; at < end; at = next) {
+        next = MIN(at + 2 * MIB - (uintptr_t)at % (2 * MIB), end);
+        int is_absent = absent_from(at, next - at) == next - at; /* but it may be swapped out */
+        if (!is_absent || madvise(at, next - at, MADV_DONTNEED)) memset(at, 0, next - at);
+    }
+    return block;
 }
 
 EXPORT void free(void *block) {
@@ -48,7 +48,9 @@ EXPORT void free(void *block) {
     int64_t absent = absent_from(block, size);
     char *end = sbrk(0);
     NEXT(free)(block);
-    page->loose = MAX(page->loose + size - absent - MAX(end - (char *)sbrk(0), 0), 0);
+    int64_t released = MAX(end - (char *)sbrk(0), 0);
+    page->loose = MAX(page->loose + size - absent - released, 0);
+    if (released) trimmed = 1;
     reopened -= absent;
 }
 
