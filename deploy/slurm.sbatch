@@ -12,6 +12,7 @@ state=$(mktemp -d)
 
 # SIGINT lets the workers delete what they spilled, and srun then reports their status 130.
 stop() {
+    kill "${scheduler:-}" || true  # without cgroups, Slurm would not find it
     scancel --signal=INT "$SLURM_JOB_ID"
     timeout 10 tail --sleep-interval=0.1 --pid=$! -f /dev/null || true
     rm -rf "$state"
@@ -21,6 +22,7 @@ trap stop EXIT
 # Any free port, so that jobs can share a node. It prints "Scheduler at ADDRESS".
 mkfifo "$state/output"
 slackwater scheduler --host 0.0.0.0 --port 0 --state-dir "$state" > "$state/output" &
+scheduler=$!
 read -r _ _ SLACKWATER_ADDRESS < "$state/output"
 export SLACKWATER_ADDRESS
 
