@@ -178,3 +178,13 @@ def test_a_result_is_not_made_again_on_top_of_its_only_copy():
     assert (model.ready, rig.cluster.workers["a"].assigned) == (True, {})
     assert reader.error.cause is Cause.LOST  # in the end its reader gives up, but the copy stays
     assert not sent(rig.session, Collected)
+
+
+def test_a_task_that_is_cancelled_while_it_must_run_again_is_let_go():
+    rig, model = model_on_a()
+    written = rig.made(model, on="b")
+    rig.join("c")
+    rig.kill("a")
+    rig.finish(model, SECOND)
+    rig.cancel(written)
+    assert state(written) == "released"
