@@ -188,3 +188,12 @@ def test_a_task_that_is_cancelled_while_it_must_run_again_is_let_go():
     rig.finish(model, SECOND)
     rig.cancel(written)
     assert state(written) == "released"
+
+
+def test_an_answer_goes_at_once_if_the_disk_already_says_that_its_inputs_were_delivered():
+    rig, model = model_on_a()
+    rig.collect(model)
+    assert rig.collect(rig.made(model)) is None
+    rig.history.take()
+    rig.history.confirm(rig.history.taken)
+    assert rig.collect(rig.made(model)).final

@@ -180,3 +180,11 @@ def test_a_task_that_does_not_fit_is_not_kept_for_a_larger_worker_that_lacks_its
     small, task = rig.join("small", GPU=1), rig.submit(resources={"GPU": 1})
     rig.say(small, Erred(task.key, Failure(Cause.MEMORY, "does not fit")))
     assert task.error.cause is Cause.MEMORY
+
+
+def test_a_shunned_worker_is_taken_back_for_a_task_that_needs_its_resource():
+    rig = Rig("plain")
+    rig.engine.membership.shun(rig.join("gpu", GPU=1))
+    task = rig.submit(resources={"GPU": 1})
+    rig.pass_time(1)
+    assert where(task) == "gpu"

@@ -284,6 +284,8 @@ class Capacity:
         now, timeout = self._cluster.now, self._cluster.settings.full_timeout
         self._stranded = {g: at for g, at in self._stranded.items() if at[1] > now - timeout}
         for task, workers in self._placement.parked() + self._reservations.parked():
+            for worker in workers:
+                worker.missed = worker.shunned
             if workers and all(worker.health.out_of_room for worker in workers):
                 self._note_shortage(task.group)
                 first, _ = self._stranded.get(task.group, (now, now))

@@ -171,14 +171,18 @@ class Delivery:
             self._facts.deliver(result)
         # After a crash a client can say what it saw, but not what that was made from. That
         # matters only if it holds other keys, which may share those ancestors.
-        needs_durable_reply = (
-            final and len(session.held) > len(results) and any(r.task.deps for r in results)
-        )
+        holds_others = len(session.held) > len(results)
+        needs_durable_reply = final and holds_others and any(map(self._may_change, results))
         reply = self._history.reply_when_durable if needs_durable_reply else self._cluster.reply
         for start in range(0, len(results), VALUES_AT_ONCE):
             values = [_value(result) for result in results[start : start + VALUES_AT_ONCE]]
             more = start + VALUES_AT_ONCE < len(results)
             reply(session, link.Collected(collection.request, values, more, final=final))
+
+    def _may_change(self, result: Result) -> bool:
+        """Whether a restart could take another generation of one of its inputs."""
+        written = self._history.written
+        return not all(dep.literal or 0 < dep.delivered <= written for dep in result.task.deps)
 
 
 def _value(result: Result) -> link.Value:

@@ -65,7 +65,7 @@ class Engine:
         self.arbiter = arbiter = Arbiter(cluster, transfers)
         self.manager = manager = Manager(cluster, arbiter, policies, guard)
         self.placement = placement = Placement(cluster, by_memory=bool(policies))
-        self.facts = facts = Facts(cluster, history.fact)
+        self.facts = facts = Facts(cluster, history)
         self.reservations = reservations = Reservations(cluster, placement)
         self.states = states = Transitions(cluster, placement, reservations, transfers.gone)
         self.failures = failures = Failures(cluster, facts, states)

@@ -66,6 +66,8 @@ class Lifecycle:
     def advance(self) -> None:
         states = self._states
         self._ancestors_left = chores.INPUTS_AT_ONCE
+        if not self.busy:
+            return
         self._ancestors += self._failures.take_cleared()
         if self._ancestors:
             self._activate_all(self._ancestors)  # first, or inputs that are still here would go

@@ -175,11 +175,10 @@ class Membership:
     def _end_shunning(self) -> None:
         cluster = self._cluster
         needed = not any(each.worth_waiting_for for each in cluster.workers.values())
-        wanted = {worker for _, workers in self._placement.parked() for worker in workers}
         for worker, until in list(self._shunned.items()):
-            if needed or worker in wanted or until < cluster.now or not worker.alive:
+            if needed or worker.missed or until < cluster.now or not worker.alive:
                 del self._shunned[worker]
-                worker.shunned = False
+                worker.shunned = worker.missed = False
                 self._update_open(worker)
 
     def _update_open(self, worker: Worker) -> None:

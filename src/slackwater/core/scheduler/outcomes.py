@@ -200,10 +200,11 @@ class Outcomes:
             pool = cluster.find_workers(options.workers) if tied else cluster.workers.values()
             usable = (each for each in pool if not (each.retiring or each.health.out_of_room))
             able = (each for each in usable if could_run(task, each))
-            larger = [each.name for each in able if each.memory_limit > worker.memory_limit]
-            if not larger:
+            if not (larger := [each for each in able if each.memory_limit > worker.memory_limit]):
                 return False
-            task.options = replace(options, workers=larger, allow_other_workers=not tied)
+            larger[0].missed |= all(each.shunned for each in larger)
+            names = [each.name for each in larger]
+            task.options = replace(options, workers=names, allow_other_workers=not tied)
         elif options.retries > 0:
             task.options = replace(options, retries=options.retries - 1)
         else:

@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from enum import IntEnum
 from functools import partial
+from typing import Protocol
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Meaning, Result
@@ -46,7 +46,7 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure) -> 
         else:
             cluster.meanings.pop(result.key, None)
     elif fact == Fact.DELIVERED:
-        result.delivered = True
+        result.delivered = 1
     elif fact == Fact.COPIES:
         cluster.requested_copies[result.key] = value
     elif fact == Fact.CLEARED:
@@ -57,21 +57,26 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure) -> 
         cluster.meanings[result.key].checksums.append(value)
 
 
+class Journal(Protocol):
+    taken: int  # the number of the latest write
+
+    def fact(self, result: Result, fact: int, value: int | Failure) -> None: ...
+
+
 class Facts:
     """Applies facts and journals them. `assume` only applies one that a restart can work out."""
 
-    def __init__(
-        self, cluster: Cluster, journal: Callable[[Result, int, int | Failure], None]
-    ) -> None:
+    def __init__(self, cluster: Cluster, journal: Journal) -> None:
         self._cluster = cluster
         self._journal = journal
         self.assume = partial(apply, cluster)
 
     def record(self, result: Result, fact: int, value: int | Failure) -> None:
-        self._journal(result, fact, value)
+        self._journal.fact(result, fact, value)
         apply(self._cluster, result, fact, value)
 
     def deliver(self, result: Result) -> None:
         """A user has this result, or something that was made from it."""
         if not result.delivered:
             self.record(result, Fact.DELIVERED, 1)
+            result.delivered = self._journal.taken + 1

@@ -65,7 +65,7 @@ class Result(Struct, gc=False, eq=False):
     watchers: list[Watcher] | None = None
     watched: bool = False  # a client has asked to hear of its end
     stays: bool = False  # in the process that made it; the copy on record is only a stub
-    delivered: bool = False  # a user has it, or something made from it
+    delivered: int = 0  # once a user has it, or something made from it: the write that says so
     cancelled: Failure | None = None
 
     @property
@@ -298,6 +298,7 @@ class Worker:
     retiring: bool = False
     shunned: bool = False  # its data links fail, so it is given no work for a while
     times_shunned: int = 0
+    missed: bool = False  # while it was shunned, by a task that no other worker can run
     unreachable: bool = False  # the scheduler has lately failed to read from it
     outbox: list[ToWorker] = field(default_factory=list)
     struck: list[tuple[int, int]] = field(default_factory=list)  # not yet sent
