@@ -79,3 +79,30 @@ Seconds and MiB written, one run each on a shared machine, while the rules were 
   out. The product's slots are still idle for a third of the run.
 - Waiting has a price when one task in 37 sleeps for 0.4 s: 1.2-1.3 s, against 0.9-1.2 s with
   spilling, on a fast disk. Row sums, cumulative sums and two passes over an array were no slower.
+
+## Even rounds, on one machine
+
+A run's length came from all that a lane had ever held. So the last round gave a few workers full
+runs and the rest nothing, which stealing then cut up. Runs are now dealt in rounds, each of an
+equal part of what is left. When a lane has work for every slot, neighbouring runs also go to
+workers of one machine. Simulated `nightly --part-mib 8` on 4 machines of 72 nodes sent 3.3 GiB
+between machines, against 5.8, in the same 24.7 s. Most of its remaining copies come from stealing
+near the end, inside a machine.
+
+## What placement costs at 1,000 nodes
+
+In the simulator, on 14 machines with 250 MB/s links and disks of 1.5 GB/s, `nightly` takes 1.018
+times its floor. What real machines add is therefore elsewhere: the client compiles for 7.9 s of CPU
+before the first task, and each task costs its worker something. With 8 MiB parts it takes 1.32
+times the floor. Most of that is lost when the model arrives, since 72 nodes then write to one disk
+to make room for it, just as they start to read their parts back.
+
+## Shares
+
+Slots went by connection, so one user with 50 clients made another's single task wait 43 s. A worker
+now serves the user with the fewest tasks out for their weight, and then that user's client with
+the fewest. What a user may send ahead of others is bounded too, however many clients they open.
+That task now waits 0.21 s.
+
+Tasks that other tasks wait for have a share for each depth. Up to a slot's worth of the deepest
+pass a full window, since the tasks in it may be unable to start until a waiting one ends.
