@@ -12,7 +12,7 @@ from itertools import islice
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs, Idle
 from slackwater.core.scheduler.placement.locality import missing_bytes
-from slackwater.core.scheduler.placement.teams import is_two_hop_source
+from slackwater.core.scheduler.placement.teams import has_team, is_two_hop_source
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_GAIN,
     LEAST_LEAVING_SECONDS,
@@ -122,12 +122,15 @@ class Stealing:
         if not self._may_move(task, victim, thief):
             return False
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
-        if is_two_hop_source(task):
-            wait -= SOURCE_MOVE_SECONDS
-        elif task.options is not None and task.options.team and victim.host != thief.host:
-            if task.group.seconds < LEAST_LEAVING_SECONDS:
+        is_source = is_two_hop_source(task)
+        if is_source or (has_team(task) and victim.host != thief.host):
+            running = islice(victim.assigned.values(), victim.slots)
+            if task.group.seconds < LEAST_LEAVING_SECONDS and all(map(has_team, running)):
                 return False
-            size = sum(dep.size for dep in task.deps)  # its team's machine has or wants them
+            if is_source:
+                wait -= SOURCE_MOVE_SECONDS
+            else:
+                size = sum(dep.size for dep in task.deps)  # its team's machine has or wants them
         wait -= stolen * task.group.seconds / thief.slots + LEAST_GAIN + 2 * cluster.lag
         if victim.host == thief.host:
             return wait > (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)

@@ -11,11 +11,13 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 
 
+def has_team(task: Task) -> bool:
+    return task.options is not None and task.options.team is not None
+
+
 def is_two_hop_source(task: Task) -> bool:
     """Whether it makes a block for an exchange's first hop. Other tasks of teams take sections."""
-    if task.options is None or task.options.team is None:
-        return False
-    return all(dep.task.exchange is None for dep in task.deps)
+    return has_team(task) and all(dep.task.exchange is None for dep in task.deps)
 
 
 class Teams:

@@ -70,7 +70,7 @@ LEAST_BURST, MOST_BURST = 8, 32
 
 LEAST_GAIN = 0.002  # seconds; about what the messages of a move cost
 SOURCE_MOVE_SECONDS = 5.0  # a two-hop exchange's moved source needs a new link from every team
-# Serving a shorter task from afar costs its team's machine more than running it there.
+# A shorter task of a team costs more in new links than its move saves, unless other work is ahead.
 LEAST_LEAVING_SECONDS = 2.0
 SAME_MACHINE_RATE = 500e6  # bytes a second, at least, between two workers of one machine
 LINK_SHARE = 0.5  # of a machine's link for stolen inputs, which leaves the rest for other copies
