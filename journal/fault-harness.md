@@ -1,0 +1,39 @@
+# How the fault harness judges standbys, locks and exchanges
+
+## The problem
+
+The harness judged one scheduler through proxies that decode every message. Standbys, locks and
+exchanges each defeat that: links to etcd and between machines are not ours to decode, a lock is
+held in a process and not on a wire, and a request for an exchange's sections names no sender.
+
+## Choices
+
+| Promise | Options | Chosen, and why |
+|---|---|---|
+| A replaced leader acknowledges nothing | The ordinary clients' histories; or a witness at each scheduler | Witnesses. Ordinary clients all leave a deposed leader together, so they never ask both would-be leaders at once |
+| Takeovers under partitions | Proxies in front of etcd; or a network namespace a machine | Namespaces. Each scheduler has its member of etcd beside it, as the docs advise, and a cut takes both |
+| A lock is never held twice | Holders write the times at which they held it; or each also takes a kernel lock | The kernel's. A killed holder writes no end, and a frozen one must still count |
+| Two-hop exchanges | More than 64 workers; or the planner's thresholds lowered in the client | Lowered, in half of the runs. A run then still takes 2 or 3 cores |
+
+## What it found
+
+| Seeds | Fault in the system |
+|---|---|
+| 51 | After a start with the wrong state folder, any shortage of memory deleted every kept copy, to win 512 bytes of bookkeeping from each |
+| 45, 2,000,001, 4,000,008 | Every task on a worker waited for memory, and none was started again |
+| Nearly half of 24 with a cut of the leader's incoming packets | The deaf leader gave up on its standbys and moved etcd's mark alone, so none could lead |
+| 4,000,034 | A leader that got SIGTERM did the same as it closed its links |
+| 156 of 262, where `PYTHONPYCACHEPREFIX` was set | A task ran the bytecode of an earlier upload of the same size |
+| 4,000,037 | A deposed leader refused, for good, a token that its successor had issued |
+| 3,000,897 | `get_dataset` lost a race with a replacement of the name |
+| 4,000,046 | A process was used again after its task had been stopped in mid-import |
+| 129 | `retire` succeeded for a worker that had been lost before it was drained |
+
+## Wrong guesses
+
+- The missing takeovers were first blamed on etcd's elections without pre-vote. With it, 9 of the
+  same 24 seeds still failed. The standbys' logs had named the cause all along.
+- A witness took the acknowledgement of its greeting for that of its first write, and stayed one
+  behind. That looked like a lost write at every takeover that caught it in mid-step.
+- Two clients that hung together were deadlocked in Python 3.11's `cached_property`, inside Dask's
+  optimiser, and had sent nothing.
