@@ -9,6 +9,7 @@ import time
 
 import numpy as np
 import pytest
+from dask import delayed
 
 from slackwater import wait
 from slackwater.bench.audit import process_tree
@@ -93,6 +94,17 @@ def draw(_, table):
 def test_forks_do_not_repeat_each_others_random_numbers(rig, log):
     draws = rig.client.gather(rig.client.map(draw, range(60), table=rig.client.submit(Table, log)))
     assert len(set(np.ravel(draws))) == 120
+
+
+def test_a_later_step_of_one_task_does_not_see_the_change(rig, log):
+    def spoil(i, table):
+        table.rows["row-2"][0] = -1
+        return i
+
+    table = rig.client.submit(Table, log)
+    check(rig, table)
+    reads = (delayed(look)(delayed(spoil)(2, table), table) for _ in range(2))
+    assert [rig.client.compute(each).result()[0] for each in reads] == [3, 3]
 
 
 def test_a_change_made_later_through_a_global_is_undone_too(rig, log):

@@ -24,6 +24,7 @@ class Placed(Record):
     shared: bool = False  # map it, copy-on-write; otherwise copy it
     hot: bool = False  # it will be used again soon
     on_disk: bool = False  # `offset` is in the spill file, from which it must be copied
+    is_absent: bool = False  # the process should have it loaded, and must ask for it if not
     keep: bool = False  # keep it loaded for later tasks, if loading it is costly
     offer: bool = False  # and say Loaded, even if it was loaded already
 

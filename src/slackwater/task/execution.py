@@ -95,9 +95,11 @@ class Execution:
         if not load_reused(kit.inputs.kept, kit.link, kit.allowance, inputs, steps[0]):
             return None
         kit.inputs.prepare(inputs)
+        is_stepwise, has_absent = self._order.inputs is None, any(e.is_absent for e in inputs)
         for step in steps:
             self._name = step.name
-            if self._order.inputs is None and step.inputs:
+            is_stepwise = is_stepwise or (has_absent and any(map(self._lacks, step.inputs)))
+            if is_stepwise and step.inputs:
                 self._stage(list(dict.fromkeys(step.inputs)))
             self._carried = self._run_step(step, is_last=step is steps[-1])
         self._doing = "the task's result can't be pickled"
@@ -116,13 +118,17 @@ class Execution:
         self._doing = "an input can't be loaded on the worker"
         values = {at: kit.inputs.load(placed[at], step.only_reads) for at in step.inputs}
         self._doing = ""
-        pinned = sum(each.size for each in placed.values() if not each.hot) if is_last else 0
-        if pinned >= WORTH_FREEING and not kit.inputs.arena.is_referred_to:
+        pinned = sum(each.size for each in placed.values() if not (each.hot or each.is_absent))
+        if is_last and pinned >= WORTH_FREEING and not kit.inputs.arena.is_referred_to:
             kit.inputs.arena.restore()
             kit.link.send(InputsCopied())
         kit.allowance.enter(Stage.RUNNING)
         kit.inputs.kept.doubt()
         return step.run(self._carried, values)
+
+    def _lacks(self, position: int) -> bool:
+        placed = self._placed[position]
+        return placed.is_absent and not self._kit.inputs.kept.has(placed)
 
     def _stage(self, positions: list[int]) -> None:
         """Swaps the inputs in place for those of the next step."""

@@ -34,7 +34,7 @@ class Inputs:
             return deserialize(memoryview(placed.data), copy=True)
         if placed.on_disk:
             return self._spill_file.load(placed)
-        if placed.keep and self.kept.has(placed):
+        if (placed.keep or placed.is_absent) and self.kept.has(placed):
             return self.kept.lend(placed)
         stored = self.arena.read(placed.offset, placed.size)
         only_read = only_read and is_plain_data(stored)

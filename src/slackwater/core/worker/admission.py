@@ -98,6 +98,8 @@ class Admission:
         store, slots = self._store, self._slots
         may_start = True  # no earlier task keeps this one from an idle process
         for place, job in enumerate(islice(self.queue, count)):
+            if job.reused:
+                slots.live.note_holders(job)
             slot = slots.idle_for(job) if may_start else None
             if slot is None and may_start and not job.run.sets_up:
                 may_start = slots.idle() is not None
@@ -111,7 +113,8 @@ class Admission:
             if job.from_disk:
                 return first_in_line is not None and self._start_from_disk(job, first_in_line)
             if job.losses_when_staged != store.losses and not job.stepwise:
-                short = stage(store, job, job.stored, 0 if first_in_line else self._keep_free())
+                keep_free = 0 if first_in_line else self._keep_free()
+                short = stage(store, job, job.resident_inputs, keep_free)
                 if short is None:
                     return self._dismiss(job, None)
                 if short > 0 and first_in_line is not None:

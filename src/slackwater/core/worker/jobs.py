@@ -36,6 +36,7 @@ class Job:
     abandoned: bool = False  # the scheduler has stopped it
     stopped_at: float = 0.0
     reused: list[Input] = field(init=False)  # large inputs that other tasks may take too
+    loaded: frozenset[int] = frozenset()  # the keys of those that a holder has
 
     def __post_init__(self) -> None:
         stored = () if self.run.sets_up else self.stored
@@ -44,7 +45,9 @@ class Job:
     @property
     def resident_inputs(self) -> list[Input]:
         """Those that must all be in memory while it runs."""
-        return [] if self.stepwise or self.from_disk else self.stored
+        if self.stepwise or self.from_disk:
+            return []
+        return [e for e in self.stored if e.key not in self.loaded] if self.loaded else self.stored
 
     def shares(self, wanted: Input, crowded: bool) -> bool:
         """Whether an input is mapped from the arena, and not copied."""

@@ -355,6 +355,9 @@ class Slots:
             if each.data is not None:
                 placed.append(process.Placed(each.key, each.checksum, each.size, 0, each.data))
                 continue
+            if each.key in job.loaded and slot.need is None:
+                placed.append(process.Placed(each.key, each.checksum, each.size, 0, is_absent=True))
+                continue
             copy = self._store.copies[each.key]
             if job.from_disk:  # not pinned, as the process checks what it reads
                 placed.append(

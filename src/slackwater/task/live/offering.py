@@ -27,12 +27,14 @@ def load_reused(
     is_offering = any(each.offer for each in reused)
     if is_offering:
         kept.check(everything=True)
-    absent = [each for each in reused if not kept.has(each)]
+    lacking = [each for each in reused if not kept.has(each)]
     if kept.must_end:
         return False
     started, waited = time.perf_counter(), link.seconds_waited
     with no_collections():
-        new = [each for each in absent if kept.has(each) or kept.load(each)]
+        new = [
+            each for each in lacking if not each.is_absent and (kept.has(each) or kept.load(each))
+        ]
         fresh = any(each.size >= LARGE_VALUE for each in new)
         if fresh or is_offering:
             costly = [each.key for each in reused if each.size >= LARGE_VALUE and kept.owns(each)]

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from slackwater.core.worker.slots import Slot, Slots
 
 LEAST_WEAR = 32 * MIB  # that is worth a new fork
+BUSY_SECONDS = 0.3  # after its last use
 UNUSED_SECONDS = 2.0  # after which a holder goes, if its memory is wanted or its values are not
 FORGOTTEN_SECONDS = 300.0  # after which it goes anyway
 
@@ -84,6 +85,9 @@ class Holders:
         """By a task that is queued or running here."""
         return any(value.key in self._store.uses for value in holder.values)
 
+    def is_busy(self, holder: Holder) -> bool:
+        return self._store.now < holder.used_at + BUSY_SECONDS and self.is_wanted(holder)
+
     def is_unused(self, holder: Holder) -> bool:
         return self._store.now > holder.used_at + UNUSED_SECONDS and not self.is_wanted(holder)
 
@@ -92,9 +96,9 @@ class Holders:
         store = self._store
         is_short |= store.leaving > 0
         for holder in self.sound():
-            if self.is_wanted(holder):
-                self.note_use(holder)
             running = [fork for fork in self._forks(holder) if fork.job]
+            if running and self.is_wanted(holder):
+                self.note_use(holder)
             if not holder.is_tried and any(store.now > fork.started + 1 for fork in running):
                 holder.wear = max(map(wear_of, running))  # or long tasks would start few at once
             gone = [v for v in holder.values if not (v.key in store.copies or v.key in store.uses)]
@@ -104,6 +108,8 @@ class Holders:
             is_wasteful = total_size(gone) > store.ledger.usable // (16 if is_short else 3)
             if (is_spent and self.is_unused(holder)) or is_forgotten or is_wasteful:
                 self.retire(holder)
+            elif is_short and self.is_wanted(holder):
+                self._spill_stored(holder)
         self.end_retired()
 
     def drop_unused(self) -> bool:
@@ -138,6 +144,12 @@ class Holders:
             if holder.parent.index not in self._parents.by_index:
                 del self.all[holder.parent]
                 self.ended += 1
+
+    def _spill_stored(self, holder: Holder) -> None:
+        """The store keeps the inputs of its tasks in memory, though these are not read."""
+        for value in holder.values:
+            if (copy := self._store.copies.get(value.key)) and not copy.pins:
+                self._store.put_on_disk(copy)
 
     def _family(self, holder: Holder) -> list[Holder]:
         """It and the holders that descend from it."""

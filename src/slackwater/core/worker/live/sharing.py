@@ -15,13 +15,17 @@ from slackwater.protocol.slots import Granted, Placed
 if TYPE_CHECKING:
     from slackwater.core.worker.slots import Slot, Slots
 
+TURN_SECONDS = 10.0  # for the tasks on one value, while others wait whose values don't fit too
+
 
 class Live:
     def __init__(self, slots: Slots, parents: Parents, store: Store) -> None:
         self.holders = Holders(slots, parents, store)
         self._values = Values(store, slots.files, slots.count)
         self._slots = slots
+        self._store = store
         self._ledger = store.ledger
+        self._loaded_at = 0.0
         self._taken: dict[Slot, list[Value]] = {}  # by the running tasks
         self._offered: dict[Slot, list[Value]] = {}  # others wait until the process says Loaded
         self._claims: dict[Slot, Job] = {}  # the forks that are starting, and for whom
@@ -40,6 +44,14 @@ class Live:
         if holder is None or holder.is_retired or self.holders.is_unused(holder):
             return None
         return holder.parent
+
+    def note_holders(self, job: Job) -> None:
+        """A queued task does not need the stored bytes of the values that a holder has."""
+        values = self._values.of(job) if self.holders.all else []
+        holder = self._holder_for(values) if values else None
+        keys = frozenset(each.key for each in values if holder and each in holder.values)
+        if keys != job.loaded:
+            job.loaded, job.losses_when_staged = keys, -1
 
     def idle_for(self, job: Job) -> Slot | None:
         """A process that has the task's values, or is to load them. One may be started for it."""
@@ -61,6 +73,8 @@ class Live:
                 if self._worn.get(slot)
                 else slot
             )
+        if self._must_take_turns(job, values):
+            return None
         if (holder := self._holder_for(values)) is None:
             return self._plain(job, idle)
         forks = (slot for slot in idle if slot.origin is holder.parent)
@@ -86,6 +100,7 @@ class Live:
         self._values.note_start(job)
         holder = self.holders.of(slot)
         new = [each for each in values if not (holder and each in holder.values)]
+        new = [each for each in new if each.key not in job.loaded]
         offered = list(filter(self._values.may_share, new))
         for placed in inputs:
             placed.keep |= any(placed.key == value.key for value in values)
@@ -103,6 +118,7 @@ class Live:
             self._values.note_cheap(value)
         if said.fresh and values:
             self._values.note_loaded(slot, values)
+            self._loaded_at = self._store.now
         slot.base = max(slot.base, slot.held)
         slot.expected = max(slot.expected, slot.held + job.scratch)
         is_free = not (slot.outdated or slot in slots.staying.keepers)
@@ -167,8 +183,21 @@ class Live:
             return max(useful, key=lambda each: total_size(each.values.intersection(values)))
         if not any(map(self._values.may_share, values)):
             return None
-        room = self._ledger.usable // 2 - total_size(values)
+        room = self._ledger.usable * 2 // 3 - sum(each.likely_size for each in values)
         return next((each for each in holders if each.size < room), None)
+
+    def _must_take_turns(self, job: Job, values: list[Value]) -> bool:
+        """Whether loading these would push out values that other tasks here are about to use."""
+        new = [each for each in values if each.key not in job.loaded]
+        loading = [value for offered in self._offered.values() for value in offered]
+        others = [each for each in self.holders.sound() if each.values.isdisjoint(values)]
+        busy = sum(each.parent.held for each in others if self.holders.is_busy(each))
+        size = busy + sum(each.likely_size for each in new + loading)
+        if not (new and (busy or loading)) or size < self._ledger.usable * 2 // 3:
+            return False
+        job.waiting_since = job.waiting_since or self._store.now
+        turn_ends = max(job.waiting_since, self._loaded_at) + TURN_SECONDS
+        return bool(loading) or self._store.now < turn_ends
 
     def _plain(self, job: Job, idle: list[Slot]) -> Slot | None:
         """A task in a fork would keep a large holder from ending, should it need that memory."""

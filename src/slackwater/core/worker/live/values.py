@@ -12,7 +12,6 @@ from slackwater.core.worker.files import Code, Files
 from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
-from slackwater.protocol.tasks import Input
 
 if TYPE_CHECKING:
     from slackwater.core.worker.slots import Slot
@@ -26,12 +25,17 @@ Name = tuple[int, int, Code]  # a key, a checksum, and the uploaded code that it
 @dataclass(slots=True, eq=False)
 class Value:
     key: int
+    stored_size: int
     size: int = 0  # when loaded
     uses: int = 0
     loads: int = 0
     is_reused: bool = False
     is_apart: bool = False  # each process keeps its own
     refusals: int = 0  # by processes that could not be forked
+
+    @property
+    def likely_size(self) -> int:
+        return self.size or 4 * self.stored_size
 
 
 class Values:
@@ -49,10 +53,10 @@ class Values:
             job.reused = [each for each in job.reused if each.key not in self._cheap]
         if not job.reused or job.stepwise or job.from_disk:
             return []
-        return [value for value, each in self._find(job) if self._is_kept(value, each)]
+        return list(filter(self._is_kept, self._find(job)))
 
     def note_start(self, job: Job) -> None:
-        for value, _ in self._find(job):
+        for value in self._find(job):
             value.uses += 1
 
     def note_cheap(self, value: Value) -> None:
@@ -84,22 +88,24 @@ class Values:
             value.is_apart = self._slots > 1
         return False
 
-    def _find(self, job: Job) -> list[tuple[Value, Input]]:
+    def _find(self, job: Job) -> list[Value]:
         code, found = self._files.code(job.run.files, session_of(job.run.key)), []
         for each in job.reused:
             name = each.key, each.checksum, code
             if (value := self._known.get(name)) is None:
-                value = self._known[name] = Value(each.key)
+                value = self._known[name] = Value(each.key, each.size)
             self._known.move_to_end(name)
             value.is_reused |= each.hot or value.uses > 1 or self._store.uses.get(each.key, 0) > 1
-            found.append((value, each))
+            found.append(value)
         while len(self._known) > max(MOST_REMEMBERED, len(found)):
             self._known.popitem(last=False)
         return found
 
-    def _is_kept(self, value: Value, stored: Input) -> bool:
+    def _is_kept(self, value: Value) -> bool:
         """On its first use, only if that can hardly be in the task's way."""
-        return value.is_reused or value.uses > 0 or stored.size < self._store.ledger.usable // 32
+        return (
+            value.is_reused or value.uses > 0 or value.stored_size < self._store.ledger.usable // 32
+        )
 
 
 def total_size(values: Iterable[Value]) -> int:
