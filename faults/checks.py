@@ -18,6 +18,7 @@ from slackwater.protocol.base import session_of
 
 ONCE_ONLY = ("calm", "restart", "drain", "handover", "takeover")  # profiles that lose no result
 SILENT_SECONDS = 30.0  # from a lock's holder, after which those who wait are told
+CROWDED = "did not fit beside the tasks"  # in the warning of a second start
 PROBE_HEARTBEATS = 3  # that a paused worker may send before it has refused an offer
 # Jobs that are handed part of an unseeded result, and may rightly learn that it can't be remade.
 MAY_DIVERGE = ("seen_fit", "written", "use_original", "original")
@@ -136,9 +137,9 @@ def _executions(record: Record) -> Iterator[Violation]:
 
 
 def _could_not_fit_together(record: Record, task: str) -> bool:
-    """Only the first client's tasks in wide runs are too large for all of a worker's slots."""
-    told = "did not fit beside the tasks" in record.logs.get("clients", "")
-    return told and record.plan.work == "wide" and task.startswith("c0j")
+    """Only tasks of 128 MiB parts, and those that wait for others, can crowd a worker so."""
+    crowding = (record.plan.work == "wide" and task.startswith("c0j")) or "/_descend-" in task
+    return crowding and CROWDED in record.logs.get("clients", "")
 
 
 def _logs(record: Record) -> Iterator[Violation]:
@@ -146,8 +147,10 @@ def _logs(record: Record) -> Iterator[Violation]:
         last = text.strip().rpartition("\n")[2]
         if "Traceback" in text:
             yield Violation("crash", f"{name} logged a traceback; its log ends: {last}")
-        elif text and record.plan.profile == "calm" and record.plan.work != "wide":
-            yield Violation("noisy", f"{name} logged: {last}")
+        elif record.plan.profile == "calm" and record.plan.work != "wide":
+            # `_executions` judges which task the warning was about.
+            for line in [line for line in text.splitlines() if CROWDED not in line][-1:]:
+                yield Violation("noisy", f"{name} logged: {line}")
 
 
 def _pauses(record: Record, link: Link) -> Iterator[Violation]:
