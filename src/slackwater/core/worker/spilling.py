@@ -13,6 +13,8 @@ from slackwater.core.worker.ledger import Ledger
 from slackwater.protocol import workers as link
 
 OFFER_SECONDS = 0.5  # for the scheduler's answer; most copies could have been written by then
+# The other holder may have to read its copy from a busy disk, which writing this one would slow.
+VOUCHING_RATE, MOST_VOUCHING_SECONDS = 50e6, 4.0
 LEAST_OFFERED = 256 * KIB  # a smaller replica is cheaper to spill than to ask about
 LEAST_WRITTEN = 4 * MOST_PACKED  # small copies leave together, or each would take a page on disk
 # A write can't be called back, so those that no task waits for stop at this fraction of the cap.
@@ -103,7 +105,8 @@ class Spilling:
             held.unload(copy)
         elif self._is_spare(copy):
             self._begin(copy, Busy.OFFERED)
-            held.offers[copy] = held.now + OFFER_SECONDS
+            vouching = min(held.leaving / VOUCHING_RATE, MOST_VOUCHING_SECONDS)
+            held.offers[copy] = held.now + OFFER_SECONDS + vouching
             self._outbox.append(link.Offer(copy.key, copy.number))
         else:
             needed = bool(copy.number) or copy.key in held.uses

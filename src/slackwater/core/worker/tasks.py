@@ -258,7 +258,7 @@ class Tasks:
         job, usable, cap = slot.job, self._ledger.usable, self._ledger.cap
         assert job is not None
         left_behind, pinned = slot.base - slot.fresh_size, pinned_bytes([slot])
-        may_fit = not self._obstacle()
+        may_fit = not (self._obstacle() or job.run.once)
         # What was left behind is a low estimate, so the rest is held against the whole cap.
         if may_fit and left_behind > usable // 32 and size - left_behind + pinned < cap:
             self._start_again(slot, job, "earlier tasks had left too much in its process")

@@ -25,7 +25,7 @@
 #define HALF_LIFE_US 8000      /* of `surge`: two ticks */
 
 struct page *page;
-cell credit, arriving, reopened, trimmed, threads = 1;
+cell credit, arriving, copying, reopened, trimmed, threads = 1;
 int is_root;
 PER_THREAD int inside;
 
@@ -117,6 +117,7 @@ static void measure(int64_t allocated) {
     }
     int64_t growth = (statm[1] - statm[2]) * page_size - resident;
     resident += growth;
+    if (copying) copying = MAX(copying - MAX(growth, 0), 0);
     /* The heap has holes, so what is allocated there is counted by block, not by address space. */
     int64_t end = is_root ? (int64_t)sbrk(0) : 0, mapped = statm[5] * page_size - end - outside_heap;
     outside_heap += mapped;
@@ -149,7 +150,8 @@ int is_over(void) { return total() > page->limit; }
 static int is_sampled(void) { return pending > page->largest / 32; }
 
 static void publish(int64_t next) {
-    int64_t sure = resident + held_for_forks - inherited + replaced + issued + surge + next;
+    int64_t sure = resident + held_for_forks - inherited + replaced + issued + surge;
+    sure += next + copying;
     int64_t unsure = MAX(pending - next, 0);
     me->turn |= 1;
     me->resident = resident;
@@ -256,7 +258,7 @@ EXPORT void slackwater_hold(int64_t size) { held_for_forks += size; }
 
 static void begin(void) {
     held_for_forks = 0;
-    credit = issued = arriving = inherited = lent = replaced = doubt = faults = surveyed_faults = 0;
+    credit = issued = arriving = copying = inherited = lent = replaced = doubt = faults = surveyed_faults = 0;
     measure(0);
     pending = surge = 0;
 }

@@ -67,6 +67,7 @@ struct page {
 extern struct page *page;      /* NULL in a process that has no worker */
 extern cell credit;            /* what may be allocated before measuring again */
 extern cell arriving;          /* allocations that have begun and are not yet settled */
+extern cell copying;           /* what a realloc that is under way may still touch */
 extern cell reopened;          /* heap without pages that has been allocated, less what was freed */
 extern cell trimmed;           /* since the last measure, which leaves holes in the heap */
 extern cell threads;

@@ -69,13 +69,19 @@ EXPORT void *calloc(size_t count, size_t each) {
     ALLOCATE(size, NEXT(calloc)(count, each), NULL, outcome);
 }
 
+static void *resize(void *block, size_t size) {
+    block = NEXT(realloc)(block, size);
+    if (copying) copying = 0;
+    return block;
+}
+
 EXPORT void *realloc(void *block, size_t size) {
     if (size <= batch) return batch -= size, NEXT(realloc)(block, size);
     if (is_refused(size)) return NULL;
     size_t old = malloc_usable_size(block), growth = size - MIN(old, size);
     int may_copy = growth > BATCH / 16 && (old <= MOST_COPIED || is_in_heap(block));
-    if (may_copy && (credit -= old) < 0) settle(0, old);
-    ALLOCATE(growth, NEXT(realloc)(block, size), NULL, outcome ? (char *)outcome + old : NULL);
+    if (may_copy && (credit -= old) < 0) settle(0, old), copying = old;
+    ALLOCATE(growth, resize(block, size), NULL, outcome ? (char *)outcome + old : NULL);
 }
 
 static int is_in_memory(int file) {
