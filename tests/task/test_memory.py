@@ -266,3 +266,13 @@ def test_what_a_parent_frees_is_still_counted_while_its_fork_has_it(worker):
 
     worker.run(task)
     assert worker.gate.lower(worker.process.pid, thoroughly=True).size > SIZE
+
+
+def test_heap_that_was_only_read_is_not_taken_to_be_warm(worker):
+    def task():
+        assert not np.zeros(SIZE // 2, "B").any()  # which maps the kernel's one page of zeros
+        return len(np.ones(SIZE // 2, "B"))
+
+    worker.run(lambda: np.zeros(1))
+    worker.run(task)
+    assert worker.overshoot < MIB

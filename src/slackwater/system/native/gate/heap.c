@@ -5,30 +5,40 @@
  */
 #include "gate.h"
 
+#include <errno.h>
+#include <fcntl.h>
 #include <malloc.h>
 #include <string.h>
 #include <sys/mman.h>
 
+#define LEAST_LOOKED_AT (2 * MIB) /* looking at a smaller block costs more than it saves */
+#define EXCLUSIVE 56              /* pagemap's bit for a page that no other mapping has */
+
 int is_in_heap(void *block) { return is_root && block && block < sbrk(0); }
 
+/* What writing to all of a block would add. mincore would miss zero pages, and a parent's. */
 static int64_t absent_from(char *block, int64_t size) {
-    unsigned char flags[2048];
-    int64_t unit = getpagesize(), absent = 0, count;
-    char *at = block + -(uintptr_t)block % unit;
-    for (; (count = MIN((block + size - at) / unit, 2048)) > 0; at += count * unit) {
-        if (mincore(at, count * unit, flags)) return size;
-        for (int i = 0; i < count; i++) absent += ~flags[i] & 1;
+    uint64_t entries[512];
+    int64_t unit = getpagesize(), own = 0, end = (uintptr_t)(block + size + unit - 1) / unit, got;
+    int saved = errno, file = syscall(SYS_openat, AT_FDCWD, "/proc/self/pagemap", O_CLOEXEC);
+    for (int64_t at = (uintptr_t)block / unit; at < end; at += got / 8) {
+        if ((got = syscall(SYS_pread64, file, entries, 8 * MIN(end - at, 512), 8 * at)) <= 0) break;
+        for (int i = 0; i < got / 8; i++) own += entries[i] >> EXCLUSIVE & 1;
     }
-    return absent * unit;
+    syscall(SYS_close, file);
+    errno = saved;
+    return MAX(size - own * unit, 0);
 }
 
-/* Returns how much of a block that was just allocated needs new pages. */
+/* Returns how much of a block that was just allocated may need new pages. */
 int64_t take_from_heap(void *block, int64_t size) {
     if (size < LARGE || !is_in_heap(block)) return size;
-    int64_t absent = absent_from(block, size);
+    int is_small = size < LEAST_LOOKED_AT;
+    int64_t absent = is_small ? MAX(size - page->loose, 0) : absent_from(block, size);
+    if (absent) absent = MIN(absent + 2 * MIB, size); /* malloc's own write may have made a huge page */
     page->loose -= MIN(size - absent, page->loose);
     reopened += absent;
-    return absent;
+    return is_small ? size : absent;
 }
 
 /* As calloc does, but it touches no more pages than a new map would. */
@@ -36,7 +46,7 @@ void *zeroed(char *block, int64_t size) {
     if (!block) return NULL;
     for (char *at = block, *end = block + size, *next; at < end; at = next) {
         next = MIN(at + 2 * MIB - (uintptr_t)at % (2 * MIB), end);
-        int is_absent = absent_from(at, next - at) == next - at; /* but it may be swapped out */
+        int is_absent = next - at == 2 * MIB && absent_from(at, 2 * MIB) == 2 * MIB;
         if (!is_absent || madvise(at, next - at, MADV_DONTNEED)) memset(at, 0, next - at);
     }
     return block;
@@ -45,7 +55,7 @@ void *zeroed(char *block, int64_t size) {
 EXPORT void free(void *block) {
     int64_t size = is_root ? malloc_usable_size(block) : 0;
     if (size < LARGE || !is_in_heap(block)) return NEXT(free)(block);
-    int64_t absent = absent_from(block, size);
+    int64_t absent = size < LEAST_LOOKED_AT ? 0 : absent_from(block, size);
     char *end = sbrk(0);
     NEXT(free)(block);
     int64_t released = MAX(end - (char *)sbrk(0), 0);
