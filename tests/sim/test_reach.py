@@ -8,6 +8,7 @@ from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement.dispatch import Placement
 from slackwater.core.scheduler.recovery import Recovery
+from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.spilling import Spilling
 from slackwater.core.worker.store import Store
@@ -42,6 +43,13 @@ MECHANISMS = {
     "a task seen through a pause": (WorkerMachine, "_hand_back", lambda _, keep=0: keep),
     "a new generation": (Generations, "_replace", lambda *_: True),
     "a copy out of reach": (Lifecycle, "remake", lambda *_: True),
+    "a result saved in place of its lineage": (Lifecycle, "save", lambda *_: True),
+    "an exchange that loses a block": (
+        Transitions,
+        "wait_again",
+        lambda _, task: bool(task.exchange),
+    ),
+    "a gang that starts": (Transitions, "book", lambda _, task: task.in_gang),
     "an original that returns": (Failures, "clear", lambda *_: True),
 }
 
