@@ -26,6 +26,7 @@ from slackwater.core.replicas.interface import (
 )
 from slackwater.core.scheduler import chores, saving, transitions
 from slackwater.core.scheduler.placement import tuning
+from slackwater.core.scheduler.tuning import HOPELESS_SECONDS
 from slackwater.core.state import keymap
 from slackwater.protocol.clients import Unpublish
 
@@ -98,6 +99,10 @@ def run(world: World) -> None:
         world.run(within=3000.0)
         world.add_client(_tidy_up)
         world.run()
+        # A task that must run again may rightly wait for a blocked holder, for HOPELESS_SECONDS.
+        world.run_until(
+            lambda: not any(w.blocked for w in world.workers.values()), HOPELESS_SECONDS
+        )
         world.settle(within=300.0)
 
 
