@@ -15,7 +15,11 @@ statement took 12 ms, and a single row 1.2 ms.
 So the writer reduces all that is queued to its net effect, deletes and then appends, and applies
 each in statements of up to 4,000 rows.
 
-A loop of single tasks makes one small commit for each, and there compiling the statements counts.
+In a loop of single tasks the writer was busy for 40% of the scheduler's samples, with commits that
+nobody waited for: every change was written within 5 ms, in case its client did. A client now says
+when it waits, and gets its write at once. Other changes are gathered for 50 ms.
+
+For small commits, compiling the statements counts.
 Caching eight of them, and asking a roomy disk for its free space only twice a second, took a small
 commit from 456-539 µs of CPU to 309-345, on a busy machine. A larger cache would pin more blobs.
 

@@ -27,7 +27,7 @@ import msgspec
 from slackwater.client.errors import ClusterError, LimitExceeded, as_exception
 from slackwater.client.holds import Hold, Holds, Lease
 from slackwater.config.limits import KIB, MAX_FRAME_BYTES, MIB
-from slackwater.protocol.base import COUNTER_BITS, SESSION_BITS, Failure, Message
+from slackwater.protocol.base import COUNTER_BITS, SESSION_BITS, Failure, Message, Ping
 from slackwater.protocol.clients import (
     Ack,
     Answer,
@@ -272,7 +272,7 @@ class Session:
         """The next messages to send, stopping short of one whose uploads are still to be Put."""
         self._admit()
         frame: list[Message] = []
-        size = 0
+        size, awaited = 0, False
         while self._unsent and size < FRAME_BYTES and self._unsent[0].is_sendable:
             item = self._unsent.popleft()
             if item.size > PART_BYTES and not isinstance(item.message, Change):
@@ -282,7 +282,8 @@ class Session:
                 continue
             frame.append(item.message)
             size += item.size or KEY_BYTES * len(getattr(item.message, "keys", ()))
-        return frame
+            awaited |= item.reply is not None and isinstance(item.message, Change)
+        return [*frame, Ping()] if awaited else frame
 
     def next_uploads(self) -> list[Outgoing]:
         return [item for item in islice(self._unsent, UPLOADS_AT_ONCE) if not item.is_sendable]

@@ -81,7 +81,10 @@ class Output(Message):
 
 
 class Ping(Message):
-    """Proof of life. The scheduler sends one to every peer that it has nothing else for."""
+    """Proof of life. The scheduler sends one to every peer that it has nothing else for.
+
+    At the end of a client's frame, it also asks for the changes so far to be stored at once.
+    """
 
     schedulers: list[str] | None = None  # the leader's address and its standbys', once they change
 

@@ -15,7 +15,7 @@ from slackwater.core.state.history import History
 from slackwater.core.state.records import Session
 from slackwater.core.state.stored import Shelf, StoredSession
 from slackwater.protocol import clients as link
-from slackwater.protocol.base import TASK_TICKET, Cause, Failure
+from slackwater.protocol.base import TASK_TICKET, Cause, Failure, Ping
 from slackwater.protocol.coordination import Coordinate, Process
 from slackwater.protocol.parts import Joiner, Part
 
@@ -119,7 +119,7 @@ class Clients:
                 connection.inbox.extend(link.FROM_CLIENT.decode(frame))
         if not held_back:
             self._read(session, connection)
-        if self._history.awaited and messages and isinstance(messages[-1], link.Ask):
+        if self._history.awaited and messages and isinstance(messages[-1], link.Ask | Ping):
             self._history.urgent = True  # the client now waits, so there is nothing to gather
 
     def suspects(self) -> list[Process]:
@@ -193,7 +193,6 @@ class Clients:
                 self._intake.take(session, message, connection.operator)
                 if isinstance(message, link.Settle):  # which does no harm a second time
                     self._coordination.settle(message.receipt, message.undo)
-                    self._history.urgent |= message.undo
             case Coordinate():
                 self._coordination.ask(session, connection.operator, message)
             case link.Collect():

@@ -33,7 +33,7 @@ T = TypeVar("T")
 
 TICK_SECONDS = 0.025
 LONGEST_TICK = 0.25  # a longer gap was the scheduler's own stall, and counts against no one
-ACK_SECONDS = 0.005  # for which clients' changes are gathered into one write
+ACK_SECONDS = 0.05  # for which changes are gathered into one write, unless a client is waiting
 RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
 SWEEP_SECONDS = 5.0  # between looks for unused versions of files, or for a standby's old jobs
 LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error", "error", "old-folder"})
