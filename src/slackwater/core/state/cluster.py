@@ -27,6 +27,7 @@ from slackwater.protocol.workers import ToWorker
 REMEMBERED_DECISIONS = 20_000  # for `explain`; a few MiB
 TRACKED_LARGEST = 64  # results, for `status`, which then needs no search
 SAMPLED_HOT = 500  # the newest, which bounds the time of a policy cycle
+LAGGING_SECONDS = 0.004  # well above the millisecond by which an idle scheduler's timers are late
 ASSUMED_NETWORK_RATE = 250e6  # bytes a second, until workers have measured it
 
 
@@ -74,6 +75,10 @@ class Cluster:
     @property
     def staying(self) -> int:
         return len(self.workers) - len(self.retiring)
+
+    @property
+    def is_lagging(self) -> bool:
+        return self.lag > LAGGING_SECONDS
 
     @property
     def stored(self) -> int:
