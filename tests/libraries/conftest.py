@@ -5,7 +5,8 @@ from slackwater import Client, LocalCluster
 
 @pytest.fixture(scope="package")
 def roomy_cluster():
-    with LocalCluster(n_workers=2, threads_per_worker=2, memory_limit="2GiB") as cluster:
+    env = {"OMP_WAIT_POLICY": "passive"}  # ranks have more threads than a small machine has cores
+    with LocalCluster(n_workers=2, threads_per_worker=2, memory_limit="2GiB", env=env) as cluster:
         yield cluster
 
 
