@@ -19,6 +19,7 @@ import pytest
 
 import slackwater
 from slackwater import CancelledError, Client, as_completed, fire_and_forget, progress, wait
+from slackwater.client import waiting
 
 Pair = namedtuple("Pair", "left right")
 
@@ -395,3 +396,17 @@ def test_tasks_take_turns_for_a_resource():
         futures = client.map(span, range(3), resources={"GPU": 1}) + client.compute(annotated)
         moments = [moment for pair in sorted(client.gather(futures)) for moment in pair]
     assert moments == sorted(moments)
+
+
+def test_as_completed_fetches_results_together_within_a_bound(client, monkeypatch):
+    fetches, collect = [], waiting.collect
+    monkeypatch.setattr(waiting, "AHEAD_BYTES", 250_000)
+    monkeypatch.setattr(
+        waiting, "collect", lambda *a, **k: fetches.append(collect(*a, **k)) or dict(fetches[-1])
+    )
+    sizes = [*range(20), -1, *range(100_000, 100_004)]
+    futures = client.map(bytes, sizes)
+    wait(futures)
+    pairs = as_completed(futures, with_results=True, raise_errors=False)
+    assert [len(r) if f.status == "finished" else -1 for f, r in pairs] == sizes
+    assert list(map(len, fetches)) == [22, 2]

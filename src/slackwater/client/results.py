@@ -4,7 +4,10 @@ from __future__ import annotations
 
 import concurrent.futures
 import time
+from bisect import bisect
 from concurrent.futures import Future as Reply
+from itertools import accumulate
+from math import inf
 from typing import Any
 
 from slackwater.client.errors import ClusterError, as_exception
@@ -36,11 +39,12 @@ def collect(
     ids: list[int],
     timeout: float | None = None,
     job_failed: Reply[Failure] | None = None,
+    most_bytes: float = inf,
 ) -> dict[int, Any]:
     """Waits for distinct held keys and returns their values, or raises the first failure.
 
     The values all belong to one answer from the scheduler, so a result is never returned
-    beside one that came from another generation of it.
+    beside one that came from another generation of it. Past `most_bytes`, later keys are left out.
     """
     if not ids:
         return {}
@@ -56,6 +60,10 @@ def collect(
                 session.holds.end(ids, answer.failure)
             raise as_exception(answer.failure)
         values = answer.values
+        if len(ids) > 1 and sum(value.size for value in values) > most_bytes:
+            sizes = {value.key: value.size for value in values}
+            ids = ids[: bisect(list(accumulate(sizes[id] for id in ids)), most_bytes) or 1]
+            continue
         if missing := _missing(values, fetched):
             started = time.monotonic()
             link.run(link.transfers.fetch(missing, fetched), deadline.left())

@@ -6,7 +6,9 @@ import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import CancelledError
+from contextlib import suppress
 from functools import partial
+from itertools import islice
 from typing import Any, NamedTuple, Self
 
 from slackwater.client import defaults
@@ -14,12 +16,14 @@ from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_thread, in_turn
 from slackwater.client.futures import Future, futures_of, once_ended
 from slackwater.client.futures import await_ends as await_ends
-from slackwater.client.results import Deadline
+from slackwater.client.results import Deadline, collect
 from slackwater.client.session import UNNUMBERED, Session, pieces
+from slackwater.config.limits import MIB
 from slackwater.protocol.clients import Detach
 from slackwater.task.worker import seceded
 
 RETURN_WHEN = ("ALL_COMPLETED", "FIRST_COMPLETED", "FIRST_EXCEPTION")
+AHEAD_RESULTS, AHEAD_BYTES = 256, 16 * MIB  # that as_completed may fetch before they are asked for
 
 
 class DoneAndNotDoneFutures(NamedTuple):
@@ -76,6 +80,7 @@ class as_completed:
         self._changed = threading.Condition()
         self._ready: deque[Future[Any]] = deque()
         self._pending = 0
+        self._fetched: dict[int, Any] = {}  # results that came along with an earlier one
         self.update(() if futures is None else futures)
 
     def add(self, future: Future[Any]) -> None:
@@ -104,6 +109,7 @@ class as_completed:
     def clear(self) -> None:
         with self._changed:
             self._ready, self._pending = deque(), 0
+            self._fetched.clear()
             self._changed.notify_all()
 
     def __iter__(self) -> Self:
@@ -111,7 +117,7 @@ class as_completed:
 
     def __next__(self) -> Any:
         if futures := self._take(block=True, most=1):
-            return self._present(futures[0])
+            return self._present(futures[0], self._ready)
         raise StopIteration
 
     next = __next__
@@ -123,19 +129,19 @@ class as_completed:
         while not (futures := self._take(block=False, most=1)):
             if not await in_thread(self._await_ready):
                 raise StopAsyncIteration
-        future = futures[0]
-        return await in_turn(partial(self._present, future)) if self.with_results else future
+        present = partial(self._present, futures[0], self._ready)
+        return await in_turn(present) if self.with_results else present()
 
     def next_batch(self, block: bool = True) -> list[Any]:
         """All that are ready. With `block`, waits for one, and raises StopIteration at the end."""
         futures = self._take(block)
         if block and not futures:
             raise StopIteration
-        return [self._present(future) for future in futures]
+        return self._present_all(futures)
 
     def batches(self) -> Iterator[list[Any]]:
         while futures := self._take(block=True):
-            yield [self._present(future) for future in futures]
+            yield self._present_all(futures)
 
     def __repr__(self) -> str:
         return f"<as_completed: waiting={self._pending} done={len(self._ready)}>"
@@ -164,9 +170,29 @@ class as_completed:
             if taken or not (block and self._await_ready()):
                 return taken
 
-    def _present(self, future: Future[Any]) -> Any:
+    def _present_all(self, futures: list[Future[Any]]) -> list[Any]:
+        left = deque(futures)
+        return [self._present(left.popleft(), left) for _ in futures]
+
+    def _fetch_ahead(self, first: Future[Any], following: deque[Future[Any]]) -> None:
+        """Each result alone would cost a round trip."""
+        with self._changed:
+            futures = [first, *islice(following, AHEAD_RESULTS)]
+        ids = {f.id: f for f in futures if f.session is first.session and f.status == "finished"}
+        if len(ids) > 1:
+            with suppress(Exception):  # whichever one fails says so in its turn
+                link = first.client.link
+                self._fetched |= collect(link, first.session, list(ids), most_bytes=AHEAD_BYTES)
+
+    def _present(self, future: Future[Any], following: deque[Future[Any]]) -> Any:
         if not self.with_results:
             return future
+        if future.id not in self._fetched and future.status == "finished":
+            self._fetch_ahead(future, following)
+        if (
+            found := self._fetched.pop(future.id, self)
+        ) is not self and future.status == "finished":
+            return future, found
         try:
             return future, future._result()
         except Exception as error:
