@@ -42,6 +42,8 @@ Wrong guesses:
 - **That the worker can see every deadlock.** Past its pause threshold it is sent no children, and
   can't know whether they run elsewhere. Only the scheduler can, so it fails the deepest ready task
   when every worker is stalled by waiting tasks.
+- **That a waiting task's process is small.** It may carry what earlier tasks imported and cached:
+  four waiting tasks held 292 MiB of 384, and `fib(7)` failed. Such a task now starts again, once.
 - **That only parents wait.** A task that waits for a lock looked like one that would soon free its
   memory, so the lock's holder could wait for that memory for ever. It now tells its worker too.
 - **That releasing a cancelled task's futures stops its children.** Released tasks that have started

@@ -1,7 +1,9 @@
 """A worker whose tasks give up their slots, and what it does when they fill its memory."""
 
+from slackwater.config.limits import MIB
 from slackwater.core.worker.slot_effects import End, Respawn
 from slackwater.protocol.base import Cause
+from slackwater.protocol.memory import Holding
 from slackwater.protocol.slots import Secede
 from slackwater.protocol.tasks import Erred, Returned, Seceded
 from tests.core.test_admission import Busy
@@ -57,6 +59,20 @@ def test_the_younger_of_two_parents_gives_way_to_a_child():
     assert not node.grows(node.start(3, depth=1), 400)
     node.pass_time(4)
     assert [key for key in node.running if key != 3] == [1] and not node.take(Erred)
+
+
+def test_a_lone_parent_starts_again_if_earlier_tasks_fill_its_process():
+    node = Nesting(slots=1)
+    node.start(1)
+    assert node.grows(0, 500)
+    node.finishes(0)
+    node.says(0, Holding(500 * MIB, 0))
+    node.start(2)
+    node.secedes(0, 510)
+    for refusals in (1, 0):  # other workers are tried first
+        assert node.start(3, scratch=600, depth=1) is None
+        node.pass_time(4)
+        assert (len(node.take(Erred)), len(node.take(Respawn))) == (refusals, 1 - refusals)
 
 
 def test_what_can_t_fit_beside_a_lone_parent_is_left_to_other_workers():

@@ -19,6 +19,7 @@ from slackwater.protocol.tasks import Seceded
 from slackwater.protocol.workers import FromWorker
 
 SPARE_SECONDS = 2.0  # for which an unneeded process is kept, in case another task secedes
+LEFT_BEHIND = 16 * MIB  # by earlier tasks in a waiting task's process: more is worth a restart
 PATIENCE_SECONDS = 3.0  # for which waiting tasks may keep memory from others
 RELIEF_SECONDS = 0.5  # for what one task gave up to reach the others
 
@@ -50,6 +51,7 @@ class Seceding:
         self._outbox = outbox
         self._lacks_room = False  # for a spare process
         self._blocked: dict[Slot, Job] = {}  # waiting for a lock or the like, in their slots
+        self._refused = 0  # the latest task to be refused, which returns if nowhere has room
         self._stuck_for = self._ticked_at = 0.0
 
     def said(self, slot: Slot, message: Secede) -> None:
@@ -141,15 +143,25 @@ class Seceding:
         held_up = hungry or [job for job in queue if depths and job.run.depth > min(depths)]
         rivals = [each for each in slots.seceded if depths[_depth(each)] > 1]
         rivals += [each for each in self._blocked if each not in slots.seceded]
+        if len(slots.seceded) > 1 or any(job.run.key == self._refused for job in held_up):
+            rivals += [each for each in slots.seceded if _would_be_smaller(each)]
         rivals = [each for each in rivals if each.job and not each.job.run.once]
         if rivals and (held_up or stalled):
             self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
         elif held_up:
             held = sum(each.held for each in slots.seceded) // MIB
-            self._endings.crowd_out(
-                max(held_up, key=lambda job: job.run.depth),
-                f"does not fit beside {len(slots.seceded)} waiting tasks, which hold {held:,} MiB",
+            job = max(held_up, key=lambda job: job.run.depth)
+            self._refused = job.run.key
+            reason = (
+                f"does not fit beside {len(slots.seceded)} waiting tasks that hold {held:,} MiB"
             )
+            self._endings.crowd_out(job, reason)
+
+
+def _would_be_smaller(slot: Slot) -> bool:
+    """Whether a task should start again in a new process, which has only shared imports."""
+    assert slot.job is not None
+    return not slot.job.ousted and (slot.outdated or slot.base - slot.fresh_size > LEFT_BEHIND)
 
 
 def _depth(slot: Slot) -> int:
