@@ -58,6 +58,6 @@ About a quarter of the added CPU is the worker's, spread thinly; half is the sch
 
 ## What is left
 
-A parent that frees memory after forking stops being charged for it, although older forks still
-hold it until their tasks end. A task that rewrites an input of over half the cap starts again,
+What set-up frees stays charged while older forks hold it, but only if the parent's size shows it:
+set-up that frees memory and then allocates as much again is missed until those forks end. A task that rewrites an input of over half the cap starts again,
 because the stored copy and its own don't fit together.

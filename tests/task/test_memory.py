@@ -151,6 +151,7 @@ RESERVES = {
     "600 thread stacks": idle_threads,
     "what 16 forks share": pool_of_forks,
     "untouched arrays": lambda: len([np.zeros(100 * MIB, "B") for _ in range(20)]),
+    "many small untouched arrays": lambda: len([np.zeros(3 * MIB, "B") for _ in range(300)]),
     "an untouched map": lambda: len(mmap.mmap(-1, 16 * GIB, mmap.MAP_PRIVATE)),
 }
 

@@ -11,6 +11,8 @@ from slackwater.system.gate_page import GATE_VARIABLE, Page
 from slackwater.system.linux import keep_heap
 from slackwater.task.environment import MODEST_HEAP, drop_huge_pages
 
+LEAST_MAPPED = 256 * MIB  # such a block is better made by idle cores: see prefault.py
+
 _gate = ctypes.PyDLL(None)
 
 
@@ -34,7 +36,8 @@ class Allowance:
         self._page = Page.from_address(address)
         # A block in the heap is copied when it grows, so there must be room for it twice.
         cap = self._page.largest
-        keep_heap(largest_block=cap // 12, most_free=cap // 3, step=min(cap // 256, 8 * MIB))
+        largest_block = min(cap // 12, LEAST_MAPPED)
+        keep_heap(largest_block, most_free=cap // 3, step=min(cap // 256, 8 * MIB))
 
     @property
     def limit(self) -> int:

@@ -16,9 +16,9 @@ from queue import SimpleQueue
 from slackwater.config.limits import MIB
 from slackwater.system import pages
 from slackwater.system.cgroups import usable_cores
-from slackwater.task.allowance import Allowance
+from slackwater.task.allowance import LEAST_MAPPED, Allowance
 
-LEAST_BYTES = 256 * MIB  # of a block that is worth it
+LEAST_BYTES = LEAST_MAPPED  # of a block that is worth it
 FILLED_BYTES = 16 * MIB  # written from its start without a gap, which shows that it isn't sparse
 PIECE_BYTES = 8 * MIB
 MOST_THREADS = 7

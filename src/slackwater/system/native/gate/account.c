@@ -21,7 +21,7 @@
 #define MOST_CREDIT (is_root ? 8 * MIB : MIB) /* measuring costs as much as touching 10 KiB */
 #define LEAST_CREDIT (MIB / 4)
 #define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
-#define SURVEY_US 100000
+#define SURVEY_US 100000       /* at least, between two looks at what a fork still shares */
 #define HALF_LIFE_US 8000      /* of `surge`: two ticks */
 
 struct page *page;
@@ -85,7 +85,9 @@ static void survey(void) {
 }
 
 /* Reading smaps takes milliseconds, and more for each GiB, so it gets a small share of the time. */
-static int is_survey_due(void) { return measured_at > surveyed_at + MAX(SURVEY_US, 100 * survey_took); }
+static int is_survey_due(void) {
+    return measured_at > surveyed_at + MAX(SURVEY_US, 100 * survey_took);
+}
 
 static int has_forks(void) {
     for (struct member *each = page->members; each < page->members + page->count; each++)
@@ -257,8 +259,8 @@ EXPORT int64_t slackwater_pending(void) { return page->tight ? 0 : pending; }
 EXPORT void slackwater_hold(int64_t size) { held_for_forks += size; }
 
 static void begin(void) {
-    held_for_forks = 0;
-    credit = issued = arriving = copying = inherited = lent = replaced = doubt = faults = surveyed_faults = 0;
+    credit = issued = arriving = copying = held_for_forks = 0;
+    inherited = lent = replaced = doubt = faults = surveyed_faults = 0;
     measure(0);
     pending = surge = 0;
 }

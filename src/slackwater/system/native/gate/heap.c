@@ -35,7 +35,7 @@ int64_t take_from_heap(void *block, int64_t size) {
     if (size < LARGE || !is_in_heap(block)) return size;
     int is_small = size < LEAST_LOOKED_AT;
     int64_t absent = is_small ? MAX(size - page->loose, 0) : absent_from(block, size);
-    if (absent) absent = MIN(absent + 2 * MIB, size); /* malloc's own write may have made a huge page */
+    if (absent) absent = MIN(absent + 2 * MIB, size); /* malloc's write may have made a huge page */
     page->loose -= MIN(size - absent, page->loose);
     reopened += absent;
     return is_small ? size : absent;
@@ -44,11 +44,12 @@ int64_t take_from_heap(void *block, int64_t size) {
 /* As calloc does, but it touches no more pages than a new map would. */
 void *zeroed(char *block, int64_t size) {
     if (!block) return NULL;
-    for (char *at = block, *end = block + size, *next; at < end; at = next) {
-        next = MIN(at + 2 * MIB - (uintptr_t)at % (2 * MIB), end);
-        int is_absent = next - at == 2 * MIB && absent_from(at, 2 * MIB) == 2 * MIB;
-        if (!is_absent || madvise(at, next - at, MADV_DONTNEED)) memset(at, 0, next - at);
-    }
+    uintptr_t unit = getpagesize(), step = is_in_heap(block) ? 2 * MIB : size;
+    char *at = block + -(uintptr_t)block % unit, *end = at + ((block + size - at) & -unit);
+    memset(block, 0, at - block), memset(end, 0, block + size - end);
+    for (int64_t piece; (piece = MIN(step, (uintptr_t)(end - at))); at += piece)
+        if (absent_from(at, piece) < piece / 2 || madvise(at, piece, MADV_DONTNEED))
+            memset(at, 0, piece);
     return block;
 }
 
