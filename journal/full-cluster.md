@@ -1,0 +1,45 @@
+# Who gets the last of the room
+
+## The problem
+
+One user persisted 1,200 MiB on two workers that could keep about 500. Every worker paused, another
+user's trivial tasks crawled, and `ClusterFull` came after 150 s or more, where 15 were promised.
+
+## Holding tasks back
+
+The scheduler now stops sending a large user's tasks before the workers pause, by the size of
+similar results. The job's clock runs from then, unless a running task is about to free room. The
+same case ends in 19 to 21 s, and the other user's 20 tasks take under 0.1 s throughout.
+
+That left others about 5% of the cluster, which is enough only for jobs that keep nothing.
+
+## A default quota
+
+| Option | Why not, or why |
+|---|---|
+| Take results from the largest user when another needs the room | A last copy would be dropped, against the first promise |
+| Equal shares | With 600 users connected, the night could keep a 600th |
+| Limit a user only while others have work | A job fills a small cluster in a second, so whoever comes later finds it full |
+| Four times what is left free, while others are connected | Chosen. It is the state folder's rule too, and always leaves room for one more user |
+
+An idle client would then fail a job that needs 85%. So the last fifth is lent when nobody else has
+had work for 5 s, and the rest of the task's group is expected to fit. A job that could never fit
+stops at 80%. With about 700 MiB of capacity and a second user connected:
+
+| Step | Outcome |
+|---|---|
+| The first user persists 2,000 MiB | `ClusterFull` after 17 s, keeping 540 MiB |
+| The second then persists 100 MiB, and sums a stream of 2,000 | 0.7 s and 1.7 s |
+| Both release, and the first persists 600 MiB | 4.8 s, nearly all of it waiting for the second to count as idle |
+
+What remains: a user who filled the cluster while alone keeps it, and a later job that needs more
+than the 5% fails, naming that user.
+
+## Wrong guesses
+
+- "Idle" first meant no work for `full_timeout`. The 600 MiB job then got its loan after 14.3 s, and
+  would have failed at 15.
+- Users' bytes were first counted every 0.1 s, and tasks that were let through skipped the check
+  when they were sent. A quota of 100 MiB reached 116. Now a count is as fresh as 2% of the
+  scheduler's time allows, and every task is checked as it is sent: 96 MiB. Under that quota, a
+  stream of 1,000 MiB takes 1.1 to 1.2 s, against 1.0 to 1.1 with none.
