@@ -318,6 +318,15 @@ def test_a_small_job_goes_ahead_of_a_large_one_even_of_the_same_user():
     assert scene.urgent == small
 
 
+def test_a_large_job_that_resumes_does_not_bury_one_worker_in_urgent_tasks():
+    scene = Scene(workers=8)
+    bob = scene.client("bob")
+    scene.ready(*(scene.task(client=bob) for _ in range(100)))
+    parts = [scene.result(scene.workers[0], MIB) for _ in range(40)]
+    scene.ready(*(scene.task(part, seconds=0.15) for part in parts))
+    assert len(scene.urgent) == 2
+
+
 def test_opening_more_clients_gains_a_user_no_more_urgent_tasks():
     scene = Scene()
     scene.ready(*(scene.task() for _ in range(100)))

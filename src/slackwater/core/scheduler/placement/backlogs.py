@@ -20,10 +20,23 @@ class Backlog:
     worker: Worker
     queues: dict[Share, Queue] = field(default_factory=dict)
     due: float = 0.0  # when one of the worker's slots is expected to come free
+    _urgent: list[Task] = field(default_factory=list)  # sent as such; some may have ended
 
     @property
     def queued_and_sent(self) -> int:
         return len(self.worker.assigned) + sum(map(len, self.queues.values()))
+
+    def add_urgent(self, task: Task) -> None:
+        self._forget_ended()
+        self._urgent.append(task)
+
+    def urgent_seconds(self) -> float:
+        """How long the urgent tasks that were sent would hold up another."""
+        self._forget_ended()
+        return sum(task.group.seconds for task in self._urgent) / self.worker.slots
+
+    def _forget_ended(self) -> None:
+        self._urgent = [task for task in self._urgent if task.key in self.worker.assigned]
 
     def seconds_to_a_free_slot(self, now: float) -> float:
         return abs(self.due - now)  # an overdue task is likely to stay so for as long again

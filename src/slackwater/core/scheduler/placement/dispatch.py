@@ -19,6 +19,7 @@ from slackwater.core.scheduler.placement.teams import Teams
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_DEPTH,
     MOST_DEPTH,
+    MOST_URGENT_SECONDS,
     SAMPLE,
     SATURATED_DEPTH,
     WINDOW_SECONDS,
@@ -196,7 +197,10 @@ class Placement:
             elif options.team is not None:
                 worker = self._locality.home(task) or self._teams.least_loaded(options.team)
         worker = worker or self._locality.home(task)
-        urgent = (options is not None and options.urgent) or self._shares.is_owed_a_turn(share)
+        urgent = options is not None and options.urgent
+        if not urgent and self._shares.is_owed_a_turn(share):
+            # A large job is owed a turn too, after a barrier, and its first tasks are neighbours.
+            urgent = worker is None or self._backlogs[worker].urgent_seconds() < MOST_URGENT_SECONDS
         if urgent and worker is None and not self._idle.workers:
             worker = self._locality.soonest_free(task)
         if worker is None:
@@ -205,7 +209,7 @@ class Placement:
                 self._backlogs.touch(busy)
         elif urgent and worker.open:
             backlog = self._backlogs[worker]
-            backlog.due += task.group.seconds / worker.slots
+            backlog.add_urgent(task)
             self._assign(task, share, backlog, urgent=True)
         else:
             self._backlogs.add(task, share, worker, follows_input(task, worker))
@@ -254,7 +258,7 @@ class Placement:
         while (task := queue.first()) is not None:
             if task.group is not group:
                 group = task.group
-                most = SATURATED_DEPTH if self._turns else MOST_DEPTH
+                most = SATURATED_DEPTH if self._turns or self._cluster.is_lagging else MOST_DEPTH
                 window = worker.slots * (_depth(group.seconds, most) if whole_window else 1)
             if len(assigned) >= window:
                 return False

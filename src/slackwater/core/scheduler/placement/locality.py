@@ -113,8 +113,8 @@ class Locality:
         now, rate = self._cluster.now, self._cluster.network_rate
 
         def wait(worker: Worker) -> float:
-            copying = missing_bytes(task.deps, worker) / rate
-            return self._backlogs[worker].seconds_to_a_free_slot(now) + copying
+            backlog, copying = self._backlogs[worker], missing_bytes(task.deps, worker) / rate
+            return backlog.seconds_to_a_free_slot(now) + backlog.urgent_seconds() + copying
 
         return min(sample, key=wait, default=None)
 

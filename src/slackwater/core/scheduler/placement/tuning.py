@@ -65,6 +65,7 @@ SPILL_RATE = 50e6  # results that are made more slowly than this are spilled at 
 # A client may have one urgent task out for each slot beyond its share, within these bounds. A small
 # job then goes at once, and holds up others for about one task.
 LEAST_BURST, MOST_BURST = 8, 32
+MOST_URGENT_SECONDS = 0.2  # of such work at one worker, since other urgent tasks wait behind it
 
 # --- Stealing
 
