@@ -154,6 +154,21 @@ def test_a_task_that_needs_the_holders_memory_gets_it(rig, log):
     check(rig, table)
 
 
+class Weights(Table):
+    """Copies its array as it loads, as a forest does."""
+
+    def __setstate__(self, state):
+        super().__setstate__(state)
+        self.bulk = self.bulk.copy()
+
+
+def test_a_value_that_fits_only_without_its_stored_bytes_is_shared_too(rig, log):
+    value = Weights(log, 1000)
+    value.bulk = np.ones(380 * MIB, "B")
+    check(rig, rig.client.scatter(value))
+    assert len(log.read_text()) <= 4  # the first tries are stopped as they load
+
+
 def test_tasks_go_on_when_parents_are_killed(rig, log):
     table = rig.client.submit(Table, log)
     forks = check(rig, table)

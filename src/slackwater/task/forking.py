@@ -92,10 +92,11 @@ def can_fork_after_tasks() -> bool:
     return threading.active_count() == 1 and not foreign_pool() and _open_files() <= _own_files
 
 
-def note_own_files() -> None:
-    """Those that are open before any task runs."""
+def note_own_files(spill_path: str) -> None:
+    """Those that are open before any task runs, and one that is opened now and then."""
+    spill_file = os.stat(spill_path)
     _own_files.clear()
-    _own_files.update(_open_files())
+    _own_files.update(_open_files(), [(spill_file.st_dev, spill_file.st_ino)])
 
 
 def _open_files() -> set[tuple[int, int]]:
@@ -107,7 +108,8 @@ def _open_files() -> set[tuple[int, int]]:
             if not (
                 path.startswith(_SHAREABLE) or fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND
             ):
-                found.add((descriptor, os.fstat(descriptor).st_ino))
+                status = os.fstat(descriptor)
+                found.add((status.st_dev, status.st_ino))
     return found
 
 

@@ -32,10 +32,10 @@ class Inputs:
     def load(self, placed: Placed, only_read: bool = False) -> Any:
         if placed.data is not None:
             return deserialize(memoryview(placed.data), copy=True)
-        if placed.on_disk:
-            return self._spill_file.load(placed)
         if (placed.keep or placed.is_absent) and self.kept.has(placed):
             return self.kept.lend(placed)
+        if placed.on_disk:
+            return self._spill_file.load(placed)
         stored = self.arena.read(placed.offset, placed.size)
         only_read = only_read and is_plain_data(stored)
         if not (placed.shared or only_read):

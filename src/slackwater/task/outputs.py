@@ -5,6 +5,7 @@ from __future__ import annotations
 import mmap
 import os
 import sys
+from collections.abc import Callable
 from typing import Any, NoReturn
 
 from xxhash import xxh3_64_intdigest
@@ -48,8 +49,11 @@ class SpillFile:
             os._exit(DISK_FAILED_EXIT)
         self._bounce.madvise(mmap.MADV_DONTNEED)
 
-    def load(self, placed: Placed) -> Any:
-        """Copies a value from the file, through page cache that is given back at once."""
+    def load(self, placed: Placed, read: Callable[[int, memoryview], Any] | None = None) -> Any:
+        """Copies a value from the file, through page cache that is given back at once.
+
+        If it is large, `read` may do that instead, given the file and the checked bytes.
+        """
         if placed.size <= _WINDOW_BYTES // 4:
             return deserialize(self._read_small(placed), copy=True)
         with open(self._path, "rb", buffering=0) as file:
@@ -64,6 +68,8 @@ class SpillFile:
             try:
                 if not _is_intact(mapped, placed):
                     _leave_damage_to_the_worker()
+                if read is not None:
+                    return read(file.fileno(), memoryview(mapped))
                 return deserialize(memoryview(mapped), copy=True)
             finally:
                 mapped.madvise(mmap.MADV_DONTNEED)

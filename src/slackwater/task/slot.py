@@ -38,6 +38,7 @@ class Slot:
         self, link: int, gate: str, arena: int, arena_bytes: int, spill_path: str, files: str
     ) -> None:
         self._setup = SetUp(files)
+        self._spill_path = os.path.abspath(spill_path)
         self._descriptors = link, arena
         self._stopper = Stopper()
         self._link = Link(link)
@@ -45,14 +46,14 @@ class Slot:
         self._witness = Witness(self._link)
         spill_file = SpillFile(spill_path)
         arena_map = ArenaMap(arena, arena_bytes)
-        self._kept = Kept(arena, arena_map)
+        self._kept = Kept(arena, arena_map, spill_file)
         inputs, allowance = Inputs(arena_map, spill_file, self._kept), Allowance(gate)
         self._kit = Equipment(self._link, allowance, inputs, arena, spill_file)
         self._prefaulter = Prefaulter(allowance)
         self._imports = ImportClock(self._link)
 
     def serve(self) -> NoReturn:
-        forking.note_own_files()
+        forking.note_own_files(self._spill_path)
         self._shrink()
         gc.freeze()
         while True:
@@ -94,7 +95,7 @@ class Slot:
         self._setup.after_fork(in_child)
         if in_child:
             leave_stopping_to_the_worker()
-            forking.note_own_files()
+            forking.note_own_files(self._spill_path)
             self._kept.after_fork()
             self._prefaulter = Prefaulter(self._kit.allowance)
             self._send_at_rest(Idle())

@@ -6,6 +6,7 @@ import gc
 import time
 from collections.abc import Collection
 from dataclasses import dataclass
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from slackwater.protocol.live import LARGE_VALUE
@@ -13,6 +14,7 @@ from slackwater.protocol.slots import Placed
 from slackwater.task import staying
 from slackwater.task.live.loading import CHEAP, load_if_costly
 from slackwater.task.mapping import ArenaMap
+from slackwater.task.outputs import SpillFile
 
 if TYPE_CHECKING:
     from slackwater.task.live.watch import Watch
@@ -46,10 +48,11 @@ class _Value:
 
 
 class Kept:
-    def __init__(self, descriptor: int, arena: ArenaMap) -> None:
+    def __init__(self, descriptor: int, arena: ArenaMap, spill_file: SpillFile) -> None:
         self.code: tuple[str, ...] = ()
         self._descriptor = descriptor
         self._arena = arena
+        self._spill_file = spill_file
         self._values: dict[Name, _Value] = {}
         self._spoilt: list[_Value] = []  # freeing these would copy all of their pages
 
@@ -77,8 +80,12 @@ class Kept:
 
     def load(self, placed: Placed) -> bool:
         """False if it is not worth keeping."""
-        stored = self._arena.read(placed.offset, placed.size)
-        if (value := load_if_costly(self._descriptor, placed, stored)) is CHEAP:
+        if placed.on_disk:
+            value = self._spill_file.load(placed, partial(load_if_costly, placed))
+        else:
+            stored = self._arena.read(placed.offset, placed.size)
+            value = load_if_costly(placed, self._descriptor, stored)
+        if value is CHEAP:
             return False
         kept = _Value(value, watch_for(value), placed.size >= LARGE_VALUE, time.monotonic())
         self._values[self._name(placed)] = kept

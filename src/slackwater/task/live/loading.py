@@ -10,34 +10,36 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
+from slackwater.config.limits import MIB
 from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE
 from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, is_plain_data, pickle_bytes, tables
 from slackwater.system import pages
+from slackwater.system.linux import checked, libc
 from slackwater.task.live import heap, native
 
 MOST_MAPPED = 64  # a value that is this many times more mapped than copied is better not kept
 CHEAP = object()
+_PIECE_BYTES = 4 * MIB
+_MAP_FIXED = 0x10
 
 
-def load_if_costly(arena: int, placed: Placed, stored: memoryview) -> Any:
-    """The value, or CHEAP."""
+def load_if_costly(placed: Placed, file: int, stored: memoryview) -> Any:
+    """The value, or CHEAP. `file` is the arena or the spill file."""
     if is_plain_data(stored):
         return CHEAP
     if placed.size < LARGE_VALUE:
         is_costly = pickle_bytes(stored) >= max(COSTLY_BYTES, placed.size // MOST_MAPPED)
         return deserialize(stored, copy=True) if is_costly else CHEAP
     # Only loading shows which buffers a value copies, as a forest does, and which it points at.
-    mapping = _Mapping(arena, placed)
+    mapping = _Mapping(file, placed)
     tables.insert = native.library().table_insert
     with heap.laid_out_for_forks():
         value = deserialize(mapping.bytes, copy=mapping.lend)
-    if placed.size - sum(map(len, mapping.lent.values())) < placed.size // MOST_MAPPED:
+    copied = placed.size - sum(map(len, mapping.lent.values()))
+    if copied < placed.size // MOST_MAPPED and not placed.on_disk:
         return CHEAP
-    for buffer in mapping.lent.values():
-        view = memoryview(buffer).cast("B")
-        view[:: mmap.PAGESIZE] = bytes(view[:: mmap.PAGESIZE])  # a write copies its page
-        view[-1] = view[-1]
+    mapping.detach()
     return value
 
 
@@ -56,9 +58,10 @@ def no_collections() -> Iterator[None]:
 class _Mapping:
     """A private map of one value's stored bytes, which lasts while a buffer in it does."""
 
-    def __init__(self, arena: int, placed: Placed) -> None:
-        address = pages.map_file(arena, placed.offset, placed.size, mmap.MAP_PRIVATE)
+    def __init__(self, file: int, placed: Placed) -> None:
+        address = pages.map_file(file, placed.offset, placed.size, mmap.MAP_PRIVATE)
         weakref.finalize(self, pages.unmap, address, placed.size)
+        self._span = range(address, address + placed.size + -placed.size % mmap.PAGESIZE)
         self.bytes = pages.view_of(address, placed.size)
         self.lent: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
@@ -69,3 +72,24 @@ class _Mapping:
         buffer: Any = (ctypes.c_ubyte * len(view)).from_address(address)
         buffer.mapping, self.lent[address] = self, buffer
         return memoryview(buffer).cast("B")
+
+    def detach(self) -> None:
+        """Puts memory of the process's own in its place, with the buffers that are still in use."""
+        done = self._span.start
+        for address, buffer in sorted(self.lent.items()):
+            start, end = max(address - address % mmap.PAGESIZE, done), address + len(buffer)
+            _make_anonymous(done, start - done)
+            done = end + -end % mmap.PAGESIZE
+            for at in range(start, done, _PIECE_BYTES):
+                view = pages.view_of(at, min(done - at, _PIECE_BYTES))
+                piece = bytes(view)
+                _make_anonymous(at, len(view))
+                view[:] = piece
+        if done > self._span.start:
+            _make_anonymous(done, self._span.stop - done)
+
+
+def _make_anonymous(address: int, size: int) -> None:
+    if size:
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANON | _MAP_FIXED
+        checked(libc.mmap(address, size, pages.WRITABLE, flags, -1, 0))

@@ -89,11 +89,11 @@ class Live:
 
     def place(self, slot: Slot, job: Job, inputs: list[Placed]) -> None:
         """Says which inputs of a task that is starting are to be kept."""
-        if job.from_disk or job.run.sets_up:
+        if job.run.sets_up:
             return
         for each, placed in zip(job.run.inputs, inputs, strict=False):
             if (each.hot or each.single) and COSTLY_BYTES <= each.size < LARGE_VALUE:
-                placed.keep = True
+                placed.keep = not job.from_disk
         if not job.reused:
             return
         values = self._values.of(job)

@@ -51,7 +51,7 @@ class Values:
         """Those of a task's large inputs that are to be kept loaded."""
         if job.reused:
             job.reused = [each for each in job.reused if each.key not in self._cheap]
-        if not job.reused or job.stepwise or job.from_disk:
+        if not job.reused or job.stepwise:
             return []
         return list(filter(self._is_kept, self._find(job)))
 
