@@ -122,6 +122,11 @@ def test_a_client_that_a_task_makes_is_not_the_next_task_s(client, cluster):
 def test_a_task_can_return_futures(client):
     outer = client.map(lambda n: get_client().map(neg, [n, n + 10]), range(3))
     assert client.gather(client.gather(outer)) == [[0, -10], [-1, -11], [-2, -12]]
+    apart = [
+        client.submit(lambda: get_client().submit(neg, 1), workers=worker, pure=False)
+        for worker in client.nthreads()
+    ]
+    assert client.submit(lambda futures: sum(f.result() for f in futures), apart).result() == -2
 
 
 def test_a_socket_stays_in_its_process_until_it_is_released(client):

@@ -140,6 +140,7 @@ class Result(Message):
     tainted: bool = False  # user code still refers to the arena, so the process must be replaced
     meaning: int = 0  # see Serialized.meaning
     stays: bool = False  # see Done.stays
+    keeps: bool = False  # the process has its value, or holds the futures in it, until Forget
 
 
 class Raised(Message):

@@ -110,7 +110,7 @@ class Execution:
                 raise
             self.stays = True
             return staying.keep(self._order.key, self._carried, error)
-        self.stays = staying.keep_referents(self._order.key)
+        staying.keep_referents(self._order.key)
         return result
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:

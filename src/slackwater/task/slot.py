@@ -155,8 +155,8 @@ class Slot:
             self._send_at_rest(Raised(outcome, tainted))
         else:
             size, checksum, data = outcome.size, outcome.checksum, outcome.data
-            meaning, stays = outcome.meaning, execution.stays
-            self._send_at_rest(Result(size, checksum, seconds, data, tainted, meaning, stays))
+            facts = outcome.meaning, execution.stays, staying.keeps(order.key)
+            self._send_at_rest(Result(size, checksum, seconds, data, tainted, *facts))
         self._kept.check()
         if self._kept.must_end:
             self._leave_task()

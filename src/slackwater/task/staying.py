@@ -33,12 +33,15 @@ def keep(key: int, value: Any, error: Exception) -> Serialized:
     return serialize(_Stub(key, mark, describe_exception(error)[:REASON_CHARACTERS]))
 
 
-def keep_referents(key: int) -> bool:
-    """Futures in a result must be held until it is freed. False if there can be none."""
-    if worker.task is None or worker.task.sets_up or not worker.task.referents:
-        return False
-    _kept[key] = b"", worker.task.referents
-    return True
+def keep_referents(key: int) -> None:
+    """Futures in a result must be held until it is freed."""
+    _kept.pop(key, None)  # of an earlier run
+    if worker.task is not None and worker.task.referents and not worker.task.sets_up:
+        _kept[key] = b"", worker.task.referents
+
+
+def keeps(key: int) -> bool:
+    return key in _kept
 
 
 def has_results() -> bool:

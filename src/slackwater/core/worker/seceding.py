@@ -65,7 +65,7 @@ class Seceding:
         if not message.waits:
             slots.seceded.remove(slot)
             return
-        if slots.seceded:
+        if slots.seceded and not slots.staying.keepers:  # as it replaces every process
             slots.share_imports(message.modules)
         slots.seceded.append(slot)
         slot.expected = slot.held
@@ -121,6 +121,8 @@ class Seceding:
         slots, admission = self._slots, self._admission
         waiting = {*slots.seceded, *self._blocked}
         dying = any(each.retired and each.hunger is None for each in slots.all)
+        if self._locked_out() is not None:
+            return True
         if not waiting or dying or self._store.leaving:
             return False
         if any(
@@ -130,9 +132,21 @@ class Seceding:
         lacking = self._lacks_room or admission.blocked or admission.holding_back
         return (stalled and bool(slots.seceded)) or lacking
 
+    def _locked_out(self) -> Job | None:
+        """A task that can run only in the process of one that may be waiting for it."""
+        slots = self._slots
+        for job in self._admission.queue if slots.seceded and slots.staying.keepers else ():
+            keeper = slots.staying.slot_for(job)
+            if keeper in slots.seceded and _depth(keeper) < job.run.depth:
+                return job
+        return None
+
     def _break_deadlock(self, stalled: bool) -> None:
         """By the gentlest means. Of the seceded tasks at one depth, the oldest always stays."""
         slots, queue = self._slots, self._admission.queue
+        if job := self._locked_out():
+            reason = "takes a result that can't be pickled, from the process of a task that waits"
+            return self._endings.crowd_out(job, reason)
         depths = Counter(map(_depth, slots.seceded))
         hungry = [each.job for each in slots.all if each.job and each.waiting_since is not None]
         # Nothing here can be waiting for these, and a child may be behind them.

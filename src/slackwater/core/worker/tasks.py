@@ -180,12 +180,12 @@ class Tasks:
         job.copies_inputs |= result.tainted
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
-        if result.stays and (result.tainted or slot.outdated):  # its process can't be kept
+        if result.keeps and (result.tainted or slot.outdated):  # its process can't be kept
             self._slots.respawn(slot)
             self._retry(job)
             return
-        if result.stays:  # before its process is idle, when it could be replaced
-            copy.stays = True
+        if result.keeps:  # before its process is idle, when it could be replaced
+            copy.stays = result.stays
             self._slots.staying.add(slot, copy)
         self._leave(slot, result.tainted)
         self._forget(job)
@@ -201,7 +201,7 @@ class Tasks:
                 copy.checksum,
                 copy.basis,
                 result.seconds,
-                result.data,
+                None if result.keeps else result.data,  # so that it is lost with its process
                 scratch if scratch > max(run.scratch, self._slots.small_grant) else 0,
                 job.copies_inputs,
                 restarts=job.restarts,
