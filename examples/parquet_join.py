@@ -1,5 +1,6 @@
 """Joins Parquet files of sales to a lookup table, and writes each region's revenue.
 
+    pip install "dask[dataframe]"
     python examples/parquet_join.py [ROWS]
 
 Uses the cluster at SLACKWATER_ADDRESS, or starts one. Workers must be able to reach the

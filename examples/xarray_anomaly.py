@@ -1,5 +1,6 @@
 """Finds each day's temperature anomaly in a dataset larger than the cluster's memory.
 
+    pip install xarray
     python examples/xarray_anomaly.py [YEARS]
 
 Starts two workers of 256 MiB. Eight years of data are 730 MiB, and every day must be kept, in

@@ -1,14 +1,13 @@
 # The first working cluster
 
-Tag `first-cluster`, commit `5c317603219fd0e8492093d901e421c73e8348c3`. Later versions are measured
-against it.
+Commit `5c31760`. Later versions are measured against it.
 
 The problem was to get a real cluster running without having to replace its bones later. So the
 protocol came first, then the two state machines, and only then the processes that drive them.
 
 ## Figures
 
-The yardstick, on a 32-core AMD EPYC virtual machine with 128 GiB, nodes of 256 MiB, one run each.
+The benchmark jobs, on a 32-core AMD EPYC virtual machine with 128 GiB, nodes of 256 MiB, one run each.
 They were taken on the commit's parent, which differs by mapping inputs from 12 MiB rather than 4.
 Every answer was right and no node passed its cap. Other work was running, and its traffic is in
 the bytes sent.
@@ -24,7 +23,7 @@ the bytes sent.
 | `storm`, 50 ms | 64 | 7.5 | 162 | 0 | 299 | 4 |
 | `waves`, 50 ms | 64 | 27.9 | 91 | 0 | 2,028 | 580 |
 
-The tag itself, three runs on a quiet machine of the same kind: `nightly` at 16 nodes took 4.2, 4.2
+The commit itself, three runs on a quiet machine of the same kind: `nightly` at 16 nodes took 4.2, 4.2
 and 4.7 s, and `nightly --part-mib 8` at 64 nodes and 50 ms took 23.9, 26.6 and 26.7 s.
 
 ## What it got wrong

@@ -12,7 +12,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from slackwater.config.limits import GIB
-from slackwater.observe import gate, metrics, server
+from slackwater.observe import acceptor, metrics, server
 from slackwater.observe.access import dashboard_key, dashboard_link, scheme_for
 from slackwater.observe.findings import problems, remarks
 from slackwater.observe.history import History
@@ -69,7 +69,7 @@ def test_the_link_holds_no_token_and_is_https_off_loopback():
 
 
 def test_off_loopback_only_https_is_answered(monkeypatch):
-    monkeypatch.setattr(gate, "scheme_for", lambda host: "https")
+    monkeypatch.setattr(acceptor, "scheme_for", lambda host: "https")
     with serving(lambda: make_status(1)) as port:
         with pytest.raises((OSError, http.client.HTTPException)):
             get(port, "/health")
@@ -86,7 +86,7 @@ def test_any_number_of_viewers_cost_one_status_a_second():
 
 
 def test_idle_connections_are_bounded_and_shut_no_one_out(monkeypatch):
-    monkeypatch.setattr(gate, "MOST_CONNECTIONS", 8)
+    monkeypatch.setattr(acceptor, "MOST_CONNECTIONS", 8)
     with serving(lambda: make_status(1)) as port, contextlib.ExitStack() as stack:
         idlers = [
             stack.enter_context(socket.create_connection(("127.0.0.1", port), 30))

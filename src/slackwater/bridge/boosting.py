@@ -57,12 +57,12 @@ def change_lightgbm(module: Any) -> None:
 
     def training_evenly(*, client: Any, **options: Any) -> Any:
         is_ours = isinstance(client, slackwater.Client)
-        return train(client=_Evening(client) if is_ours else client, **options)
+        return train(client=_BalancingClient(client) if is_ours else client, **options)
 
     module._train = training_evenly
 
 
-class _Evening:
+class _BalancingClient:
     """A client that says where parts should be trained on, when it is asked where they are."""
 
     def __init__(self, client: Any) -> None:

@@ -133,7 +133,7 @@ def _show_workers(workers: list[WorkerView], every_worker: bool) -> None:
         map(_worker_row, sorted(shown, key=lambda each: (len(each.name), each.name))),
     )
     if hidden := len(workers) - len(shown):
-        _say(f"These are the paused and the fullest; --all lists {hidden:,} more.")
+        _say(f"These are in trouble or the fullest; --all lists {hidden:,} more.")
 
 
 def _worker_row(worker: WorkerView) -> list[str]:

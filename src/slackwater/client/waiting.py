@@ -25,6 +25,8 @@ from slackwater.task.worker import seceded
 RETURN_WHEN = ("ALL_COMPLETED", "FIRST_COMPLETED", "FIRST_EXCEPTION")
 AHEAD_RESULTS, AHEAD_BYTES = 256, 16 * MIB  # that as_completed may fetch before they are asked for
 
+_NOT_FETCHED = object()
+
 
 class DoneAndNotDoneFutures(NamedTuple):
     done: set[Future[Any]]
@@ -189,9 +191,8 @@ class as_completed:
             return future
         if future.id not in self._fetched and future.status == "finished":
             self._fetch_ahead(future, following)
-        if (
-            found := self._fetched.pop(future.id, self)
-        ) is not self and future.status == "finished":
+        found = self._fetched.pop(future.id, _NOT_FETCHED)
+        if found is not _NOT_FETCHED and future.status == "finished":
             return future, found
         try:
             return future, future._result()

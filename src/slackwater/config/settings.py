@@ -76,7 +76,7 @@ class WorkerSettings:
     spill_dir: str = _setting("", "folder on a real disk for spilled results")
     spill_limit: int = _setting(0, "most bytes to spill; 0 allows the whole disk", size=True)
     spill_at: float = _setting(0.88, "share of usable memory past which results are spilled")
-    pause_at: float = _setting(0.95, "share of usable memory past which a stuck worker pauses")
+    pause_at: float = _setting(0.95, "share of usable memory past which a worker pauses")
     drain_timeout: float = _setting(60.0, "most seconds to spend draining after SIGTERM")
     preload: str = _setting("", "comma-separated modules or scripts that set a worker up")
     resources: str = _setting("", "what tasks may ask for by name, as in 'GPU=2 MEM=1e9'")

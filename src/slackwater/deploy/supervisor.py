@@ -161,7 +161,7 @@ class Supervisor:
                     if child.process is None and time.monotonic() >= child.due_at:
                         self._start_again(child)
                     elif child.process and child.process.poll() is not None:
-                        self._bury(child, child.process)
+                        self._handle_exit(child, child.process)
 
     def _start_again(self, child: Child) -> None:
         try:
@@ -169,7 +169,7 @@ class Supervisor:
         except OSError as error:
             self._back_off(child, f"could not be started ({error})")
 
-    def _bury(self, child: Child, process: Process) -> None:
+    def _handle_exit(self, child: Child, process: Process) -> None:
         janitor.signal_group(process.pid, signal.SIGKILL)
         self._tell_janitor(f"-{process.pid}")
         child.process, status = None, process.returncode

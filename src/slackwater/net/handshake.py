@@ -43,7 +43,7 @@ class Purpose(IntEnum):
     CONTROL = 0
     DATA = 1
     STANDBY = 2
-    INQUEST = 3  # asks whether a process on that machine has ended
+    LIVENESS = 3  # asks whether a process on that machine has ended
     SIDECAR = 4  # carries calls to a process beside the scheduler
     PROBE = 5  # asks a leader for its own address
 

@@ -44,7 +44,7 @@ class Schedulers:
         self.leader, self._name = channel.address, ""
         if self._watching is not None:
             self._watching.cancel()
-        self._watching = asyncio.create_task(self._watch_for_heir(channel, token))
+        self._watching = asyncio.create_task(self._watch_for_new_leader(channel, token))
         return channel
 
     async def _first_to_answer(
@@ -77,7 +77,7 @@ class Schedulers:
             for each in calls:
                 each.cancel()
 
-    async def _watch_for_heir(self, channel: Channel, token: str) -> None:
+    async def _watch_for_new_leader(self, channel: Channel, token: str) -> None:
         loop = asyncio.get_running_loop()
         while not channel.closed:
             heard = channel.last_heard

@@ -67,9 +67,9 @@ class Seats:
         self._waiting.pop(guest, None)
         self._expiries.pop(guest, None)
         while self._waiting and len(self._expiries) < self._size:
-            heir = next(reversed(self._waiting) if self._newest_first else iter(self._waiting))
-            if not (turn := self._waiting.pop(heir)).done():
-                self._expiries[heir] = math.inf
+            waiter = next(reversed(self._waiting) if self._newest_first else iter(self._waiting))
+            if not (turn := self._waiting.pop(waiter)).done():
+                self._expiries[waiter] = math.inf
                 turn.set_result(None)
 
     def _tick(self) -> None:

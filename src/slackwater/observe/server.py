@@ -18,11 +18,11 @@ from aiohttp.typedefs import Handler
 
 from slackwater.config.settings import SchedulerSettings
 from slackwater.observe import markup, metrics
+from slackwater.observe.acceptor import Acceptor
 from slackwater.observe.access import dashboard_key
+from slackwater.observe.endpoint import SavedEndpoint
 from slackwater.observe.findings import problems, remarks
-from slackwater.observe.gate import Gate
 from slackwater.observe.history import COARSE_SECONDS, History
-from slackwater.observe.keepsakes import Keepsakes
 from slackwater.observe.profiles import Profile
 from slackwater.protocol.views import Status
 
@@ -178,15 +178,15 @@ class Pages:
 
 
 class Dashboard:
-    def __init__(self, gate: Gate, runner: web.AppRunner, pages: Pages) -> None:
-        self.port = gate.port
-        self._gate = gate
+    def __init__(self, acceptor: Acceptor, runner: web.AppRunner, pages: Pages) -> None:
+        self.port = acceptor.port
+        self._acceptor = acceptor
         self._runner = runner
         self._sampling = asyncio.create_task(pages.keep_history())
 
     async def close(self) -> None:
         self._sampling.cancel()
-        await self._gate.close()
+        await self._acceptor.close()
         await self._runner.cleanup()
 
 
@@ -200,10 +200,10 @@ async def serve_dashboard(settings: SchedulerSettings, token: str, ask: Ask) -> 
     )
     await runner.setup()
     assert runner.server
-    gate = Gate(
-        settings.host, settings.dashboard_port, Keepsakes(settings.state_dir), runner.server
+    acceptor = Acceptor(
+        settings.host, settings.dashboard_port, SavedEndpoint(settings.state_dir), runner.server
     )
-    return Dashboard(gate, runner, pages)
+    return Dashboard(acceptor, runner, pages)
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:

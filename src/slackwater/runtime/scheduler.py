@@ -32,9 +32,9 @@ from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output, Ping, Rejected
 from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
-from slackwater.runtime.inquests import hold_inquests
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
+from slackwater.runtime.liveness import watch_for_ended
 from slackwater.runtime.mail import frames_of
 from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
@@ -135,7 +135,7 @@ class Scheduler:
                 stack.callback(self._leading.stop_marking)
             listener.use_certificate(certificate)
             self._errands.start(
-                hold_inquests(
+                watch_for_ended(
                     partial(self._handle, events.FindSuspects()),
                     lambda process: self._handle(events.ProcessEnded(process)),
                     self._token,

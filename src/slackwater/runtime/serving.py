@@ -11,7 +11,7 @@ from slackwater.net.channel import Channel
 from slackwater.net.handshake import Purpose
 from slackwater.net.listener import Handler, Listener, listen
 from slackwater.runtime import StartError
-from slackwater.runtime.inquests import testify
+from slackwater.runtime.liveness import answer_liveness
 
 
 def cannot_listen(host: str, port: int, error: OSError) -> StartError:
@@ -23,7 +23,10 @@ async def listen_or_refuse(
     host: str, port: int, token: str, handle: Handler, max_connections: int
 ) -> Listener:
     async def serve(channel: Channel, purpose: Purpose) -> None:
-        await (testify(channel) if purpose is Purpose.INQUEST else handle(channel, purpose))
+        if purpose is Purpose.LIVENESS:
+            await answer_liveness(channel)
+        else:
+            await handle(channel, purpose)
 
     try:
         return await listen(host, port, token, serve, max_connections=max_connections)

@@ -16,41 +16,41 @@ from slackwater.protocol.coordination import Process
 from slackwater.system.liveness import has_ended
 
 PAUSE_SECONDS = 0.25
-WITNESSES = 2  # that are asked about one process at a time
+NEIGHBOURS_ASKED = 2  # about one process at a time
 
-_PROCESS, _VERDICT = Decoder(Process), Decoder(bool)
+_PROCESS, _ENDED = Decoder(Process), Decoder(bool)
 
 
-async def hold_inquests(
+async def watch_for_ended(
     suspects: Callable[[], dict[Process, list[str]]], ended: Callable[[Process], None], token: str
 ) -> None:
     """Runs until it is cancelled. `suspects` gives each with the addresses of its neighbours."""
-    open_cases: dict[Process, asyncio.Task[None]] = {}
+    checking: dict[Process, asyncio.Task[None]] = {}
 
-    async def inquire(process: Process, neighbours: list[str]) -> None:
-        chosen = random.sample(neighbours, min(WITNESSES, len(neighbours)))
+    async def check(process: Process, neighbours: list[str]) -> None:
+        chosen = random.sample(neighbours, min(NEIGHBOURS_ASKED, len(neighbours)))
         with contextlib.suppress(OSError):  # out of descriptors
-            verdicts = (_ask(address, process, token) for address in chosen)
-            if has_ended(process) or any(await asyncio.gather(*verdicts)):
+            answers = (_ask(address, process, token) for address in chosen)
+            if has_ended(process) or any(await asyncio.gather(*answers)):
                 ended(process)
-        del open_cases[process]
+        del checking[process]
 
     async with asyncio.TaskGroup() as group:
         while True:
             for process, neighbours in suspects().items():
-                if process not in open_cases:
-                    open_cases[process] = group.create_task(inquire(process, neighbours))
+                if process not in checking:
+                    checking[process] = group.create_task(check(process, neighbours))
             await asyncio.sleep(PAUSE_SECONDS)
 
 
 async def _ask(address: str, process: Process, token: str) -> bool:
     try:
-        with contextlib.closing(await connect(address, token, Purpose.INQUEST)) as channel:
+        with contextlib.closing(await connect(address, token, Purpose.LIVENESS)) as channel:
             channel.send(process)
-            return await asyncio.wait_for(channel.receive(_VERDICT), STALL_SECONDS)
+            return await asyncio.wait_for(channel.receive(_ENDED), STALL_SECONDS)
     except OSError:
         return False
 
 
-async def testify(channel: Channel) -> None:
+async def answer_liveness(channel: Channel) -> None:
     channel.send(has_ended(await channel.receive(_PROCESS)))

@@ -14,24 +14,24 @@ from functools import cached_property
 from slackwater.config.limits import STALL_SECONDS
 from slackwater.net.tls import Certificate
 from slackwater.observe.access import scheme_for
-from slackwater.observe.keepsakes import Keepsakes
+from slackwater.observe.endpoint import SavedEndpoint
 
 MOST_CONNECTIONS = 128
 
 
-class Gate:
+class Acceptor:
     def __init__(
-        self, host: str, port: int, kept: Keepsakes, protocol: Callable[[], asyncio.Protocol]
+        self, host: str, port: int, saved: SavedEndpoint, protocol: Callable[[], asyncio.Protocol]
     ) -> None:
         """Port 0 is the one that it had last time or, if that is taken, any free one."""
         try:
-            self._socket = _listen(host, port or kept.last_port())
+            self._socket = _listen(host, port or saved.last_port())
         except OSError:
             self._socket = _listen(host, port)
         self._socket.setblocking(False)
         self.port: int = self._socket.getsockname()[1]
-        kept.keep_port(self.port)
-        self._kept = kept
+        saved.save_port(self.port)
+        self._saved = saved
         self._protocol = protocol
         self._connections: list[asyncio.Task[asyncio.Transport | None]] = []
         self._accepting = asyncio.create_task(self._accept())
@@ -45,7 +45,7 @@ class Gate:
 
     @cached_property
     def _certificate(self) -> Certificate:
-        return self._kept.certificate()
+        return self._saved.certificate()
 
     async def _accept(self) -> None:
         while True:

@@ -14,8 +14,8 @@ from slackwater.net.certificate import make_certificate
 from slackwater.net.tls import Certificate
 
 
-class Keepsakes:
-    """One that can't be read or written is replaced, which costs a viewer only a reload."""
+class SavedEndpoint:
+    """What can't be read is replaced, which costs a viewer only a reload."""
 
     def __init__(self, state_dir: str) -> None:
         self._port = Path(state_dir, "dashboard-port")
@@ -27,7 +27,7 @@ class Keepsakes:
             return int(self._port.read_bytes()) % 65536
         return 0
 
-    def keep_port(self, port: int) -> None:
+    def save_port(self, port: int) -> None:
         _write(self._port, b"%d\n" % port)
 
     def certificate(self) -> Certificate:
