@@ -61,3 +61,30 @@ modelled beyond turns of 20 ms, and the network has no shared core that could fi
 
 Seed 2, after writing ahead was bounded, 132 faults: no broken
 promise, 0.00% of 12.2 TB refetched, slots held up 0.57% of the time, 1.091 times the floor.
+
+## A join of 40 TB
+
+`python -m simulator.fleet_join` joins 266,667 partitions of 133 MB to 33,333 on the same workers,
+without faults. The client's own code plans the two hops. A slot cuts, regroups or joins 600 MB a
+second. Each section is read from four of its holders in turn, which stand in for its 400 or so.
+The run takes 22 minutes of one core.
+
+| | Seconds |
+|---|---|
+| Links' floor: 20 GB into each worker | 16 |
+| Disks' floor: the 4 GB that no memory holds, written and read | 16 |
+| Slots' floor | 25 |
+| What was really written and read, 10.3 and 10.0 GB a worker | 41 |
+| **The join** | **55.6** |
+
+The aim was 1.5 times the floor of disks and links. That is missed: it is 1.7 times their sum, and
+3.5 times either. Only about 12 of a worker's 16 GB are room for results, writing ahead plans for
+four fifths of that, and no block can go until its exchange's last output is made. Planning for 97%
+of the room wrote 3% less on 70 workers, and took 50 s against 48.
+
+The first run stood still for most of its time. Each of an exchange's 2,000 results was charged for
+all 4,000 of its inputs when it was released, so a turn released five, and full workers waited for
+blocks that nothing needed.
+
+The scheduler's CPU is not modelled, and here it may matter: it sends 150,000 directories of up to
+4,000 blocks, about 12 GB.

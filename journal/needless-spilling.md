@@ -13,7 +13,7 @@ processes on a busy machine, on 4 workers of 512 MiB, where bytes are steadier t
 
 | Cause | Cure | Before | After |
 |---|---|---|---|
-| Dask gives blocks and their thin edges one name, so their group's size meant nothing | A group for each layer | `cumsum`: 0.03 to 2.1 GiB | 0 in every run |
+| Dask gives blocks and their thin edges one name, so their group's size meant nothing | A group for each layer | `cumsum`: 0.03 to 2.1 GiB | 0.01 GiB at most |
 | Pacing counted only results that had arrived | Count those on their way | Six inputs on 2 x 8 slots, simulated: 8.3 s, 4.4 GiB | 1.9 s, 0.9 GiB |
 | The small steps that blocks waited for sat in a lane, behind every worker's own backlog | Such a step goes before a later task of the backlog | A prefix scan on 2 x 8, simulated: 3.1 s, 1.5 GiB | 0.5 s, nothing |
 | Terms of a square product queued at their inputs, so three workers waited for the fourth | Deal them in runs, beside the terms they are added to | 23.2 s, slots 61% busy | 13.1 s, 99% busy |
@@ -32,13 +32,21 @@ for as long as the earlier work keeps ending. The first version had no upper bou
 fleet, whose scheduler was slow to release blocks, then stood still for 25 s at a time. So a wait
 also ends as soon as nothing of that client's is running.
 
+## Beside Dask
+
+On an otherwise idle machine, one run each, the square product took 21.7 s against Dask's 28.2, and
+the loop of persists 16.7 s against 33.8.
+
 ## What it costs, and what is left
 
 - Dealing out a product's terms copies and reads more: about one block a term. With 16 simulated
   workers on one disk of 1 GB/s, it took 14.5 s against 11.1. Tiles of outputs would halve the
   traffic, but the ordering does not know a task's row and column.
 - A climatology groups by day and then sums by time, so no order keeps both together. It spills
-  2.2 to 2.4 GiB, less than the 3.3 that keeping the input would, but copies 10 GiB.
+  2.2 to 2.4 GiB, less than the 3.3 that keeping the input would, but copies 10 GiB. With half as
+  much room, on 2 workers of 4 slots, it spills 6.9 GiB: the partial means that wait are twice the
+  size of their blocks, and Dask's metadata does not say so. Making each piece of a day's mean where
+  its block is cut the copies by a quarter in the simulator, but no time, so it was left out.
 - With 24 MiB parts on 256 MiB nodes, `nightly` writes 2,408 to 2,504 MiB of the 2,400 that it
   keeps. About 1,950 must leave memory, since one task and its inputs nearly fill a node.
 - A loop that persists 4 GiB and takes its mean, six times, reads 27 GiB back where 17 would do.

@@ -104,5 +104,11 @@ now serves the user with the fewest tasks out for their weight, and then that us
 the fewest. What a user may send ahead of others is bounded too, however many clients they open.
 That task now waits 0.21 s.
 
+Beside `nightly`, 600 users and one with 50 busy clients, a small job's worst wait was still 1.1 to
+2.1 s. We blamed the machine, but the simulator showed the same wait, always at the barrier. The
+night has no tasks out then, so it is owed a turn like any small job, and its first 48 tasks are
+neighbours on one worker. Urgent work is now limited to 0.2 s at a worker, and counted when one is
+chosen. Simulated, the 95th percentile went from 0.41 to 0.21 s, and the worst from 2.2 to 0.5 s.
+
 Tasks that other tasks wait for have a share for each depth. Up to a slot's worth of the deepest
 pass a full window, since the tasks in it may be unable to start until a waiting one ends.
