@@ -29,8 +29,11 @@ schedulers tied to one core, gave ratios that mostly agreed within 5%.
 | A lookup in place of a function for each change of state; a short path for releasing; orders to free ride with other mail when busy (d9da928) | 88 | Lost in the noise |
 | One function builds a `Run`; a window is filled without choosing its client again (df095a7) | 80 | 1.08 to 1.12 |
 | Windows of up to 48 tiny tasks, while workers queue for a turn | | 1.07 to 1.14 |
+| The same whenever the scheduler lags by 4 ms; run side by side, not tied | | 0.94 to 1.03 |
 
-With 3 million tasks, run side by side, it then took 80, 78 and 69 s against 73, 71 and 59.
+Before the last step, 3 million tasks took 80, 78 and 69 s against 73, 71 and 59. After it they
+took 78 and 70 s against 76 and 74. So the records still cost more, and fewer frames pay for that.
+A task takes 500 bytes, against 460.
 
 ## What failed
 
@@ -38,6 +41,7 @@ With 3 million tasks, run side by side, it then took 80, 78 and 69 s against 73,
   and 12.4 µs a task, against 11.4 and 11.7 without.
 - **Skipping young garbage collections while workers queue.** They take 2.9% of the time, and still
   did: most come while batches arrive.
-- **Frames were not the cause**, though they are 15% of the time: each already carried 12 tasks.
+- **Taking a queue of workers for the sign of a busy scheduler.** There almost never was one, as the
+  time went on batches. Going by lag halved the frames of work, from 21,500 to 10,100.
 - **Holding back frees broke pacing** for a few commits. A paced worker is woken by its mail, and no
   test noticed that it now waited out its patience. Frees are now released before placement runs.

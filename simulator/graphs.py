@@ -35,6 +35,8 @@ def surely_fits(task: Task, worker: WorkerSettings) -> bool:
         )
     copied = inputs if habits.writes_inputs else min(inputs, usable // (3 if habits.taints else 8))
     needed = inputs + copied + habits.scratch + habits.leak + task.size + 6 * habits.payload
+    if task.options and task.options.gang:  # ranks that share a worker can't take turns
+        needed *= min(task.options.gang[1], worker.slots)
     return needed + worker.slots * FRESH_BYTES + usable // 8 + WOBBLE + MIB < usable
 
 
