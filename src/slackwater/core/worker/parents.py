@@ -50,8 +50,13 @@ class Parents:
     def release_unshared(self) -> None:
         for parent in reversed(self._dead[:]):
             others = (*self._slots.all, *self.by_index.values())
-            if not any(parent in each.origins for each in others):
+            if not any(_shares_pages(each, parent) for each in others):
                 self._dead.remove(parent)
                 del self.by_index[parent.index]
                 self._slots.release(parent)
                 return self.release_unshared()
+
+
+def _shares_pages(slot: Slot, parent: Slot) -> bool:
+    """A process is heard asking for memory only once those that it replaced are gone."""
+    return parent is slot.origin if slot.hunger else parent in slot.origins

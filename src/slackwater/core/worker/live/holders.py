@@ -115,6 +115,11 @@ class Holders:
     def drop_unused(self) -> bool:
         """For want of memory. True if a holder's memory is about to be free."""
         is_stuck = all(s.job is None or s.waiting_since is not None for s in self._slots.all)
+        charged = len(self._parents.by_index)
+        self._parents.release_unshared()
+        self.end_retired()
+        if len(self._parents.by_index) < charged:
+            return True
         if not self._is_freeing():
             idle = [each for each in self.sound() if self._can_end(each)]
             if victims := [h for h in idle if not self.is_wanted(h)] or (idle if is_stuck else []):

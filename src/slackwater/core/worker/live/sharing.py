@@ -121,7 +121,9 @@ class Live:
             self._loaded_at = self._store.now
         slot.base = max(slot.base, slot.held)
         slot.expected = max(slot.expected, slot.held + job.scratch)
-        is_free = not (slot.outdated or slot in slots.staying.keepers)
+        below = self.holders.of(slot)
+        is_ending = slot.outdated or (below is not None and below.is_retired)
+        is_free = not (is_ending or slot in slots.staying.keepers)
         if is_free and self._values.are_worth_sharing(values):
             if said.forkable:
                 self.holders.promote(slot, values)
