@@ -17,8 +17,10 @@ from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
 from slackwater.core.scheduler.placement.teams import Teams
 from slackwater.core.scheduler.placement.tuning import (
+    LAGS_COVERED,
     LEAST_DEPTH,
     MOST_DEPTH,
+    MOST_LAG_SECONDS,
     MOST_URGENT_SECONDS,
     SAMPLE,
     SATURATED_DEPTH,
@@ -259,7 +261,8 @@ class Placement:
             if task.group is not group:
                 group = task.group
                 most = SATURATED_DEPTH if self._turns or self._cluster.is_lagging else MOST_DEPTH
-                window = worker.slots * (_depth(group.seconds, most) if whole_window else 1)
+                depth = _depth(group.seconds, most, self._cluster.lag) if whole_window else 1
+                window = worker.slots * depth
             if len(assigned) >= window:
                 return False
             if from_lanes and lanes.take_earlier_step(task, share, worker):
@@ -345,8 +348,9 @@ class Placement:
         self._shares.sent(share, task.key, urgent)
 
 
-def _depth(seconds: float, most: int) -> int:
+def _depth(seconds: float, most: int, lag: float) -> int:
     """How many tasks of this length a worker is sent for each slot."""
-    if seconds * (most - LEAST_DEPTH) <= WINDOW_SECONDS:
+    work = WINDOW_SECONDS + min(LAGS_COVERED * lag, MOST_LAG_SECONDS)
+    if seconds * (most - LEAST_DEPTH) <= work:
         return most
-    return LEAST_DEPTH + int(WINDOW_SECONDS / seconds)
+    return LEAST_DEPTH + int(work / seconds)

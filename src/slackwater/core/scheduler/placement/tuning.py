@@ -42,6 +42,8 @@ LEAST_WAITING = 3  # results that may always wait there, as when their size is n
 
 LEAST_DEPTH = 2  # one running, and one whose inputs are being fetched
 WINDOW_SECONDS = 0.06  # of further work, to cover a round trip to a busy scheduler
+# A late scheduler adds this many times its lag. Each frame then carries more, so it catches up.
+LAGS_COVERED, MOST_LAG_SECONDS = 6, 1.0
 MOST_DEPTH = 16
 SATURATED_DEPTH = 48  # while workers queue for the scheduler, whose time then goes on frames
 LEAST_QUEUED = 1 / 3  # beside those running, however large: slots seldom come free together
