@@ -20,6 +20,7 @@ processes on a busy machine, on 4 workers of 512 MiB, where bytes are steadier t
 | By counts, `x.T @ x` with 8 columns of blocks looked like a square product | Order by chunks' sizes, where arrays give them | Simulated: 29 s, 2.4 GiB | 5.0 s, nothing |
 | Dask joins neighbours before a shuffle to fewer partitions, and the join did not fit beside its inputs | Cut the neighbours directly | Group-by: 37.5 s, 10.0 GiB | 13.2 s, 5.0 GiB |
 | A later job ran after the whole of an earlier one | Its tasks follow their inputs, and their other inputs are made alongside | Three chained maps: 3.1 GiB. Six chained persists: 11.9 GiB | Nothing, and 3.2 GiB |
+| A group kept the size of an earlier job's namesake, so a mean looked too large to follow its input | Its own first result replaces that | Six rounds of persist and mean: 27 GiB read back | 16 GiB |
 | With 16 slots, 16 more inputs were read ahead, and a result made from a spilled input counted as no growth | Queue a third as many, and count it | `nightly` of 128 MiB parts, simulated: 63 s, 82 GiB | 52 s, 70 GiB |
 
 They build on the three rules at the end of [placement.md](placement.md).
@@ -49,6 +50,5 @@ the loop of persists 16.7 s against 33.8.
   its block is cut the copies by a quarter in the simulator, but no time, so it was left out.
 - With 24 MiB parts on 256 MiB nodes, `nightly` writes 2,408 to 2,504 MiB of the 2,400 that it
   keeps. About 1,950 must leave memory, since one task and its inputs nearly fill a node.
-- A loop that persists 4 GiB and takes its mean, six times, reads 27 GiB back where 17 would do.
 - Sizes are known only for arrays. Dataframes and delayed calls are still ordered by counts.
 - Recomputing a cheap source in place of spilling it was not built: a task may have side effects.

@@ -19,7 +19,8 @@ def follows_input(task: Task, worker: Worker) -> bool:
         is_fresh = dep.group.job is not task.group.job and dep.group.active and not dep.hot
         if is_fresh and dep.key in worker.held and dep.key not in worker.on_disk:
             adds_little = memory_growth(task, worker) <= SMALL_PART * dep.size
-            return (adds_little or task.result.holds > 0) and worker.load > FILLING
+            is_untried = not task.group.report.tasks
+            return (adds_little or is_untried or task.result.holds > 0) and worker.load > FILLING
     return False
 
 
