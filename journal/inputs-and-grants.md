@@ -52,7 +52,8 @@ Milliseconds a task:
 Pickling again saves little or nothing. A snapshot compares members by identity, reads a large
 dict's version number, and hashes a large list's or set's table of addresses (walking the list
 took 10 ms). Only opaque members, such as arrays, are pickled. The check runs when the value is next
-used. Once a task has changed a value, it is unpickled for every task.
+used. Once a task has changed a value, it is unpickled for every task. This has since been
+replaced: see [hot-values.md](hot-values.md).
 
 ## Backing the allowance
 

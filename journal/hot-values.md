@@ -1,0 +1,90 @@
+# One loaded copy of a hot value
+
+Each slot unpickled its own copy of a Python object, and kept it only if 48 tasks wanted it at once.
+A 2 GiB dict on 8 slots gave no answer in 150 s, where Dask took 22 s. A worker should load a value
+once, a task that reads it should pay under 1 ms, and a task that changes it must change only its
+own view. Figures are from Python 3.11 on a busy 32-core virtual machine, and vary by a factor of 2.
+
+## Sharing
+
+| Option | Outcome |
+|---|---|
+| Threads in one process | Not built: the GIL, and one task's change is everyone's |
+| A new fork for every task | Not built. It needs no check, but a fork of 400 MiB takes 10 ms, and each task would lose its imports and caches. It is what a task that changes the value now pays |
+| Keep the process that made the value | Not built. Its object may differ from the stored one, and be known to its globals, so answers would depend on placement |
+| A new parent that loads the value | Not built. It lacks the tasks' imports, and only loading shows whether a value is costly |
+| **The task process that loads it becomes the parent** | Built (823ce89). The load is an ordinary part of a task, so waiting for memory and failing need nothing new |
+| A copy in each process, as many as fit | Kept for small values, one slot, and processes that can't be forked |
+
+## Seeing a change
+
+The old snapshot compared every container after every task: 15 ms for 100,000 small lists. Now a
+native walk marks the words that make up the value, without reference counts, and only written pages
+are compared. Milliseconds to find 2,000 written pages among 400 MiB:
+
+| Way | Small pages | Huge pages | Needs |
+|---|---|---|---|
+| Hash them all | 83 | | |
+| `pagemap`: is it still shared with the parent? | 9.5 | 2.0 | A fork |
+| `userfaultfd` write protection, and `PAGEMAP_SCAN` | 0.2 | 0.2 | Linux 6.7 |
+
+The last is used where it is allowed, and the others otherwise. Protecting a page again costs 2.5 µs
+and hashing it 1 µs, so that is done at every 16th check.
+
+Undoing every write by dropping pages would need no check. It was not built, because an undone page
+loses its links into the collector's lists, and its counts of references to outside objects.
+
+An independent check found two holes in the first version: all of `decimal` was taken to be
+immutable, and a by-value class's attributes were not watched.
+
+## Reference counts
+
+Reading an object writes its count, so a fork copies its page. Scoring against 400 MiB of small
+dicts and lists, on 8 slots and 2 GiB, where Dask takes 93 s:
+
+| Layout | Copied by each fork, MiB | Seconds |
+|---|---|---|
+| Numbers immortal, in pages shared for writing (823ce89) | 200 | 24.8, with 5 or 6 tasks at once |
+| And each allocating call site in its own chunks (2f05ef3) | About 100 | 10.4 to 18.9 |
+
+Strings are not shared that way. Interning one, or asking for its wide form, writes state that is
+true of one process only. From Python 3.12 on the whole value is made immortal, and nothing is copied.
+
+## Results
+
+One worker of 8 slots and 2 GiB, in seconds and MiB at the peak. Times include the load.
+
+| Value, and what a task does | Slackwater | Dask |
+|---|---|---|
+| Set of 4 million strings, 50,000 tests | 2.4 to 3.3, 824 | 10.9, 420 |
+| Dict of 3 million strings to strings, 2,000 look-ups | 4.1 to 5.8, 1,183 | 3.9, 562 |
+| Dict of 300,000 small arrays, 5,000 look-ups | 5.0 to 7.2, 1,073 | 5.9, 344 |
+| Frame of 2 million rows with object columns, `.loc` | 3.6 to 9.4, 1,085 | 5.4, 498 |
+| Forest of 260 MB, `predict` | 4.1 to 6.0, 728 | 11.0 to 11.4, 556 to 633 |
+| Torch model of 200 MB | 2.6, 647 | 3.8 to 6.6, 381 |
+| 700,000 nested dataclasses, 20,000 picks | 31 to 41, 1,899; on Python 3.13, 3.7, 1,107 | 14.5, 463 |
+
+- **The dataclasses lose on 3.11.** A pick costs a whole page in each of several chunks, so a fork
+  copies 430 MiB, only two fit, and the check takes longer than the task.
+- **Torch takes 1.7 times Dask's memory**, because the stored and the loaded copy both exist during
+  the load. Tensors as views of the stored bytes (217e3d3) were worse: no process then holds the
+  model, so each imported torch (1,532 MiB) and rebuilt the modules for every task (7 ms).
+
+## Loading
+
+For the 2 GiB dict, loading took as long as making it, 10 s. Half was cache misses in insertion, so
+a long dict of scalars is now filled with its probes fetched ahead: 6.2 to 7.7 s. Half of that was
+first touches of pages, now made on several cores: 4.6 to 5.9 s. The whole job takes 29 to 34 s
+beside Dask's 22 to 25, which never pickles the dict. What is left is pickling (3 s) and that load.
+
+## Wrong guesses
+
+- The first prefetching changed nothing. GCC had removed the function, as having no effect.
+- Torch's model looked cheap to load whenever the load also imported torch: the import kept the
+  loader's frame, and so its buffers, alive.
+- Replacing a fork whenever it had copied much made tasks that touch the same pages copy them again.
+  Only a fork that is still growing is replaced.
+- Three tables of which two fit were loaded for nearly every task, and gave no answer in 100 s.
+  Their tasks now take turns: 40 s.
+- A frame's first look-up builds a hash table, which each fork did for itself: 33 s. The holder now
+  builds it.
