@@ -109,6 +109,7 @@ Beside `nightly`, 600 users and one with 50 busy clients, a small job's worst wa
 night has no tasks out then, so it is owed a turn like any small job, and its first 48 tasks are
 neighbours on one worker. Urgent work is now limited to 0.2 s at a worker, and counted when one is
 chosen. Simulated, the 95th percentile went from 0.41 to 0.21 s, and the worst from 2.2 to 0.5 s.
+One run of real processes on a busy machine then gave 0.30 and 0.32 s.
 
 Tasks that other tasks wait for have a share for each depth. Up to a slot's worth of the deepest
 pass a full window, since the tasks in it may be unable to start until a waiting one ends.
