@@ -39,11 +39,20 @@ def counter():
     return tick
 
 
+COUNT = 0
+
+
 def by_value():
     class Local:
         calls = 0
 
-    return cloudpickle.loads(cloudpickle.dumps(Local()))
+    def count():
+        global COUNT
+        COUNT += 1
+
+    local = Local()
+    local.count = count
+    return cloudpickle.loads(cloudpickle.dumps(local))
 
 
 class Model:
@@ -115,6 +124,7 @@ CHANGES = [
     "model.tick()",
     "model.context.prec = 3",
     "model.record.msg = 1",
+    "model.local.count()",
     "type(model.local).calls += 1",
     "model.extra = None",
     "model.__dict__ = {}",

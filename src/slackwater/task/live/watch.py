@@ -6,6 +6,7 @@ keep their state elsewhere are pickled again, with their large parts watched and
 
 from __future__ import annotations
 
+import builtins
 import ctypes
 import sys
 import time
@@ -116,10 +117,7 @@ class Watch:
                 start = ctypes.addressof(ctypes.c_char.from_buffer(other))
                 self._mark(_TABLES, start, len(other))
         elif kind is types.FunctionType:
-            if not is_importable(other):
-                names = other.__code__.co_names & other.__globals__.keys()
-                self._walk(other.__closure__, other.__defaults__, other.__kwdefaults__, vars(other))
-                self._walk(*map(other.__globals__.get, names))
+            self._watch_function(other)
         elif kind is types.BuiltinMethodType:
             self._walk(other.__self__)
         elif (kind.__module__, kind.__name__) == ("sklearn.tree._tree", "Tree"):
@@ -127,6 +125,16 @@ class Watch:
             self._walk(other.__getstate__())  # views of its own memory
         else:
             self._opaque.append(other)
+
+    def _watch_function(self, function: Any) -> None:
+        """One that came by value brought globals of its own."""
+        if not is_importable(function):
+            self._walk(function.__closure__, function.__defaults__, function.__kwdefaults__)
+            self._walk(vars(function))
+            module = sys.modules.get(function.__globals__.get("__name__"))
+            if getattr(module, "__dict__", None) is not function.__globals__:
+                self._mark(_HEADS, id(vars(builtins)) + 8, 8)  # as met already, so it is not walked
+                self._walk(function.__globals__)
 
     def _watch_array(self, array: Any) -> None:
         data, _, shape, strides = (ctypes.c_size_t * 4).from_address(id(array) + 16)
