@@ -3,7 +3,7 @@ import socket
 import subprocess
 import sys
 
-from slackwater.bench.audit import Audit
+from slackwater.bench.audit import Audit, memory_of
 from slackwater.config.limits import MIB
 from slackwater.deploy.scratch import scratch_folder
 
@@ -33,6 +33,13 @@ def node():
 def growth_mib(audit, pid):
     usage = audit.usage()
     return round((usage.peaks[pid] - usage.at_start[pid]) / (10 * MIB)) * 10
+
+
+def test_memory_that_moves_while_it_is_read_counts_once(monkeypatch):
+    # 100 in all move from a heap to the store, which each round reads 10 later.
+    rounds = iter([[80, 30], [60, 50]])
+    monkeypatch.setattr("slackwater.bench.audit._parts", lambda pids, exact: next(rounds))
+    assert memory_of([1]) <= 100
 
 
 def test_memory_is_anonymous_plus_shared_files_counted_once():

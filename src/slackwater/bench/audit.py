@@ -12,7 +12,7 @@ import select
 import subprocess
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -90,23 +90,34 @@ def process_tree(root: int) -> list[int]:
     return tree
 
 
-def memory_of(pids: Iterable[int], exact: bool = True) -> int:
-    """What these processes hold that the kernel can't reclaim. A shared file counts once.
+def memory_of(pids: Sequence[int]) -> int:
+    """What these processes hold that the kernel can't reclaim, with each page counted once.
 
-    So does a page that forks share, but only if `exact`, which is slower.
+    Pages may move between two reads, as from a task's heap to the store. So every part is read
+    twice, and its lesser size is what it held at least, at the moment between the two rounds.
     """
-    anonymous = most_mapped = 0
+    return sum(map(min, _parts(pids, exact=True), _parts(pids, exact=True)))
+
+
+def _parts(pids: Sequence[int], exact: bool) -> list[int]:
+    """Each process's anonymous memory, and then the shared memory of them all.
+
+    Unless `exact`, which is slower, a page that forks share counts for each of them.
+    """
+    anonymous, most_mapped = [], 0
     files: dict[tuple[int, int], int] = {}
     for pid in pids:
         status = read_counters(f"/proc/{pid}/status", "RssAnon", "RssShmem")
         if exact:
-            anonymous += read_counters(f"/proc/{pid}/smaps_rollup", "Pss_Anon")["Pss_Anon"] * KIB
+            anonymous.append(
+                read_counters(f"/proc/{pid}/smaps_rollup", "Pss_Anon")["Pss_Anon"] * KIB
+            )
         else:
-            anonymous += status["RssAnon"] * KIB
+            anonymous.append(status["RssAnon"] * KIB)
         most_mapped = max(most_mapped, status["RssShmem"] * KIB)
         files |= _open_shared_files(pid)
     # Shared memory can also be mapped with no open file.
-    return anonymous + max(most_mapped, sum(files.values()))
+    return [*anonymous, max(most_mapped, sum(files.values()))]
 
 
 def loopback_bytes() -> int:
@@ -155,7 +166,7 @@ class _Sampler:
         usage, tree = self.usage, process_tree(root)
         counted, peak = tree if self.count_roots else tree[1:], usage.peaks.get(root, -1)
         is_rested = asked or time.monotonic() >= self.rested.get(root, 0)
-        if is_rested and memory_of(counted, exact=False) > peak:
+        if is_rested and sum(_parts(counted, exact=False)) > peak:
             started = time.thread_time()
             memory = memory_of(counted)
             usage.at_start.setdefault(root, memory)
