@@ -37,3 +37,7 @@ held in a process and not on a wire, and a request for an exchange's sections na
   behind. That looked like a lost write at every takeover that caught it in mid-step.
 - Two clients that hung together were deadlocked in Python 3.11's `cached_property`, inside Dask's
   optimiser, and had sent nothing.
+- On slow machines 6 of 24 large seeds seemed 3% to 11% over their cap. The audit read each heap
+  and then the store, so a result that moved between the two reads counted twice. A sampler with
+  quicker reads, every 3 ms, saw no excess in 16 such seeds there. It did see one when told a cap
+  10% lower, and a frozen node then held at most 98% of the real cap. Every part is now read twice.
