@@ -223,6 +223,8 @@ class Group:
     writes_inputs: bool = False
 
     def learn(self, seconds: float, size: int) -> None:
+        if not self.report.tasks:  # what it knows is an earlier job's, which only shared its name
+            self.size = 0
         if self.size:
             seconds = 0.75 * self.seconds + 0.25 * seconds
         self.seconds = seconds
