@@ -67,6 +67,19 @@ so sums of floats. It is undone only where nobody can tell:
   workers went from 1.43 and 1.35 s to 1.02 and 1.01, in turns. Here no task sees all the files. If
   only some have nulls in an integer column, an output that gets no row from those stays integer.
 
+## The result
+
+Scale 20 on 8 workers of 4 slots and 2 GiB, on a quiet machine. Each figure is one run on a new
+cluster that had imported its libraries. The two systems' answers agreed.
+
+| | Slackwater | Dask |
+|---|---|---|
+| Queries answered within 20 s of the cluster's start | 22, in 0.6 to 6.1 s | 14 |
+| Speed on those 14, as a geometric mean | 3.5 times; from 2.0 (Q18) to 17 (Q6) | 1 |
+
+With 12 GiB, no query but Q1 ran more than 1.26 times as fast. Q1 ran 1.56 times as fast, against an
+aim of 1.5: its filter keeps nearly every row, so three of its tasks don't fit in one worker at once.
+
 ## Wrong guesses
 
 - Unused grants mattered little, though a waiting task now takes them back before anything is spilled.
