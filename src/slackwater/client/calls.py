@@ -23,7 +23,7 @@ from slackwater.client.connection import Connection
 from slackwater.client.executor import ClientExecutor
 from slackwater.client.futures import Future
 from slackwater.client.gangs import Gangs, new_gang
-from slackwater.client.naming import call_token, token_of, unique_token
+from slackwater.client.naming import call_token, shared_token, unique_token
 from slackwater.graph.annotations import resource_amounts
 from slackwater.graph.compiler import collector_paused
 from slackwater.protocol.clients import Options
@@ -165,5 +165,5 @@ def _call_keys(
     if not pure:
         token = unique_token()
         return (f"{prefix}-{token}-{index}" for index in range(len(rows)))
-    shared = token_of((func, sorted(kwargs.items()))).encode()
+    shared = shared_token(func, kwargs)
     return (f"{prefix}-{call_token(shared, args)}" for args in rows)

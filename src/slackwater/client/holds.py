@@ -26,11 +26,12 @@ class Hold(weakref.ref[Lease]):
     """Outlives its lease, and a weak reference is dead before its callback runs, so no thread
     can pick up a key that is on its way to being released."""
 
-    __slots__ = ("checksum", "failure", "id", "keys", "may_return", "status", "watchers")
+    __slots__ = ("checksum", "failure", "id", "is_tiny", "keys", "may_return", "status", "watchers")
     id: int
     keys: tuple[Hashable, ...]  # more than one where a graph has aliases
     status: str
     checksum: int  # of the generation that the user has been given; 0 before that
+    is_tiny: bool  # that generation came inside a message
     failure: Failure | Exception | None
     may_return: bool  # it failed after it had finished, so a holder may yet bring it back
     watchers: list[Watcher] | None
@@ -71,7 +72,7 @@ class Holds:
                     by_id[id] = lease.hold = hold = Hold(lease, dropped)
                     hold.id, hold.keys, hold.status, hold.checksum = id, (), "pending", 0
                     hold.failure = hold.watchers = None
-                    hold.may_return = False
+                    hold.may_return = hold.is_tiny = False
                 leases.append(lease)
         return leases
 
@@ -151,7 +152,7 @@ class Holds:
     def deliver(self, values: list[Value]) -> None:
         for value in values:
             if (hold := self._by_id.get(value.key)) is not None:
-                hold.checksum = value.checksum
+                hold.checksum, hold.is_tiny = value.checksum, value.data is not None
         self.end(value.key for value in values)
 
     def delivered(self) -> list[tuple[int, int]]:

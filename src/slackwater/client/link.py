@@ -38,6 +38,7 @@ from slackwater.system.liveness import this_process
 
 TICK_SECONDS = 1.0
 SILENT_TICKS = 10  # ticks, not seconds, so that this process's own stalls don't count
+LINGER_SECONDS = 0.02  # for which tiny results that were dropped wait for more
 RECONNECT_SECONDS = 600.0
 LONGEST_RETRY_SECONDS = 0.2
 UPLOAD_SECONDS = 60.0  # of failed tries while the control link works, before a call gives up
@@ -73,7 +74,7 @@ class Link:
         self._sidecar: Channel | None = None
         self._sidecar_in_use = asyncio.Lock()
         self._uploading: dict[int, asyncio.Task[None]] = {}  # by the id of their Outgoing
-        self._woken = self._spoke = False
+        self._woken = self._spoke = self._lingering = False
         self._connected: Reply[None] = Reply()
         self._loop = uvloop.new_event_loop()
         self._main = self._loop.create_task(self._stay_connected())
@@ -291,6 +292,14 @@ class Link:
         for item in self.session.next_uploads():
             if id(item) not in self._uploading:
                 self._uploading[id(item)] = self._loop.create_task(self._upload(item))
+        if self.session.lingering and not self._lingering:
+            self._lingering = True
+            self._loop.call_later(LINGER_SECONDS, self._stop_lingering)
+
+    def _stop_lingering(self) -> None:
+        self._lingering = False
+        self.session.stop_lingering()
+        self._flush()
 
     async def _upload(self, item: Outgoing) -> None:
         """Retries while the control link lasts. A new one starts the upload again."""

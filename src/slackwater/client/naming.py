@@ -14,6 +14,7 @@ import cloudpickle
 import xxhash
 
 from slackwater.graph import Handle
+from slackwater.serialization.values import goes_by_name
 
 _PLAIN = frozenset({int, float, str, bool, type(None)})
 
@@ -49,6 +50,12 @@ def token_of(value: Any) -> str:
     except Exception:
         return unique_token()  # the compiler will explain what can't be pickled
     return digest.hash.hexdigest()
+
+
+def shared_token(function: Any, kwargs: dict[str, Any]) -> bytes:
+    if not kwargs and goes_by_name(function):
+        return f"{function.__module__}:{function.__qualname__}:".encode()
+    return token_of((function, sorted(kwargs.items()))).encode()
 
 
 def call_token(shared: bytes, args: tuple[Any, ...]) -> str:

@@ -2,7 +2,8 @@
 
 Users' threads post to one queue, and the link's thread numbers and sends what it finds there.
 Dropped futures go through the same queue, so a release never overtakes a task that needs the
-key. The session does no I/O, and lasts across connections.
+key. A few tiny results may linger, so that releasing them does not delay the next task. The
+session does no I/O, and lasts across connections.
 """
 
 from __future__ import annotations
@@ -17,7 +18,7 @@ from collections import deque
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from concurrent.futures import CancelledError
 from concurrent.futures import Future as Reply
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any, ClassVar, TypeVar
@@ -59,6 +60,7 @@ MAX_MESSAGE_BYTES = MAX_FRAME_BYTES - 8 * MIB
 KEYS_PER_MESSAGE = 20_000
 KEY_BYTES = 9
 UPLOADS_AT_ONCE = 64  # messages whose literals are Put together, so that disk syncs are shared
+MOST_LINGERING = 64
 UNNUMBERED = 0
 CALLS_GAP_SECONDS = 2.0
 MOST_CALLED = 1_000  # functions whose jobs are remembered
@@ -112,6 +114,7 @@ class Session:
         self.last_id = self.next_id + (1 << COUNTER_BITS) - 1
         self._wake = wake
         self._posted: deque[Outgoing | Hold] = deque()
+        self.lingering: deque[Hold] = deque()  # dropped, and not yet posted
         self._numbering = threading.Lock()
         self._room = threading.Condition()
         self._unacknowledged_bytes = 0
@@ -243,14 +246,23 @@ class Session:
         self._posted.append(Outgoing(Collect(request, []), 0))
         self._wake()
 
+    def stop_lingering(self) -> None:
+        with suppress(IndexError):  # another thread may be taking them too
+            while self.lingering:
+                self._posted.append(self.lingering.popleft())
+
     def _post(self, item: Outgoing) -> None:
+        if type(item.message) not in (Submit, Collect):  # anything else may look at what is held
+            self.stop_lingering()
         self._posted.append(item)
         self.check()  # after the append: either `end` finds the item, or this finds the error
         self._wake()
 
     def _post_dropped(self, hold: Hold) -> None:
-        self._posted.append(hold)
-        self._wake()
+        lingers = hold.is_tiny and len(self.lingering) < MOST_LINGERING
+        (self.lingering if lingers else self._posted).append(hold)
+        if not lingers or len(self.lingering) == 1:
+            self._wake()
 
     # For the link's thread.
 

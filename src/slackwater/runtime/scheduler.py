@@ -36,6 +36,7 @@ from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.liveness import watch_for_ended
 from slackwater.runtime.mail import frames_of
+from slackwater.runtime.polling import Polling
 from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
 from slackwater.runtime.serving import Errands, cannot_listen, end, listen_or_refuse
@@ -91,6 +92,7 @@ class Scheduler:
         self._recent = Recent(settings.state_dir)
         self._relay = Relay(self._handle, journal, token)
         self._errands = Errands()
+        self._polling = Polling()
         self._workers: set[Channel] = set()
         self._silence: dict[Channel, float] = {}  # of each client, in pings
         self._turns = WeakValueDictionary[str, asyncio.Lock]()  # by user
@@ -232,6 +234,8 @@ class Scheduler:
         self._silence[channel] = 0
         began = time.thread_time()
         self._handle(events.ClientSpoke(channel, messages, channel.ticket))
+        if messages and type(messages[-1]) is clients.Collect:
+            self._polling.client_waits()
         if (spent := time.thread_time() - began) > HEAVY_SECONDS:
             await asyncio.sleep(spent + max(self._backlog, self._unread_for()))
 

@@ -14,7 +14,7 @@ import pickle
 import struct
 import sys
 from collections.abc import Callable
-from types import NoneType
+from types import FunctionType, NoneType
 from typing import Any
 
 from xxhash import xxh3_64
@@ -74,7 +74,8 @@ class Packed(Serialized):
 
 def serialize(value: Any) -> Serialized:
     kind: Any = type(value)
-    if kind in _SCALARS and (kind not in (str, bytes) or len(value) < KIB):
+    is_scalar = kind in _SCALARS and (kind not in (str, bytes) or len(value) < KIB)
+    if is_scalar or goes_by_name(value):
         stream = pickle.dumps(value, 5)
         whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
         return Serialized([memoryview(whole)], len(whole))
@@ -105,6 +106,19 @@ def serialize(value: Any) -> Serialized:
     if output.has_unset_bytes:
         result.meaning = as_checksum(_digest(value, sort, only_meaning=True))
     return result
+
+
+def goes_by_name(value: Any) -> bool:
+    """A quick test for a module's function, which is pickled as its name."""
+    if type(value) is not FunctionType or value.__module__ == "__main__":
+        return False
+    found = getattr(sys.modules.get(value.__module__), value.__qualname__, None)
+    return found is value and not _any_goes_by_value()
+
+
+def _any_goes_by_value() -> bool:
+    registry = getattr(sys.modules.get("cloudpickle"), "list_registry_pickle_by_value", None)
+    return bool(registry and registry())
 
 
 def deserialize(
@@ -338,8 +352,7 @@ def _dump(
         pickler.dump(value)
         return output
 
-    registry = getattr(sys.modules.get("cloudpickle"), "list_registry_pickle_by_value", None)
-    if not (registry and registry()):
+    if not _any_goes_by_value():
         try:
             return attempt(_PlainPickler)
         except MemoryError:

@@ -11,7 +11,7 @@ from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs, Idle
 from slackwater.core.scheduler.placement.following import follows_input, partners
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
 from slackwater.core.scheduler.placement.locality import Locality
-from slackwater.core.scheduler.placement.pacing import Pacing
+from slackwater.core.scheduler.placement.pacing import Pacing, is_large
 from slackwater.core.scheduler.placement.queues import priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
@@ -136,7 +136,7 @@ class Placement:
             hot.mark_inputs(self._cluster, new)
             for task in new:
                 if task.state == QUEUED and task.worker is None:
-                    self._route(task)
+                    self._route(task, is_alone=len(new) == 1)
         workers = self._turns.admit(self._backlogs.take_changed(), self._cluster.now, behind)
         workers.update(dict.fromkeys(self._pacing.woken(self._lanes.any_grown)))
         # Every free slot is filled before any window, so that no task queues beside an idle worker.
@@ -178,7 +178,7 @@ class Placement:
                 due = self._cluster.now + following.group.seconds / worker.slots
                 self._backlogs[worker].due = due
 
-    def _route(self, task: Task) -> None:
+    def _route(self, task: Task, is_alone: bool) -> None:
         """Puts a ready task where it is to wait, or sends it at once if it is urgent."""
         options, share = task.options, self._shares.of(task)
         worker = None
@@ -205,7 +205,10 @@ class Placement:
             urgent = worker is None or self._backlogs[worker].urgent_seconds() < MOST_URGENT_SECONDS
         if urgent and worker is None and not self._idle.workers:
             worker = self._locality.soonest_free(task)
-        if worker is None:
+        if worker is None and is_alone and (taker := self._idle_taker(task)):
+            self._assign(task, share, self._backlogs[taker], urgent=False)
+            self._idle.move_to_end(taker)
+        elif worker is None:
             self._lanes.add(task, share)
             if share.depth and (busy := self._locality.next_in_rotation()):
                 self._backlogs.touch(busy)
@@ -215,6 +218,13 @@ class Placement:
             self._assign(task, share, backlog, urgent=True)
         else:
             self._backlogs.add(task, share, worker, follows_input(task, worker))
+
+    def _idle_taker(self, task: Task) -> Worker | None:
+        """The worker that a lane would deal this task to at once, if that is plain to see."""
+        if task.deps or self._lanes or not self._idle.workers:
+            return None
+        worker = next(iter(self._idle.workers))
+        return None if self._backlogs[worker].queues or is_large(task, worker) else worker
 
     def _offer(self, lane: Lane) -> list[Worker]:
         """Deals a lane's runs to idle workers, those that have its inputs first. Returns them."""
