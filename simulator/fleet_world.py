@@ -119,7 +119,7 @@ class MeasuredWorker(Worker):
 
 
 class TrimToOne(Policy):
-    """The yardstick: every 2 s, cuts each hot result to one copy and those that tasks are using."""
+    """The baseline: every 2 s, cuts each hot result to one copy and those that tasks are using."""
 
     def __init__(self) -> None:
         self._due = 0.0

@@ -25,8 +25,8 @@ from slackwater.client.futures import Future
 from slackwater.client.gangs import Gangs, new_gang
 from slackwater.client.naming import call_token, shared_token, unique_token
 from slackwater.graph.annotations import resource_amounts
-from slackwater.graph.compiler import collector_paused
 from slackwater.protocol.clients import Options
+from slackwater.system.collector import collector_paused
 
 T = TypeVar("T")
 

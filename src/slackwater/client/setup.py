@@ -11,11 +11,11 @@ from dask.utils import funcname
 from slackwater.client import work
 from slackwater.client.arguments import Workers, refuse
 from slackwater.client.errors import ClusterError, LimitExceeded
-from slackwater.client.futures import Future
+from slackwater.client.futures import Future, await_ends
 from slackwater.client.naming import unique_token
 from slackwater.client.operations import Operations
 from slackwater.client.session import UNNUMBERED
-from slackwater.client.waiting import await_ends, fire_and_forget
+from slackwater.client.waiting import fire_and_forget
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.protocol.clients import Options, UploadFile
 from slackwater.serialization import serialize

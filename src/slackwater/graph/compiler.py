@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-import gc
 from collections.abc import Hashable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -34,6 +33,7 @@ from slackwater.graph.topology import Topology
 from slackwater.program import CARRIED, Expression
 from slackwater.protocol.clients import Options
 from slackwater.serialization import serialize
+from slackwater.system.collector import collector_paused
 
 _CARRIED = (CARRIED,)
 _CONSTANT, _INSIDE_CHAIN = -1, -2  # in place of a position in the running order
@@ -79,18 +79,6 @@ def compile_graph(
         name, layout = group_of(namesake), Layout(topology, teams)
         sizes = node_bytes(topology, chunks) if chunks else None
         return Compiled(name, topology, keys, choices, kinds, reserve, gathering, layout, sizes)
-
-
-@contextmanager
-def collector_paused() -> Iterator[None]:
-    """A full collection of a large graph holds the GIL for seconds, and frees nothing."""
-    was_enabled = gc.isenabled()
-    gc.disable()
-    try:
-        yield
-    finally:
-        if was_enabled:
-            gc.enable()
 
 
 class Compiled:

@@ -166,10 +166,8 @@ class Slots:
             case Spoilt():
                 self._setup.spoilt(event.repeat)
 
-    def connected(self, settings: WorkerSettings | None = None, address: str = "") -> None:
+    def connected(self, settings: WorkerSettings, address: str) -> None:
         self.files.forget_all()
-        if settings is None:
-            return
         name = settings.name or address
         self._setup.identity = process.Identity(name, address, self.count, settings.memory_limit)
         self._setup.preloads = tuple(filter(None, map(str.strip, settings.preload.split(","))))

@@ -2,12 +2,9 @@
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
-import gc
 import mmap
 import weakref
-from collections.abc import Iterator
 from typing import Any
 
 from slackwater.config.limits import MIB
@@ -41,18 +38,6 @@ def load_if_costly(placed: Placed, file: int, stored: memoryview) -> Any:
         return CHEAP
     mapping.detach()
     return value
-
-
-@contextlib.contextmanager
-def no_collections() -> Iterator[None]:
-    """Collecting garbage takes most of the time of loading many containers, and finds none."""
-    was_enabled = gc.isenabled()
-    gc.disable()
-    try:
-        yield
-    finally:
-        if was_enabled:
-            gc.enable()
 
 
 class _Mapping:

@@ -9,12 +9,12 @@ from collections.abc import Collection
 from slackwater import program
 from slackwater.protocol.live import LARGE_VALUE, Hold, Loaded
 from slackwater.protocol.slots import Placed
+from slackwater.system.collector import collector_paused
 from slackwater.task import forking
 from slackwater.task.allowance import Allowance
 from slackwater.task.link import Link
 from slackwater.task.live import heap
 from slackwater.task.live.kept import Kept
-from slackwater.task.live.loading import no_collections
 
 
 def load_reused(
@@ -31,7 +31,7 @@ def load_reused(
     if kept.must_end:
         return False
     started, waited = time.perf_counter(), link.seconds_waited
-    with no_collections():
+    with collector_paused():
         new = [
             each for each in lacking if not each.is_absent and (kept.has(each) or kept.load(each))
         ]
