@@ -17,11 +17,10 @@ from slackwater.client.arguments import (
 )
 from slackwater.client.connection import Connection, version_differences
 from slackwater.client.errors import LimitExceeded
-from slackwater.client.futures import futures_of, usable
+from slackwater.client.futures import await_ends, futures_of, usable
 from slackwater.client.holds import Lease
 from slackwater.client.results import Deadline
 from slackwater.client.session import UNNUMBERED, pieces
-from slackwater.client.waiting import await_ends
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.config.versions import versions
 from slackwater.observe.job_report import JobReport

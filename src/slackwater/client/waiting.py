@@ -15,7 +15,6 @@ from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_thread, in_turn
 from slackwater.client.futures import Future, futures_of, once_ended
-from slackwater.client.futures import await_ends as await_ends
 from slackwater.client.results import Deadline, collect
 from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.config.limits import MIB

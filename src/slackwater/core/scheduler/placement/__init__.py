@@ -1,7 +1,7 @@
 """Decides where ready tasks run, and when they are sent.
 
 It never sees an exchange, which runs in no slot. Tasks that reserve something are placed by
-`reservations` and `gangs`, and `room` may take an assignment back.
+`reservations` and `gangs`, and `capacity` may take an assignment back.
 
 A worker is sent only a short *window* of tasks, so almost all waiting happens here, where it
 costs no memory and can be changed. A ready task waits in the first of these places that applies:
