@@ -35,7 +35,8 @@ Undoing every write by dropping pages would need no check. It was not built, bec
 loses its links into the collector's lists, and its counts of references to outside objects.
 
 An independent check found two holes in the first version: all of `decimal` was taken to be
-immutable, and a by-value class's attributes were not watched.
+immutable, and a by-value class's attributes were not watched. Python 3.13 showed a third: it sets an
+instance's attributes without telling a dict's watchers, so those words are marked too.
 
 ## Reference counts
 

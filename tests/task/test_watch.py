@@ -51,7 +51,7 @@ def by_value():
         COUNT += 1
 
     local = Local()
-    local.count = count
+    local.count, local.ratio = count, 0.5
     return cloudpickle.loads(cloudpickle.dumps(local))
 
 
@@ -126,6 +126,9 @@ CHANGES = [
     "model.record.msg = 1",
     "model.local.count()",
     "type(model.local).calls += 1",
+    "for _ in range(100): model.local.ratio = 1.5",
+    "model.local.ratio += 1; model.local.ratio += 1",
+    "del model.local.ratio",
     "model.extra = None",
     "model.__dict__ = {}",
     "model.__class__ = Guarded",

@@ -7,7 +7,8 @@ import functools
 import sys
 
 HAS_IMMORTALS = sys.version_info >= (3, 12)
-IMMORTAL = 0xFFFF_FFFF if HAS_IMMORTALS else 1 << 60  # or else a count that never runs out
+# The first word of an object that is never freed. On 3.11 it is a count that never runs out.
+IMMORTAL = {11: 1 << 60, 14: 1 << 48 | 3 << 30}.get(sys.version_info.minor, 0xFFFF_FFFF)
 
 
 @functools.cache

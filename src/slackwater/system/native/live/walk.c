@@ -1,12 +1,14 @@
 #include "live.h"
 
 typedef struct { Object head; intptr_t fill, used, mask; void *table; } Set;
+typedef struct { Object head; intptr_t used, version; void *keys; uint8_t *values; } Dict;
 typedef int Traverse(Object *, int (*)(Object *, void *), void *);
 
 extern Object *PyObject_GenericGetDict(Object *, void *), *PyObject_CallFunctionObjArgs(Object *, ...);
 extern int PyList_Append(List *, Object *);
 extern int PyDict_Next(Object *, intptr_t *, Object **, Object **);
 extern unsigned long PyType_GetFlags(void *);
+extern const unsigned long Py_Version;
 extern long long PyLong_AsLongLong(Object *);
 extern void Py_DecRef(Object *), *PyType_GetSlot(void *, int);
 extern __attribute__((weak)) int PyDict_AddWatcher(void *), PyDict_Watch(int, Object *);
@@ -80,8 +82,11 @@ static int expand(struct walk *walk, Object *object) {
     if (kind & LIST) failed |= watch_mark(watch, TABLES, (uintptr_t)list->items, 8 * list->length);
     if (kind & SET) failed |= watch_mark(watch, TABLES, (uintptr_t)set->table, 16 * (set->mask + 1));
     if (kind & DICT) failed |= watch_dict(object);
+    /* Since 3.13 an instance sets these and tells no watcher. The first byte counts them. */
+    uint8_t *values = kind & DICT && Py_Version >= 0x030D0000 ? ((Dict *)object)->values : NULL;
+    if (values) failed |= watch_mark(watch, TABLES, (uintptr_t)values, 8 + 8 * *values);
     Traverse *traverse = PyType_GetSlot(object->type, TP_TRAVERSE);
-    walk->keeps_leaves = kind != FIXED && (kind & 0xFF) != (BODY | DICT);
+    walk->keeps_leaves = values || (kind != FIXED && (kind & 0xFF) != (BODY | DICT));
     return failed < 0 ? -1 : traverse ? traverse(object, visit, walk) : 0;
 }
 
@@ -97,7 +102,10 @@ EXPORT int watch_walk(struct watch *watch, List *members, List *leaves, List *ot
     return 0;
 }
 
-static int immortalise(Object *object, void *count) { return object->references = (intptr_t)count, 0; }
+static int immortalise(Object *object, void *count) {
+    if ((int32_t)object->references >= 0) object->references = (intptr_t)count;
+    return 0;
+}
 
 /* Since Python 3.12, reading an immortal object writes nothing. So its page is never copied. */
 EXPORT void watch_immortalise(List *objects, intptr_t count) {
