@@ -1,9 +1,11 @@
 """A task imports the versions of uploaded files that it was submitted with."""
 
 import zipfile
+from contextlib import ExitStack
 
 import pytest
 
+from slackwater import Client, LocalCluster
 from slackwater.core.worker.files import Files
 from slackwater.core.worker.slot_effects import Uninstall
 from slackwater.protocol.slots import Context, Identity
@@ -18,8 +20,8 @@ def test_a_task_sees_its_own_clients_version_or_else_the_newest():
     files.add(File("a.py", b"ann", 1, ANN))
     files.add(File("a.py", b"bob", 2, BOB))
     ann, bob = ((f"{each.folder}/a.py",) for each in effects)
-    assert [files.code(2, who) for who in (ANN, BOB, CAROL)] == [ann, bob, bob]
-    assert [files.code(newest, CAROL) for newest in (0, 1)] == [(), ann]
+    assert [files.code(2, who, 0) for who in (ANN, BOB, CAROL)] == [ann, bob, bob]
+    assert [files.code(newest, CAROL, 0) for newest in (0, 1)] == [(), ann]
     files.forget(1)
     files.remove_unused(running=set(ann))
     assert len(effects) == 2
@@ -77,3 +79,16 @@ def test_a_module_stays_imported_and_finds_later_files_beside_it(run_with):
     assert run_with(count, "1/rates.py") == 2
     assert run_with(count, "1/rates.py", "3/other.py") == 3
     assert run_with(read, "1/rates.py", "4/data") == "beside"
+
+
+def test_a_users_second_client_imports_that_users_version(tmp_path):
+    def ask():
+        return __import__("whose_upload").OWNER
+
+    with LocalCluster(n_workers=1, memory_limit="256MiB") as cluster, ExitStack() as clients:
+        for name in ("ann", "bob"):
+            (path := tmp_path / "whose_upload.py").write_text(f"OWNER = {name!r}")
+            clients.enter_context(Client(cluster, name=name)).upload_file(path)
+        for name, owner in [("ann", "ann"), ("bob", "bob"), ("carol", "bob")]:
+            with Client(cluster, name=name) as client:
+                assert client.submit(ask).result(60) == owner

@@ -19,13 +19,14 @@ Code = tuple[str, ...]  # uploaded files, as paths within the worker's folder fo
 class _Version:
     name: str
     session: int
+    user: int
     folder: str  # a digest, so that uploading the same file again changes no task's code
 
 
 class Files:
     """A task sees the files that were there when it was submitted.
 
-    Of each name it sees the newest that its own client uploaded, or else the newest of all.
+    Of each name it sees the newest that its own client uploaded, or else its user, or else anyone.
     Plugins come as files too, and the newest of each name applies to every task.
     """
 
@@ -42,7 +43,7 @@ class Files:
         digest.update(file.content)
         name, folder = file.name.rpartition("/")[2], digest.hexdigest()
         if not name.endswith(PLUGIN_SUFFIX):
-            self._versions[file.version, name] = _Version(name, file.session, folder)
+            self._versions[file.version, name] = _Version(name, file.session, file.user, folder)
             self.code.cache_clear()
         elif file.version >= self._plugins.get(name, (0,))[0]:
             self._plugins[name] = file.version, f"{folder}/{name}" if file.content else ""
@@ -52,7 +53,7 @@ class Files:
             self._emit(Install(folder, name, file.content))
 
     def newest_code(self) -> Code:
-        return self.code(max(self._versions, default=(0,))[0], -1)
+        return self.code(max(self._versions, default=(0,))[0], -1, -1)
 
     def forget(self, version: int) -> None:
         self._versions = {at: each for at, each in self._versions.items() if at[0] != version}
@@ -71,8 +72,8 @@ class Files:
             self._emit(Uninstall(folder))
         self._installed &= kept
 
-    def _resolve(self, newest: int, session: int) -> Code:
+    def _resolve(self, newest: int, session: int, user: int) -> Code:
         seen = [each for at, each in sorted(self._versions.items()) if at[0] <= newest]
-        seen.sort(key=lambda each: each.session == session)
+        seen.sort(key=lambda each: (each.session == session, each.user == user))
         chosen = {each.name: each.folder for each in seen}
         return tuple(f"{folder}/{name}" for name, folder in sorted(chosen.items()))

@@ -217,7 +217,7 @@ class Slots:
 
     def _complete(self, order: process.Execute, slot: Slot, job: Job) -> None:
         """Adds what depends on the process that is to run the task."""
-        code = self.files.code(job.run.files, session_of(order.key))
+        code = self.files.code(job.run.files, session_of(order.key), job.run.user)
         if (context := self._setup.context(slot, code)) != slot.context:
             slot.context = order.context = context
         if slot is self._setup.base:

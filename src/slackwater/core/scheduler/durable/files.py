@@ -7,6 +7,7 @@ from collections import Counter
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Job
 from slackwater.core.state.stored import StoredFile
+from slackwater.core.state.users import number_of
 from slackwater.protocol.clients import Submit
 from slackwater.protocol.tasks import File, ForgetFile
 
@@ -40,7 +41,7 @@ class Files:
 
     def message(self, version: int) -> File:
         file = self.versions[version]
-        return File(file.name, file.content, version, file.session)
+        return File(file.name, file.content, version, file.session, number_of(file.user))
 
     def version_for(self, job: Job | None) -> int:
         """All the batches of one graph see the same files."""
@@ -84,6 +85,4 @@ class Files:
         for newest, session, user in views:
             ranks = [(f.session == session, f.user == user, at) for at, f in files if at <= newest]
             visible.add(max(ranks)[2] if ranks else newest_first[0])
-            # A worker that can't tell users apart falls back on anyone's.
-            visible.update(at for own, _, at in ranks[:1] if not max(ranks)[0])
         return visible

@@ -89,7 +89,7 @@ class Values:
         return False
 
     def _find(self, job: Job) -> list[Value]:
-        code, found = self._files.code(job.run.files, session_of(job.run.key)), []
+        code, found = self._files.code(job.run.files, session_of(job.run.key), job.run.user), []
         for each in job.reused:
             name = each.key, each.checksum, code
             if (value := self._known.get(name)) is None:
