@@ -1,4 +1,4 @@
-"""The page that a worker shares with one task process and its children: see native/gate.h."""
+"""The page that a worker shares with one task process's tree: see native/gate/gate.h."""
 
 from __future__ import annotations
 
