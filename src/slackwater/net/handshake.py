@@ -45,7 +45,7 @@ class Purpose(IntEnum):
     STANDBY = 2
     LIVENESS = 3  # asks whether a process on that machine has ended
     SIDECAR = 4  # carries calls to a process beside the scheduler
-    PROBE = 5  # asks a leader for its own address
+    PROBE = 5  # a control link on which the leader first gives its own address
 
 
 class Verdict(IntEnum):

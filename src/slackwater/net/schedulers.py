@@ -13,6 +13,7 @@ from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
 
 SUSPECT_SECONDS = 2.5  # of silence from a leader, after which the others are tried
 PROBE_SECONDS = 0.25
+CROWD_SECONDS = 10.0  # more for a handshake with a new leader, which everyone calls at once
 MOST_LEARNT = 8
 
 _NAME = Decoder(str)
@@ -25,6 +26,7 @@ class Schedulers:
         self._given = addresses.split(",")
         self._learnt: list[str] = []
         self._name = ""  # what the leader calls itself, which may not be how it was reached
+        self._found: Channel | None = None  # to a new leader, which is spared a second handshake
         self._watching: asyncio.Task[None] | None = None
         self.leader = self._given[0]  # the one that was last reached
 
@@ -40,7 +42,9 @@ class Schedulers:
 
     async def connect(self, token: str, timeout: float = STALL_SECONDS) -> Channel:
         """Tries for a control link, which is aborted if it falls silent and another one leads."""
-        channel = await self._first_to_answer(self.addresses, token, Purpose.CONTROL, timeout)
+        channel, self._found = self._found, None
+        if channel is None or channel.closed:
+            channel = await self._first_to_answer(self.addresses, token, Purpose.CONTROL, timeout)
         self.leader, self._name = channel.address, ""
         if self._watching is not None:
             self._watching.cancel()
@@ -57,7 +61,8 @@ class Schedulers:
         async def call(address: str) -> None:
             while not winner.done():
                 try:
-                    channel = await connect(address, token, purpose, timeout)
+                    patience = CROWD_SECONDS if purpose is Purpose.PROBE else 0.0
+                    channel = await connect(address, token, purpose, timeout, patience=patience)
                 except OSError as error:
                     unanswered.discard(address)
                     # Another cluster may have taken over an address that was only learnt.
@@ -87,11 +92,15 @@ class Schedulers:
                 await asyncio.sleep(SUSPECT_SECONDS)
             elif channel.last_heard == heard:
                 with contextlib.suppress(OSError):
-                    name = await self._probe(others, token)
-                    if name != self._name and channel.last_heard == heard:
-                        channel.abort()
+                    await self._probe(others, token, channel, heard)
 
-    async def _probe(self, addresses: list[str], token: str) -> str:
-        found = await self._first_to_answer(addresses, token, Purpose.PROBE, STALL_SECONDS)
-        with contextlib.closing(found):
-            return await asyncio.wait_for(found.receive(_NAME), STALL_SECONDS)
+    async def _probe(self, others: list[str], token: str, silent: Channel, heard: float) -> None:
+        found = await self._first_to_answer(others, token, Purpose.PROBE, STALL_SECONDS)
+        try:
+            name = await asyncio.wait_for(found.receive(_NAME), STALL_SECONDS)
+            if name != self._name and silent.last_heard == heard and not silent.closed:
+                self._found = found
+                silent.abort()
+        finally:
+            if self._found is not found:
+                found.close()

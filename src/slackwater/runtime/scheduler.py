@@ -159,8 +159,8 @@ class Scheduler:
         try:
             if purpose is Purpose.DATA:
                 return await self._relay.serve(channel)
-            if purpose is Purpose.PROBE:
-                return channel.send(self._leading.address if self._leading else "")
+            if purpose is Purpose.PROBE:  # and then it may go on as a control link
+                channel.send(self._leading.address if self._leading else "")
             if purpose is Purpose.SIDECAR:
                 if self._handle(events.CheckTicket(channel.ticket)):
                     await serve_sidecar(channel)
