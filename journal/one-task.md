@@ -1,0 +1,54 @@
+# The latency of one task
+
+`submit(...).result()` had grown from 1.19-1.29 ms in the release (2ceae8e) to 1.48-1.61 ms.
+
+## Where the time went
+
+No single step was to blame. A trace of one round showed about 450 Python calls in the scheduler
+against 230, and 220 in the worker against 105. No write to the disk is on the path.
+
+Yet with all processes pinned to one core, and the first three changes below made, both versions
+took the same time. Unpinned, even unchanged code ran up to twice as slowly as in the release. Each
+process sleeps for most of a round, and wakes on a cold core. Our guess is that the release hid
+some of this: it wrote its journal for every task, which kept the scheduler's cores awake.
+
+## What changed
+
+- A dropped tiny result waits up to 20 ms for others. Its release used to precede the next task in
+  the client, the scheduler and the worker. At most 64 wait, and any message other than a
+  submission or a request for results sends them first, so no question sees a stale hold.
+- A module's function is named and serialised without building a pickler.
+- A lone task with no inputs goes straight to the worker that its lane would have chosen.
+- While a client asks for results less than 4 ms apart, the scheduler polls its sockets instead of
+  sleeping. That costs one core for as long, so it needs four usable cores, and yields on each turn.
+
+## Polling
+
+Medians of five alternating runs, in ms, on a busy 32-core virtual machine:
+
+| | Median | Range |
+|---|---|---|
+| The release | 1.24 | 1.01-1.76 |
+| No polling | 1.65 | 1.25-1.79 |
+| The scheduler polls | 1.03 | 0.90-1.46 |
+| The scheduler and the worker poll | 0.86 | 0.82-0.96 |
+
+Workers don't poll: their cores belong to tasks, and there may be many on a machine.
+
+A poller waits longer than a sleeper for a core that others want, so the first version rested for
+250 ms whenever a yield took over 1 ms. On a busy machine it hardly polled: 1.40-2.04 ms against
+0.96-1.45 without the rests. The rests were removed.
+
+## The result
+
+`slackwater bench` on a quiet 32-core machine, alternately. Median and range:
+
+| | The release | b49e3dd |
+|---|---|---|
+| `latency`, ms, six runs | 1.56 (1.52-1.71) | 1.51 (1.28-1.70) |
+| `latency` on two cores, ms, three runs | 1.39 (1.30-1.44) | 1.67 (1.57-1.79) |
+| `tiny-tasks`, s, six runs | 3.82 (3.64-4.22) | 4.71 (4.24-5.10) |
+
+Two gaps remain. With two cores, or calls further apart than 4 ms, nothing polls. And in
+`tiny-tasks` the scheduler is the bottleneck, at 39 µs of CPU a task against 30. About a quarter of
+that goes to placement, a sixth each to intake and to reports, and an eighth to sending frames.
