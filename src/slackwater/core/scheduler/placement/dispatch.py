@@ -24,6 +24,8 @@ from slackwater.core.scheduler.placement.tuning import (
     MOST_URGENT_SECONDS,
     SAMPLE,
     SATURATED_DEPTH,
+    TINY_DEPTH,
+    TINY_SECONDS,
     WINDOW_SECONDS,
 )
 from slackwater.core.scheduler.placement.turns import Turns
@@ -270,7 +272,9 @@ class Placement:
         while (task := queue.first()) is not None:
             if task.group is not group:
                 group = task.group
-                most = SATURATED_DEPTH if self._turns or self._cluster.is_lagging else MOST_DEPTH
+                is_saturated = self._turns or self._cluster.is_lagging
+                most = SATURATED_DEPTH if is_saturated else MOST_DEPTH
+                most = TINY_DEPTH if group.seconds < TINY_SECONDS else most
                 depth = _depth(group.seconds, most, self._cluster.lag) if whole_window else 1
                 window = worker.slots * depth
             if len(assigned) >= window:

@@ -46,6 +46,7 @@ WINDOW_SECONDS = 0.06  # of further work, to cover a round trip to a busy schedu
 LAGS_COVERED, MOST_LAG_SECONDS = 6, 1.0
 MOST_DEPTH = 16
 SATURATED_DEPTH = 48  # while workers queue for the scheduler, whose time then goes on frames
+TINY_SECONDS, TINY_DEPTH = 0.00025, 128  # such a task costs less than the frames that carry it
 LEAST_QUEUED = 1 / 3  # beside those running, however large: slots seldom come free together
 WINDOW_ROOM = 1 / 6  # of a worker's room, for results of tasks sent ahead: their inputs come early
 
