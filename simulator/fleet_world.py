@@ -85,7 +85,7 @@ class MeasuredWorker(Worker):
     def _classify_slots(self) -> tuple[int, int, int, int]:
         machine, working, stalled, free = self.machine, 0, 0, 0
         for slot in machine.slots.all:
-            if slot.job is None:
+            if slot.task is None:
                 free += 1
             elif slot.need is not None or (slot.output is not None and slot.output.disk >= 0):
                 stalled += 1

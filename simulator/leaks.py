@@ -49,7 +49,7 @@ _RECORD = [
     "sending",
 ]
 _WORKER = [
-    "machine.jobs",
+    "machine.assigned",
     "machine.admission.queue",
     "machine.health.paused",
     "machine.store.copies",

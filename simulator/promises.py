@@ -61,7 +61,7 @@ class WorkerWatch:
             checksum = self._located[message.key]
             self._worker.world.work.gather(message.key, checksum, message.exchange, blocks)
         elif machine.health.paused and isinstance(message, link.Run | link.Acquire):
-            known = machine.jobs if isinstance(message, link.Run) else machine.store.copies
+            known = machine.assigned if isinstance(message, link.Run) else machine.store.copies
             if message.key not in known:
                 self._unwelcome.append(message)
 
@@ -99,7 +99,7 @@ class WorkerWatch:
             self.check_memory()
         while self._unwelcome:
             message = self._unwelcome.pop()
-            taken = machine.jobs if isinstance(message, link.Run) else machine.store.copies
+            taken = machine.assigned if isinstance(message, link.Run) else machine.store.copies
             if message.key in taken:
                 raise Violation(f"promise 3: {worker.name} took {message} while paused")
 

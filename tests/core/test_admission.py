@@ -48,7 +48,7 @@ class Busy(Node):
         self.now += 0.001
         self.says(slot, NeedMemory(size * MIB, size * MIB))
         account = self.machine.slots.at(slot)
-        while account.job and not (account.hunger or self.has(slot, size)):  # it was woken
+        while account.task and not (account.hunger or self.has(slot, size)):  # it was woken
             self.says(slot, NeedMemory(size * MIB, size * MIB))
         if granted := self.has(slot, size):
             self.held[slot] = size, 0
@@ -64,7 +64,7 @@ class Busy(Node):
 
     @property
     def running(self):
-        return [slot.job.run.key for slot in self.machine.slots.all if slot.job]
+        return [slot.task.run.key for slot in self.machine.slots.all if slot.task]
 
     def _holds(self, slot, trims):
         size, loose = self.held[slot]
@@ -157,7 +157,7 @@ def deadlock(**second):
 
 def test_when_every_running_task_waits_the_youngest_starts_again():
     node = deadlock()
-    assert node.running == [1] and node.machine.jobs[2].restarts == 1
+    assert node.running == [1] and node.machine.assigned[2].restarts == 1
 
 
 def test_unless_it_cannot_start_again():

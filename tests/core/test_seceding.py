@@ -20,7 +20,7 @@ class Nesting(Busy):
         for each in self.take(Respawn):
             self.comes_up(each.slot)
         return next(
-            (s.index for s in self.machine.slots.all if s.job and s.job.run.key == key), None
+            (s.index for s in self.machine.slots.all if s.task and s.task.run.key == key), None
         )
 
     def pass_time(self, seconds):

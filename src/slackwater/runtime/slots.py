@@ -130,8 +130,8 @@ class SlotDriver:
                 shutil.rmtree(self._files / effect.folder, ignore_errors=True)
 
     def _running(self) -> list[tuple[int, int]]:
-        slots = [(slot.job, self._processes.get(slot.index)) for slot in self._machine.slots.all]
-        return [(job.run.key, each.pid) for job, each in slots if job and each and each.is_up]
+        slots = [(slot.task, self._processes.get(slot.index)) for slot in self._machine.slots.all]
+        return [(task.run.key, each.pid) for task, each in slots if task and each and each.is_up]
 
     def _report(self, event: Any) -> None:
         self._machine.handle(event, time.monotonic())
@@ -151,7 +151,7 @@ class SlotDriver:
         else:
             if isinstance(message, Execute):
                 process.gate.begin_task(message.allowance)
-                message.logs = slot.job.run.logs if slot.job else None
+                message.logs = slot.task.run.logs if slot.task else None
             if slot.output is not None and slot.output.offset >= 0:
                 self._arena.claim(slot.output.offset, slot.output.size)
             elif slot.output is not None:
@@ -169,11 +169,11 @@ class SlotDriver:
             return
         slot, process = self._machine.slots.at(index), self._processes[index]
         if isinstance(message, NeedAccess):
-            assert slot.job is not None
-            token = task_token(self._token, session_of(slot.job.run.key))
-            process.tell(Access(",".join(self._schedulers.addresses), token, slot.job.run.depth))
+            assert slot.task is not None
+            token = task_token(self._token, session_of(slot.task.run.key))
+            process.tell(Access(",".join(self._schedulers.addresses), token, slot.task.run.depth))
             return
-        if self.recorder.heard(message, slot.job.run if slot.job else None):
+        if self.recorder.heard(message, slot.task.run if slot.task else None):
             return
         if isinstance(message, Result | Raised | Idle | NeedInputs | NeedOutput | Loaded):
             self._report(events.SlotSaid(index, process.gate.lower(process.pid)))

@@ -14,8 +14,8 @@ from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.grants import Endings, Grants
-from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, When
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Phase, Slot, Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
@@ -28,7 +28,7 @@ OUSTED_BEFORE_ALONE = 2  # a task that has been ousted this often starts only on
 
 
 class Outcomes(Endings, Protocol):
-    def end(self, job: Job, cause: Cause | None) -> None:
+    def end(self, task: Task, cause: Cause | None) -> None:
         """Fails a queued task that will never fit here, or with no cause gives it back."""
 
     def describe(self, key: int) -> None:
@@ -50,7 +50,7 @@ class Admission:
         self, store: Store, slots: Slots, outcomes: Outcomes, reserve_share: float
     ) -> None:
         """Inputs that are brought in early leave `reserve_share` of usable memory free."""
-        self.queue: list[Job] = []
+        self.queue: list[Task] = []
         self.blocked = False  # a task waits for memory to be freed
         self.holding_back = False  # a task has a slot, but is not expected to fit beside the others
         self.reclaimer = Reclaimer(store, slots)
@@ -72,11 +72,11 @@ class Admission:
         """What running tasks, and those about to start, are expected to take on top of that."""
         growth = free = 0
         for slot in self._slots.all:
-            if slot.job is None:
+            if slot.task is None:
                 free += 1
             elif slot.expected > slot.held:
                 growth += slot.expected - slot.held
-        return growth + sum([job.scratch for job in self.queue[:free]])
+        return growth + sum([task.scratch for task in self.queue[:free]])
 
     def advance(self, count: int | None = None) -> None:
         """Answers running tasks, then works on the first `count` queued ones (default: all)."""
@@ -97,35 +97,35 @@ class Admission:
         """`may_reclaim` holds while no earlier task is waiting for memory."""
         store, slots = self._store, self._slots
         may_start = True  # no earlier task keeps this one from an idle process
-        for place, job in enumerate(islice(self.queue, count)):
-            if job.reused:
-                slots.live.note_holders(job)
-            slot = slots.idle_for(job) if may_start else None
-            if slot is None and may_start and not job.run.sets_up:
+        for place, task in enumerate(islice(self.queue, count)):
+            if task.reused:
+                slots.live.note_holders(task)
+            slot = slots.idle_for(task) if may_start else None
+            if slot is None and may_start and not task.run.sets_up:
                 may_start = slots.idle() is not None
-            if slot is not None and not self._fits_beside_running(job, slot):
-                job.waiting_since = job.waiting_since or store.now
+            if slot is not None and not self._fits_beside_running(task, slot):
+                task.waiting_since = task.waiting_since or store.now
                 self.holding_back, may_reclaim, slot = True, False, None
-                may_start = self._runs_older_task(job.waiting_since)
+                may_start = self._runs_older_task(task.waiting_since)
             first_in_line = slot if may_reclaim else None
-            if job.run.outline:
-                return first_in_line is not None and self._describe(job, first_in_line)
-            if job.from_disk:
-                return first_in_line is not None and self._start_from_disk(job, first_in_line)
-            if job.losses_when_staged != store.losses and not job.stepwise:
+            if task.run.outline:
+                return first_in_line is not None and self._describe(task, first_in_line)
+            if task.from_disk:
+                return first_in_line is not None and self._start_from_disk(task, first_in_line)
+            if task.losses_when_staged != store.losses and not task.stepwise:
                 keep_free = 0 if first_in_line else self._keep_free()
-                short = stage(store, job, job.resident_inputs, keep_free)
+                short = stage(store, task, task.resident_inputs, keep_free)
                 if short is None:
-                    return self._dismiss(job, None)
+                    return self._dismiss(task, None)
                 if short > 0 and first_in_line is not None:
-                    return self._make_room(job, first_in_line, short)
+                    return self._make_room(task, first_in_line, short)
                 if short > 0:
                     if place <= len(slots.all) and not self.holding_back:
                         self._make_way(short, slot)
                     return False
-            if slot is not None and (job.stepwise or have_arrived(store, job)):
-                return self._start(job, slot, may_reclaim)
-            if slot is not None and job.lost_inputs:
+            if slot is not None and (task.stepwise or have_arrived(store, task)):
+                return self._start(task, slot, may_reclaim)
+            if slot is not None and task.lost_inputs:
                 # A task that took the last free slot could push those inputs out once more.
                 may_start = sum(each.phase is Phase.IDLE for each in slots.all) > 1
             may_reclaim = may_reclaim and slot is None
@@ -133,35 +133,38 @@ class Admission:
 
     def _keep_free(self) -> int:
         """What inputs that are brought in early must leave for tasks that are running."""
-        growth = sum(max(s.expected - s.allowance, 0) for s in self._slots.all if s.job)
+        growth = sum(max(s.expected - s.allowance, 0) for s in self._slots.all if s.task)
         return int(self._ledger.usable * self._reserve_share) + growth
 
     def _runs_older_task(self, since: float) -> bool:
-        return any(s.job and s.waiting_since is None and s.started < since for s in self._slots.all)
+        return any(
+            s.task and s.waiting_since is None and s.started < since for s in self._slots.all
+        )
 
-    def _fits_beside_running(self, job: Job, slot: Slot) -> bool:
+    def _fits_beside_running(self, task: Task, slot: Slot) -> bool:
         """Whether this task and the running ones could all reach their expected peaks at once."""
         ledger, slots = self._ledger, self._slots
-        if job.ousted >= OUSTED_BEFORE_ALONE:
-            return not any(each.job for each in slots.all)
-        if not (running := [each for each in slots.all if each.job]):
+        if task.ousted >= OUSTED_BEFORE_ALONE:
+            return not any(each.task for each in slots.all)
+        if not (running := [each for each in slots.all if each.task]):
             return True
-        expected = job.expected_growth(job.is_crowded(slots.share)) + slots.live.foreseen(job, slot)
+        crowded = task.is_crowded(slots.share)
+        expected = task.expected_growth(crowded) + slots.live.foreseen(task, slot)
         if expected <= slots.small_grant:
             return True
         inputs = {copy.key: copy.size for each in running for copy in each.pinned}
-        inputs.update((each.key, each.size) for each in job.resident_inputs)
-        tasks = sum(max(each.held, each.expected) for each in running) + slot.held + expected
+        inputs.update((each.key, each.size) for each in task.resident_inputs)
+        processes = sum(max(each.held, each.expected) for each in running) + slot.held + expected
         rest = sum(each.held for each in slots.parents)
-        rest += sum(each.fresh_size for each in slots.all if not each.job and each is not slot)
-        return tasks + rest + sum(inputs.values()) + ledger.heap <= ledger.usable
+        rest += sum(each.fresh_size for each in slots.all if not each.task and each is not slot)
+        return processes + rest + sum(inputs.values()) + ledger.heap <= ledger.usable
 
-    def _make_room(self, job: Job, slot: Slot, short: int) -> bool:
-        job.waiting_since = job.waiting_since or self._store.now
-        inputs = {each.key for each in job.resident_inputs}
-        when = self.reclaimer.free(short, slot, inputs, job.waiting_since)
+    def _make_room(self, task: Task, slot: Slot, short: int) -> bool:
+        task.waiting_since = task.waiting_since or self._store.now
+        inputs = {each.key for each in task.resident_inputs}
+        when = self.reclaimer.free(short, slot, inputs, task.waiting_since)
         if when is When.NEVER:
-            return self._dismiss(job, Cause.MEMORY)
+            return self._dismiss(task, Cause.MEMORY)
         self.blocked = when is not When.NOW
         return when is When.NOW
 
@@ -170,34 +173,35 @@ class Admission:
         if not self.reclaimer.take_back(short, slot):
             self._store.evict(short)
 
-    def _describe(self, job: Job, slot: Slot) -> bool:
+    def _describe(self, task: Task, slot: Slot) -> bool:
         """Makes room for the whole of a Run that came in outline, and asks for it."""
-        if job.description is not None:
+        if task.description is not None:
             return False
         description = self._ledger.for_heap()
-        if not description.grow(job.run.bulk):
-            return self._make_room(job, slot, job.run.bulk - self._ledger.available)
-        job.description = description
-        self._outcomes.describe(job.run.key)
+        if not description.grow(task.run.bulk):
+            return self._make_room(task, slot, task.run.bulk - self._ledger.available)
+        task.description = description
+        self._outcomes.describe(task.run.key)
         return False
 
-    def _start_from_disk(self, job: Job, slot: Slot) -> bool:
+    def _start_from_disk(self, task: Task, slot: Slot) -> bool:
         store, waiting = self._store, False
-        for each in job.stored:
+        for each in task.stored:
             copy = store.copies.get(each.key)
             if copy is None or copy.checksum != each.checksum:
-                return self._dismiss(job, None)
+                return self._dismiss(task, None)
             if not store.put_on_disk(copy):
-                return self._dismiss(job, Cause.MEMORY)
+                return self._dismiss(task, Cause.MEMORY)
             waiting |= bool(copy.busy)
         self.blocked = waiting
-        return not waiting and self._start(job, slot, may_reclaim=True)
+        return not waiting and self._start(task, slot, may_reclaim=True)
 
-    def _start(self, job: Job, slot: Slot, may_reclaim: bool) -> bool:
-        ledger, slots, run = self._ledger, self._slots, job.run
-        crowded = job.is_crowded(slots.share)
-        expected = job.expected_growth(crowded)
-        if (run.once or expected > slots.small_grant) and self._clears_process(job, slot, expected):
+    def _start(self, task: Task, slot: Slot, may_reclaim: bool) -> bool:
+        ledger, slots, run = self._ledger, self._slots, task.run
+        crowded = task.is_crowded(slots.share)
+        expected = task.expected_growth(crowded)
+        needs_much = run.once or expected > slots.small_grant
+        if needs_much and self._clears_process(task, slot, expected):
             return True
         least = LEAST_GRANT + run.bulk // 2
         hint = run.size_hint
@@ -205,7 +209,7 @@ class Admission:
         output = whole_pages(hint) if INLINE_BYTES < hint <= slots.share // 8 else 0
         if (short := least - ledger.available) > 0:
             if may_reclaim:
-                return self._make_room(job, slot, short)
+                return self._make_room(task, slot, short)
             self._make_way(short, slot)
             return False
         if (short := least + output - ledger.available) > 0:
@@ -213,8 +217,8 @@ class Admission:
         offset = ledger.reserve_pages(output) if 0 < output <= ledger.available - least else None
         if offset is None:
             output = offset = 0
-        self.queue.remove(job)
-        slot.phase, slot.job, slot.started = Phase.RUNNING, job, self._store.now
+        self.queue.remove(task)
+        slot.phase, slot.task, slot.started = Phase.RUNNING, task, self._store.now
         slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
         slot.tight, slot.counted_at = False, None
         slot.output = Copy(run.key, output, 0, offset=offset) if output else None
@@ -222,29 +226,29 @@ class Admission:
         spare = (ledger.untouched if hint else ledger.available) // (2 * len(slots.all))
         planned = expected + slots.small_grant - slot.loose
         slot.memory.grow(min(max(planned, least, spare), ledger.available))
-        job.waiting_since, job.losses_when_staged = None, -1
-        placed = None if job.stepwise else slots.pin(slot, job, run.inputs, crowded)
+        task.waiting_since, task.losses_when_staged = None, -1
+        placed = None if task.stepwise else slots.pin(slot, task, run.inputs, crowded)
         order = process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)
         slots.tell(slot, order)
         return True
 
-    def _clears_process(self, job: Job, slot: Slot, expected: int) -> bool:
+    def _clears_process(self, task: Task, slot: Slot, expected: int) -> bool:
         """Shrinks or replaces a process in which only what earlier tasks left is in the way.
 
         A task that can't start again is taken to need nearly all that there is.
         """
         slots = self._slots
-        inputs = sum(each.size for each in job.resident_inputs)
+        inputs = sum(each.size for each in task.resident_inputs)
         room = self._ledger.usable - self._ledger.heap - inputs - expected
         room -= sum(each.fresh_size for each in slots.all if each is not slot)
-        if job.run.once:
+        if task.run.once:
             room = slot.fresh_size + self._ledger.usable // 8
-        if job.run.sets_up or not (slot.fresh_size <= room < slot.held and slots.is_bloated(slot)):
+        if task.run.sets_up or not (slot.fresh_size <= room < slot.held and slots.is_bloated(slot)):
             return False
         (slots.respawn if slot.shrunk else slots.shrink)(slot)
         return True
 
-    def _dismiss(self, job: Job, cause: Cause | None) -> bool:
-        self.queue.remove(job)
-        self._outcomes.end(job, cause)
+    def _dismiss(self, task: Task, cause: Cause | None) -> bool:
+        self.queue.remove(task)
+        self._outcomes.end(task, cause)
         return True

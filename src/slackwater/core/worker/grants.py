@@ -6,7 +6,6 @@ from typing import Protocol
 
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
-from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.reclaiming import (
     PATIENCE_SECONDS,
     Reclaimer,
@@ -14,6 +13,7 @@ from slackwater.core.worker.reclaiming import (
     next_inputs,
     pinned_bytes,
 )
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import FRESH_FORK, Phase, Slot, Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
@@ -72,12 +72,12 @@ class Grants:
         """Those that wait for memory. A task whose inputs are on their way is not among them."""
         line, store = [], self._store
         for slot in self._slots.everyone:
-            job = slot.job
+            task = slot.task
             if slot.is_parent and slot.hunger is not None:
                 self._pay_for_forks(slot, slot.hunger)
-            staged = job is not None and job.losses_when_staged == store.losses
-            if job and staged and have_arrived(store, job):
-                self._serve_inputs(slot, job)  # before anyone can push them out again
+            staged = task is not None and task.losses_when_staged == store.losses
+            if task and staged and have_arrived(store, task):
+                self._serve_inputs(slot, task)  # before anyone can push them out again
             if slot.hunger is None and (slot.need is None or staged):
                 slot.waiting_since = None
             else:
@@ -99,10 +99,10 @@ class Grants:
     def _serve(self, slot: Slot, line: list[Slot]) -> When:
         if slot.hunger is not None:
             return self._serve_memory(slot, slot.hunger, line)
-        assert slot.job is not None
+        assert slot.task is not None
         if isinstance(slot.need, process.NeedOutput):
-            return self._serve_output(slot, slot.job, slot.need.size)
-        if short := self._serve_inputs(slot, slot.job):
+            return self._serve_output(slot, slot.task, slot.need.size)
+        if short := self._serve_inputs(slot, slot.task):
             return self._reclaimer.free(short, slot, next_inputs(slot), self.waiting_since)
         return When.NOW
 
@@ -113,11 +113,11 @@ class Grants:
             modest = first_waits is not When.SOON or growth <= self._slots.small_grant
             yields = first_waits is not When.NEVER and self._must_yield(slot, slot.hunger)
             return modest and not yields and self._grant(slot, slot.hunger)
-        if slot.job is None or first_waits is When.SOON:
+        if slot.task is None or first_waits is When.SOON:
             return False
         if isinstance(slot.need, process.NeedOutput):
-            return self._serve_output(slot, slot.job, slot.need.size) is When.NOW
-        return not self._serve_inputs(slot, slot.job)
+            return self._serve_output(slot, slot.task, slot.need.size) is When.NOW
+        return not self._serve_inputs(slot, slot.task)
 
     def _serve_memory(self, slot: Slot, need: NeedMemory, line: list[Slot]) -> When:
         ledger = self._ledger
@@ -137,7 +137,7 @@ class Grants:
             if not slot.tight and need.least <= slot.allowance + ledger.available:
                 self._tighten(slot)
                 return When.NOW
-            if slot.job is None and slot.phase is Phase.IDLE:  # a thread that outlived its task
+            if slot.task is None and slot.phase is Phase.IDLE:  # a thread that outlived its task
                 self._slots.respawn(slot)
                 return When.NOW
         return when
@@ -154,9 +154,9 @@ class Grants:
         for each in self._slots.everyone:
             if each is slot:
                 continue
-            claim = max(each.held, each.expected) if each.job else each.held
+            claim = max(each.held, each.expected) if each.task else each.held
             lately = now - each.grew_at < max(each.grew_at - each.started, PATIENCE_SECONDS)
-            if each.job and lately and each.started < each.grew_at and _age(each) < _age(slot):
+            if each.task and lately and each.started < each.grew_at and _age(each) < _age(slot):
                 growing |= each.waiting_since is None
                 claim = each.peak + int((each.peak - each.base) * HEADROOM)
             claims += claim
@@ -167,7 +167,7 @@ class Grants:
 
     def _extra(self, slot: Slot, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
-        if slot.job is None and slot.is_idle:  # a parent stays charged for it even after its end
+        if slot.task is None and slot.is_idle:  # a parent stays charged for it even after its end
             return 0
         ledger, shares = self._ledger, 2 * len(self._slots.all)
         growth = need.wanted - slot.allowance
@@ -199,7 +199,7 @@ class Grants:
     def _refuse(self, slot: Slot, size: int) -> None:
         if slot.hunger is not None and not slot.tight:
             self._tighten(slot)
-        elif slot.job is None:
+        elif slot.task is None:
             self._slots.respawn(slot)
         else:
             self._endings.cannot_fit(slot, size)
@@ -211,12 +211,12 @@ class Grants:
                 self._tighten(slot)
         elif len(line) == 1:
             self._refuse(first, first.hunger.wanted if first.hunger else 0)
-        elif line[-1].job is None:
+        elif line[-1].task is None:
             self._slots.respawn(line[-1])
         else:
             self._endings.oust(line[-1])
 
-    def _serve_output(self, slot: Slot, job: Job, size: int) -> When:
+    def _serve_output(self, slot: Slot, task: Task, size: int) -> When:
         ledger, store = self._ledger, self._store
         short = whole_pages(size) - ledger.available
         if short > 0 and size + slot.held < self._most_for(slot):
@@ -227,10 +227,10 @@ class Grants:
             if store.evict(short) and whole_pages(size) > ledger.available:
                 return When.SOON
         if (offset := ledger.reserve_pages(size)) is not None:
-            slot.output = Copy(job.run.key, size, 0, offset=offset)
+            slot.output = Copy(task.run.key, size, 0, offset=offset)
             self._answer(slot, process.Granted(offset=offset))
         elif (offset := store.reserve_disk(size)) is not None:
-            slot.output = Copy(job.run.key, size, 0, disk=offset)
+            slot.output = Copy(task.run.key, size, 0, disk=offset)
             self._answer(slot, process.Granted(offset=offset, to_disk=True))
         else:
             self._endings.cannot_fit(slot, slot.allowance + size)
@@ -239,8 +239,8 @@ class Grants:
     def _others_may_free(self, size: int, short: int) -> bool:
         """Whether other processes may give back enough sooner than the disk could take a result."""
         slots, since = self._slots, self._store.now - size / DISK_ROUND_TRIP_RATE
-        young = [s for s in slots.all if s.job and s.waiting_since is None and s.started > since]
-        resting = [each for each in slots.all if not (each.job or each.shrunk or each.retired)]
+        young = [s for s in slots.all if s.task and s.waiting_since is None and s.started > since]
+        resting = [each for each in slots.all if not (each.task or each.shrunk or each.retired)]
         resting = [each for each in resting if each.hunger is None]
         scratch = sum(each.allowance - each.base for each in young)
         if scratch + sum(each.allowance - each.fresh_size for each in resting) < short:
@@ -250,19 +250,19 @@ class Grants:
                 slots.shrink(each)
         return True
 
-    def _serve_inputs(self, slot: Slot, job: Job) -> int:
+    def _serve_inputs(self, slot: Slot, task: Task) -> int:
         """Stages the next step's inputs, and hands them over if they are there.
 
         Returns the bytes that are lacking.
         """
         assert isinstance(slot.need, process.NeedInputs)
-        inputs = [job.run.inputs[position] for position in slot.need.positions]
-        short = stage(self._store, job, [each for each in inputs if each.data is None])
+        inputs = [task.run.inputs[position] for position in slot.need.positions]
+        short = stage(self._store, task, [each for each in inputs if each.data is None])
         if short is None:
             self._endings.abort_stale(slot)
-        elif not short and have_arrived(self._store, job):
-            job.losses_when_staged = -1
-            self._answer(slot, process.Granted(self._slots.pin(slot, job, inputs, crowded=True)))
+        elif not short and have_arrived(self._store, task):
+            task.losses_when_staged = -1
+            self._answer(slot, process.Granted(self._slots.pin(slot, task, inputs, crowded=True)))
         return short or 0
 
     def _answer(self, slot: Slot, granted: process.Granted) -> None:
@@ -272,12 +272,12 @@ class Grants:
 
 def _age(slot: Slot) -> tuple[bool, int, float, int]:
     """The oldest is least. A task that can't start again counts as oldest, then an ousted one."""
-    job = slot.job
-    return bool(job and not job.run.once), -job.ousted if job else 0, slot.started, slot.index
+    task = slot.task
+    return bool(task and not task.run.once), -task.ousted if task else 0, slot.started, slot.index
 
 
 def _rank(slot: Slot) -> tuple[bool, bool, tuple[bool, int, float, int]]:
     storing = isinstance(slot.need, process.NeedOutput) or (
         slot.hunger is not None and slot.hunger.stage is Stage.STORING
     )
-    return slot.job is None, not storing, _age(slot)
+    return slot.task is None, not storing, _age(slot)

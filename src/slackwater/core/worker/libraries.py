@@ -8,9 +8,9 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING
 
-from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.parents import Parents
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.setup import SetUp
 from slackwater.protocol.libraries import LIBRARIES, Import
 
@@ -31,12 +31,12 @@ class Libraries:
         self._importers: set[Slot] = set()  # which have copies of their own
         self._heir: Slot | None = None  # the next template, while it imports
         self._lacks: list[str] = []
-        self._lone: Job | None = None  # the task that the libraries last gave way to
+        self._lone: Task | None = None  # the task that the libraries last gave way to
         self.are_set_up = False  # the template has what a user's `client.run` did
 
     def importing(self, slot: Slot, module: str) -> None:
         slots = self._slots
-        if slot not in slots.all or slot.job is self._lone or slots.live.is_offering(slot):
+        if slot not in slots.all or slot.task is self._lone or slots.live.is_offering(slot):
             return
         self._importers.add(slot)
         if self._heir is not None and not self._heir_is_sound():
@@ -52,18 +52,18 @@ class Libraries:
             self._heir = self._parents.start(self._setup.template)
             self._lacks = list(self._wanted)
 
-    def give_way(self, job: Job) -> bool:
+    def give_way(self, task: Task) -> bool:
         """Starts every idle process afresh, for a task that needs what the libraries take."""
         slots, setup = self._slots, self._setup
         is_users = self.are_set_up or setup.preloads or slots.files.plugins
-        if is_users or job is self._lone or not (setup.template or self._heir):
+        if is_users or task is self._lone or not (setup.template or self._heir):
             return False
         for parent in (self._heir, setup.template, setup.base):
             self._parents.end(parent)
         self._heir = setup.template = setup.base = None
-        self._lone, self._wanted, setup.imports = job, {}, ()
+        self._lone, self._wanted, setup.imports = task, {}, ()
         for slot in slots.all:
-            if slot.job is None and slot not in slots.staying.keepers:
+            if slot.task is None and slot not in slots.staying.keepers:
                 slots.respawn(slot)
         return True
 

@@ -70,7 +70,7 @@ class WorkerMachine:
         self._tasks = Tasks(
             store, self.slots, health, outbox, self._pausing.out_of_room, 1 - settings.pause_at
         )
-        self.jobs, self.admission = self._tasks.jobs, self._tasks.admission
+        self.assigned, self.admission = self._tasks.assigned, self._tasks.admission
         self._acquiring = Acquiring(store, self._pausing, health, outbox)
         self._vouching = Vouching(store, effects, outbox)
         self._assembling = Assembling(store, effects, outbox)
@@ -138,8 +138,8 @@ class WorkerMachine:
             self._outbox.clear()
             self.store.connected = True
             self.slots.connected(self.settings, self._connecting.address)
-            running = [key for key, job in self.jobs.items() if not job.abandoned]
-            seceded = [key for key in running if self.jobs[key].has_seceded]
+            running = [key for key, task in self.assigned.items() if not task.abandoned]
+            seceded = [key for key in running if self.assigned[key].has_seceded]
             recent = list(reversed(self._tasks.recent))
             greeting = self._enrolment.greeting(
                 self._connecting, running, seceded, self._measure(), recent
@@ -149,7 +149,7 @@ class WorkerMachine:
             self._report_residence()  # while the scheduler still knows whose results they are
         if self._outbox and now - self._reported_at > self._heartbeat / 2:
             self._report_health()  # a frame costs the scheduler more than a message does
-        elif self._outbox and not self.jobs:
+        elif self._outbox and not self.assigned:
             self._timesheet.hand_in(now, self._outbox)  # its job may just have ended
         may_linger = len(self.admission.queue) > 2 * self.settings.slots and not self.health.paused
         ready = Ready(greeting, self._effects.copy(), self._outbox.copy(), may_linger)
@@ -202,18 +202,18 @@ class WorkerMachine:
     def _advance(self) -> None:
         pausing = self._pausing
         if self.health.paused:
-            pausing.update(bool(self.jobs), self.admission.blocked)
+            pausing.update(bool(self.assigned), self.admission.blocked)
         self._tasks.seceding.advance()
         self.admission.advance(pausing.queue_depth)
         if self._acquiring.pending:
             self._acquiring.advance(self.admission.blocked)
         depth = pausing.queue_depth
-        pausing.update(bool(self.jobs), self.admission.blocked)
+        pausing.update(bool(self.assigned), self.admission.blocked)
         if depth is not None and pausing.queue_depth != depth:
             self.admission.advance(pausing.queue_depth)
         self._vouching.advance()
         self._waits.update()
-        if self._departure.begun and self._departure.advance(bool(self.jobs)):
+        if self._departure.begun and self._departure.advance(bool(self.assigned)):
             self._effects.append(Exit())
         self.store.disk.end_run()  # a page on disk is written only once
         self.ledger.settle()
@@ -228,10 +228,10 @@ class WorkerMachine:
         self._tasks.tick(stuck)
         self.slots.tick(self.admission.blocked, stuck)
         # Punching holds up reads of the same file, and peers may still be fetching from it.
-        quiet = not self.jobs and all(now - slot.started > QUIET_SECONDS for slot in self.slots.all)
+        quiet = not self.assigned and all(now - s.started > QUIET_SECONDS for s in self.slots.all)
         if store.disk.warm > store.disk.used and (quiet or store.disk_error):
             store.disk.trim()
-        if store.disk_error and not self.jobs and self._pausing.excess_to_spill <= 0:
+        if store.disk_error and not self.assigned and self._pausing.excess_to_spill <= 0:
             store.disk.error = ""  # no write is coming that could clear it
         if now - self._reported_at > 0.9 * self._heartbeat:
             self._report_health()
@@ -260,7 +260,7 @@ class WorkerMachine:
         if self.health.stalled:
             # If fetching a task's inputs is what fills memory, giving it back would only start
             # the same round again. So one task is seen through, to its result or to a refusal.
-            running = len(self.jobs) > len(self.admission.queue)
+            running = len(self.assigned) > len(self.admission.queue)
             waits_for_disk = self.store.leaving and not self.health.out_of_room
             self._hand_back(keep=int(not (running or waits_for_disk)))
 

@@ -47,7 +47,7 @@ class Reclaimer:
         ledger, store, slots = self._ledger, self._store, self._slots
         target = ledger.available + short
         others = [slot for slot in slots.everyone if slot is not own]
-        working = [slot for slot in others if slot.job and slot.waiting_since is None]
+        working = [slot for slot in others if slot.task and slot.waiting_since is None]
         if self.take_back(short, own):
             return When.SOON
         enough = store.evict(short)
@@ -56,7 +56,7 @@ class Reclaimer:
             if coming or any(map(_is_about_to_rest, others)):
                 return When.SOON
             patient = bool(working) and store.now - since < PATIENCE_SECONDS
-            if own.job is not None or not patient:
+            if own.task is not None or not patient:
                 kept = set(inputs).union(*map(next_inputs, working))
                 enough = store.evict(target - ledger.available, kept)
         if ledger.available >= target:
@@ -72,13 +72,13 @@ class Reclaimer:
     def take_back(self, short: int, own: Slot | None = None) -> bool:
         """The first of the means alone. True while memory may still come from it."""
         everyone, least = self._slots.everyone, min(short, self._slots.share // 8)
-        urgent = own is not None and own.job is not None
+        urgent = own is not None and own.task is not None
         resting = [s for s in everyone if s.is_idle and s is not own and s.loose >= LEAST_LOOSE]
         if resting:
             self._ask(max(resting, key=lambda slot: slot.loose), keep=0)
             return True
         for slot in everyone:
-            if slot.job is None:
+            if slot.task is None:
                 if slot.is_idle and slot.allowance - slot.held - slot.loose >= LEAST_LOOSE:
                     self._ask(slot, keep=None)  # granted to a parent, or to a thread left behind
             elif slot.waiting_since is not None:
@@ -127,9 +127,9 @@ def pinned_bytes(slots: Iterable[Slot]) -> int:
 
 def next_inputs(slot: Slot) -> list[int]:
     """The keys of the inputs that a running task has asked for, for its next step."""
-    if slot.job is None or not isinstance(slot.need, NeedInputs):
+    if slot.task is None or not isinstance(slot.need, NeedInputs):
         return []
-    return [slot.job.run.inputs[position].key for position in slot.need.positions]
+    return [slot.task.run.inputs[position].key for position in slot.need.positions]
 
 
 def _lent(slot: Slot, urgent: bool) -> int:

@@ -11,7 +11,7 @@ from typing import Protocol
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import Admission
-from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import FRESH_PROCESS, Phase, Slot, Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol.slots import Secede
@@ -28,10 +28,10 @@ class Endings(Protocol):
     def oust(self, slot: Slot) -> None:
         """It must give way to other tasks, and start again later."""
 
-    def end(self, job: Job, cause: None) -> None:
+    def end(self, task: Task, cause: None) -> None:
         """Gives a queued task back."""
 
-    def crowd_out(self, job: Job, reason: str) -> None:
+    def crowd_out(self, task: Task, reason: str) -> None:
         """Refuses a queued or running task for want of room, so that other workers are tried."""
 
 
@@ -50,16 +50,16 @@ class Seceding:
         self._endings = endings
         self._outbox = outbox
         self._lacks_room = False  # for a spare process
-        self._blocked: dict[Slot, Job] = {}  # waiting for a lock or the like, in their slots
+        self._blocked: dict[Slot, Task] = {}  # waiting for a lock or the like, in their slots
         self._refused = 0  # the latest task to be refused, which returns if nowhere has room
         self._stuck_for = self._ticked_at = 0.0
 
     def said(self, slot: Slot, message: Secede) -> None:
-        slots, job = self._slots, slot.job
-        assert job is not None
+        slots, task = self._slots, slot.task
+        assert task is not None
         self._blocked.pop(slot, None)
         if message.blocked:
-            self._blocked[slot] = job
+            self._blocked[slot] = task
         if message.waits == (slot in slots.seceded):
             return
         if not message.waits:
@@ -70,9 +70,9 @@ class Seceding:
         slots.seceded.append(slot)
         slot.expected = slot.held
         self._admission.reclaimer.recount([slot], older_than=0)
-        if not job.has_seceded:
-            job.has_seceded = True
-            self._outbox.append(Seceded(job.run.key))
+        if not task.has_seceded:
+            task.has_seceded = True
+            self._outbox.append(Seceded(task.run.key))
 
     def advance(self) -> None:
         """Starts a spare process if a queued task is waiting for one."""
@@ -83,8 +83,8 @@ class Seceding:
         crowded = sum(each.held for each in slots.seceded) > ledger.usable // 4
         if crowded and self._store.now - max(each.started for each in slots.all) < PATIENCE_SECONDS:
             slots.least_depth = 1 + max(map(_depth, slots.seceded))
-        free = sum(each.job is None for each in slots.all)
-        queued = sum(job.run.depth >= slots.least_depth for job in self._admission.queue)
+        free = sum(each.task is None for each in slots.all)
+        queued = sum(task.run.depth >= slots.least_depth for task in self._admission.queue)
         for _ in range(min(slots.count + len(slots.seceded) - len(slots.all), queued - free)):
             if (short := FRESH_PROCESS - ledger.available) > 0:
                 self._admission.reclaimer.free(
@@ -106,7 +106,7 @@ class Seceding:
                 and spare not in slots.staying.keepers
             ):
                 slots.end_spare(spare)
-        self._blocked = {slot: job for slot, job in self._blocked.items() if slot.job is job}
+        self._blocked = {slot: task for slot, task in self._blocked.items() if slot.task is task}
         # A waiting process is answered and asks again, so one look may miss that it is stuck.
         elapsed, self._ticked_at = min(now - self._ticked_at, 1.0), now
         self._stuck_for = max(
@@ -126,58 +126,58 @@ class Seceding:
         if not waiting or dying or self._store.leaving:
             return False
         if any(
-            each.job and each.waiting_since is None for each in slots.all if each not in waiting
+            each.task and each.waiting_since is None for each in slots.all if each not in waiting
         ):
             return False
         lacking = self._lacks_room or admission.blocked or admission.holding_back
         return (stalled and bool(slots.seceded)) or lacking
 
-    def _locked_out(self) -> Job | None:
+    def _locked_out(self) -> Task | None:
         """A task that can run only in the process of one that may be waiting for it."""
         slots = self._slots
-        for job in self._admission.queue if slots.seceded and slots.staying.keepers else ():
-            keeper = slots.staying.slot_for(job)
-            if keeper in slots.seceded and _depth(keeper) < job.run.depth:
-                return job
+        for task in self._admission.queue if slots.seceded and slots.staying.keepers else ():
+            keeper = slots.staying.slot_for(task)
+            if keeper in slots.seceded and _depth(keeper) < task.run.depth:
+                return task
         return None
 
     def _break_deadlock(self, stalled: bool) -> None:
         """By the gentlest means. Of the seceded tasks at one depth, the oldest always stays."""
         slots, queue = self._slots, self._admission.queue
-        if job := self._locked_out():
+        if task := self._locked_out():
             reason = "takes a result that can't be pickled, from the process of a task that waits"
-            return self._endings.crowd_out(job, reason)
+            return self._endings.crowd_out(task, reason)
         depths = Counter(map(_depth, slots.seceded))
-        hungry = [each.job for each in slots.all if each.job and each.waiting_since is not None]
+        hungry = [each.task for each in slots.all if each.task and each.waiting_since is not None]
         # Nothing here can be waiting for these, and a child may be behind them.
-        for job in [job for job in queue if depths and job.run.depth <= min(depths)]:
-            if not (job.run.sets_up or job.run.once):
-                queue.remove(job)
-                self._endings.end(job, None)
-        held_up = hungry or [job for job in queue if depths and job.run.depth > min(depths)]
+        for task in [task for task in queue if depths and task.run.depth <= min(depths)]:
+            if not (task.run.sets_up or task.run.once):
+                queue.remove(task)
+                self._endings.end(task, None)
+        held_up = hungry or [task for task in queue if depths and task.run.depth > min(depths)]
         rivals = [each for each in slots.seceded if depths[_depth(each)] > 1]
         rivals += [each for each in self._blocked if each not in slots.seceded]
-        if len(slots.seceded) > 1 or any(job.run.key == self._refused for job in held_up):
+        if len(slots.seceded) > 1 or any(task.run.key == self._refused for task in held_up):
             rivals += [each for each in slots.seceded if _would_be_smaller(each)]
-        rivals = [each for each in rivals if each.job and not each.job.run.once]
+        rivals = [each for each in rivals if each.task and not each.task.run.once]
         if rivals and (held_up or stalled):
             self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
         elif held_up:
             held = sum(each.held for each in slots.seceded) // MIB
-            job = max(held_up, key=lambda job: job.run.depth)
-            self._refused = job.run.key
+            task = max(held_up, key=lambda task: task.run.depth)
+            self._refused = task.run.key
             reason = (
                 f"does not fit beside {len(slots.seceded)} waiting tasks that hold {held:,} MiB"
             )
-            self._endings.crowd_out(job, reason)
+            self._endings.crowd_out(task, reason)
 
 
 def _would_be_smaller(slot: Slot) -> bool:
     """Whether a task should start again in a new process, which has only shared imports."""
-    assert slot.job is not None
-    return not slot.job.ousted and (slot.outdated or slot.base - slot.fresh_size > LEFT_BEHIND)
+    assert slot.task is not None
+    return not slot.task.ousted and (slot.outdated or slot.base - slot.fresh_size > LEFT_BEHIND)
 
 
 def _depth(slot: Slot) -> int:
-    assert slot.job is not None
-    return slot.job.run.depth
+    assert slot.task is not None
+    return slot.task.run.depth

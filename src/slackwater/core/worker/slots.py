@@ -12,11 +12,11 @@ from slackwater.core.worker.accounts import Account
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.files import Files
-from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.libraries import Libraries
 from slackwater.core.worker.live import Live
 from slackwater.core.worker.parents import Parents
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.setup import SetUp
 from slackwater.core.worker.slot_effects import (
     End,
@@ -60,14 +60,14 @@ class Slot(Account):
     fresh_size: int = FRESH_PROCESS  # what it held when it had just started
     shrunk: bool = True  # it has run nothing since it started or last shrank
     outdated: bool = False  # it must be replaced when its task ends
-    job: Job | None = None
+    task: Task | None = None
     started: float = 0.0
     pinned: list[Copy] = field(default_factory=list)
     output: Copy | None = None  # space set aside for the result
     need: process.NeedInputs | process.NeedOutput | None = None
     retired: Retired | None = None
     context: process.Context | None = None  # the latest that its process was given
-    interrupted: Job | None = None
+    interrupted: Task | None = None
     origin: Slot | None = None  # the parent that its process was forked from
     origins: list[Slot] = field(default_factory=list)  # and those of its retired processes too
 
@@ -123,15 +123,15 @@ class Slots:
         """What any task may take without anybody planning for it."""
         return self.share // 24
 
-    def idle_for(self, job: Job) -> Slot | None:
+    def idle_for(self, task: Task) -> Slot | None:
         """A process that can start this task now. If it has none, a later task may still have."""
-        if job.run.sets_up:
+        if task.run.sets_up:
             return self._setup.idle_base()
-        if self._catch_up() or job.run.depth < self.least_depth:
+        if self._catch_up() or task.run.depth < self.least_depth:
             return None
-        if self.staying.keepers and (keeper := self.staying.slot_for(job)):
+        if self.staying.keepers and (keeper := self.staying.slot_for(task)):
             return keeper if keeper.is_idle else None
-        return self.live.idle_for(job)
+        return self.live.idle_for(task)
 
     def add_spare(self) -> None:
         spare = self._parents.start(self._setup.template, is_parent=False)
@@ -148,7 +148,7 @@ class Slots:
 
     def interrupt(self, slot: Slot) -> None:
         """Makes the running task unwind. It ends as CANCELLED, unless it has ended already."""
-        slot.interrupted = slot.job
+        slot.interrupted = slot.task
         self._effects.append(Interrupt(slot.index))
 
     def handle(self, event: File | ForgetFile | SlotEvent) -> None:
@@ -157,7 +157,7 @@ class Slots:
                 self.files.add(event)
             case ForgetFile():
                 self.files.forget(event.version)
-                running = (slot.context for slot in self.everyone if slot.job)
+                running = (slot.context for slot in self.everyone if slot.task)
                 self.files.remove_unused({path for each in running if each for path in each.code})
             case Ended():
                 self._release_retired(self.at(event.slot))
@@ -177,7 +177,7 @@ class Slots:
         self._catch_up()
         self.live.holders.tick(blocked or paused)
         for slot in self.everyone:
-            if slot.interrupted is not None and slot.interrupted is slot.job:
+            if slot.interrupted is not None and slot.interrupted is slot.task:
                 self.interrupt(slot)
             if slot.phase is not Phase.IDLE:
                 continue
@@ -192,7 +192,7 @@ class Slots:
 
     def idle(self) -> Slot | None:
         if len(self.all) > self.count:
-            running = sum(slot.job is not None for slot in self.all) - len(self.seceded)
+            running = sum(slot.task is not None for slot in self.all) - len(self.seceded)
             if running >= self.count:
                 return None
         for slot in self.all:
@@ -211,19 +211,19 @@ class Slots:
         slot.held = allowance
 
     def tell(self, slot: Slot, message: process.ToSlot | ToGate) -> None:
-        if isinstance(message, process.Execute) and slot.job is not None:
-            self._complete(message, slot, slot.job)
+        if isinstance(message, process.Execute) and slot.task is not None:
+            self._complete(message, slot, slot.task)
         self._effects.append(Tell(slot.index, message))
 
-    def _complete(self, order: process.Execute, slot: Slot, job: Job) -> None:
+    def _complete(self, order: process.Execute, slot: Slot, task: Task) -> None:
         """Adds what depends on the process that is to run the task."""
-        code = self.files.code(job.run.files, session_of(order.key), job.run.user)
+        code = self.files.code(task.run.files, session_of(order.key), task.run.user)
         if (context := self._setup.context(slot, code)) != slot.context:
             slot.context = order.context = context
         if slot is self._setup.base:
             order.sets_up = True
             self._setup.began()
-        self.live.place(slot, job, order.inputs or [])
+        self.live.place(slot, task, order.inputs or [])
 
     def respawn(self, slot: Slot) -> None:
         """Replaces a task process, or gives up a parent. The caller must retry or end its task."""
@@ -241,7 +241,7 @@ class Slots:
     def outdate(self, slot: Slot) -> None:
         """Replaces a task process as soon as it has no task."""
         slot.outdated = True
-        if slot.job is None:
+        if slot.task is None:
             self.respawn(slot)
 
     def new_process(self, index: int, origin: Slot | None, is_parent: bool) -> Slot:
@@ -283,7 +283,7 @@ class Slots:
         slot.retired = slot.retired or Retired([], [])
         slot.retired.pinned += slot.pinned
         slot.retired.outputs += filter(None, [slot.output])
-        slot.pinned, slot.output, slot.job, slot.need, slot.context = [], None, None, None, None
+        slot.pinned, slot.output, slot.task, slot.need, slot.context = [], None, None, None, None
         slot.phase, slot.outdated = Phase.STARTING, False
         slot.forget_process()
 
@@ -340,24 +340,26 @@ class Slots:
         self.unpin(slot)
         self.drop_output(slot)
         self.live.task_ended(slot)
-        slot.phase, slot.job, slot.shrunk = Phase.IDLE, None, False
+        slot.phase, slot.task, slot.shrunk = Phase.IDLE, None, False
         if slot.outdated:
             self.respawn(slot)
         elif slot.is_parent:
             self._setup.rested(slot)
         self.libraries.rested(slot)
 
-    def pin(self, slot: Slot, job: Job, inputs: list[Input], crowded: bool) -> list[process.Placed]:
+    def pin(
+        self, slot: Slot, task: Task, inputs: list[Input], crowded: bool
+    ) -> list[process.Placed]:
         placed = []
         for each in inputs:
             if each.data is not None:
                 placed.append(process.Placed(each.key, each.checksum, each.size, 0, each.data))
                 continue
-            if each.key in job.loaded and slot.need is None:
+            if each.key in task.loaded and slot.need is None:
                 placed.append(process.Placed(each.key, each.checksum, each.size, 0, is_absent=True))
                 continue
             copy = self._store.copies[each.key]
-            if job.from_disk:  # not pinned, as the process checks what it reads
+            if task.from_disk:  # not pinned, as the process checks what it reads
                 placed.append(
                     process.Placed(each.key, each.checksum, each.size, copy.disk, copy.data)
                 )
@@ -365,7 +367,7 @@ class Slots:
                 continue
             copy.pins += 1
             slot.pinned.append(copy)
-            shared = job.shares(each, crowded)
+            shared = task.shares(each, crowded)
             placed.append(
                 process.Placed(
                     each.key, each.checksum, each.size, copy.offset, copy.data, shared, each.hot

@@ -4,12 +4,12 @@ from __future__ import annotations
 
 from slackwater.config.limits import PAGE
 from slackwater.core.worker.extents import footprint
-from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
 from slackwater.protocol.tasks import Input
 
 
-def stage(store: Store, job: Job, inputs: list[Input], keep_free: int = 0) -> int | None:
+def stage(store: Store, task: Task, inputs: list[Input], keep_free: int = 0) -> int | None:
     """Starts reading or fetching the absent inputs, all of them or none.
 
     Returns the bytes that are lacking for that (0 once they are on their way), or None if the
@@ -26,18 +26,18 @@ def stage(store: Store, job: Job, inputs: list[Input], keep_free: int = 0) -> in
                 absent.append(each)
                 size += footprint(each.size) + COPY_BOOKKEEPING
     if absent:
-        job.lost_inputs |= job.losses_when_staged >= 0
+        task.lost_inputs |= task.losses_when_staged >= 0
         if (short := size + PAGE + keep_free - store.ledger.available) > 0:
             return short
         for each in absent:
             store.bring(each.key, each.size, each.checksum, each.hot)
-    job.awaited, job.losses_when_staged = awaited, store.losses
+    task.awaited, task.losses_when_staged = awaited, store.losses
     return 0
 
 
-def have_arrived(store: Store, job: Job) -> bool:
+def have_arrived(store: Store, task: Task) -> bool:
     """Whether the inputs that were last staged are all in memory."""
-    awaited, copies = job.awaited, store.copies
+    awaited, copies = task.awaited, store.copies
     while awaited and copies[awaited[-1].key].ready:
         awaited.pop()
     return not awaited

@@ -5,7 +5,7 @@ from __future__ import annotations
 from typing import TYPE_CHECKING
 
 from slackwater.core.worker.effects import Copy
-from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 
 if TYPE_CHECKING:
@@ -22,9 +22,9 @@ class Staying:
     def add(self, slot: Slot, copy: Copy) -> None:
         self.keepers.setdefault(slot, []).append(copy)
 
-    def slot_for(self, job: Job) -> Slot | None:
+    def slot_for(self, task: Task) -> Slot | None:
         """The process that a task must run in, if there is one."""
-        keys = {each.key for each in job.stored if each.stays}
+        keys = {each.key for each in task.stored if each.stays}
         for slot, copies in self.keepers.items() if keys else ():
             if any(copy.key in keys and self._is_held(copy) for copy in copies):
                 return slot

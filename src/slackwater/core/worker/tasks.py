@@ -9,8 +9,8 @@ from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import footprint
-from slackwater.core.worker.jobs import Job
 from slackwater.core.worker.reclaiming import pinned_bytes
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.seceding import Seceding
 from slackwater.core.worker.slots import Slot, Slots
 from slackwater.core.worker.store import Store
@@ -45,7 +45,7 @@ class Tasks:
         reserve_share: float,
     ) -> None:
         """`out_of_room` pauses the worker, for the reason given."""
-        self.jobs: dict[int, Job] = {}
+        self.assigned: dict[int, Task] = {}
         self.admission = Admission(store, slots, self, reserve_share)
         self.seceding = Seceding(store, slots, self.admission, self, outbox)
         self.recent: deque[link.Made] = deque(maxlen=RECENT_RESULTS)
@@ -86,13 +86,13 @@ class Tasks:
             case Importing():
                 self._slots.libraries.importing(slot, message.module)
             case Loaded():
-                if (job := slot.job) and not self._slots.live.loaded(slot, message):
-                    self._retry(job)
+                if (task := slot.task) and not self._slots.live.loaded(slot, message):
+                    self._retry(task)
             case Stale():
-                job = slot.job
+                task = slot.task
                 self._slots.respawn(slot)
-                if job is not None:
-                    self._retry(job)
+                if task is not None:
+                    self._retry(task)
             case process.InputsCopied():
                 self._slots.unpin(slot)
             case process.Secede():
@@ -102,22 +102,22 @@ class Tasks:
         """Ends cancelled tasks that are slow to unwind, and keeps up with what long ones hold."""
         now, long_running = self._store.now, []
         for slot in self._slots.everyone:
-            if (job := slot.job) is None:
+            if (task := slot.task) is None:
                 continue
-            if job.abandoned and now > job.stopped_at + UNWIND_SECONDS:
+            if task.abandoned and now > task.stopped_at + UNWIND_SECONDS:
                 self._slots.respawn(slot)
-                self._forget(job)
+                self._forget(task)
             elif now > slot.started + LONG_TASK_SECONDS and slot.waiting_since is None:
                 long_running.append(slot)
         self.admission.reclaimer.recount(long_running, LONG_TASK_SECONDS)
         self.seceding.tick(paused)
 
     def accept(self, run: link.Run) -> None:
-        known, description = self.jobs.get(run.key), None
+        known, description = self.assigned.get(run.key), None
         if run.bulk and not run.outline:
             if known is None or not (known.run.outline and known.description):
                 return  # it was given back meanwhile
-            self.admission.queue.remove(self.jobs.pop(run.key))
+            self.admission.queue.remove(self.assigned.pop(run.key))
             description, known = known.description, None
         if known is not None:
             known.abandoned = False
@@ -130,65 +130,66 @@ class Tasks:
         size, usable = sum(footprint(each.size) for each in stored), self._ledger.usable
         stepwise = run.steps > 1 and size > usable // 2
         copies = run.writes_inputs and size <= usable // 3
-        job = self.jobs[run.key] = Job(run, stored, stepwise, run.scratch, copies, description)
+        task = Task(run, stored, stepwise, run.scratch, copies, description)
+        self.assigned[run.key] = task
         if not all([self._store.use(each) for each in stored]):
-            self.end(job, None)
+            self.end(task, None)
         elif usable < size < self._ledger.cap and not stepwise and self._obstacle():
-            self.end(job, Cause.NO_ROOM)
+            self.end(task, Cause.NO_ROOM)
         elif size > usable and not stepwise:
-            self._fail(job, self._too_large(f"has {size / MIB:.0f} MiB of inputs"))
+            self._fail(task, self._too_large(f"has {size / MIB:.0f} MiB of inputs"))
         elif run.bulk > usable * 2 // 3:
-            self._fail(job, self._too_large("has too many inputs"))
+            self._fail(task, self._too_large("has too many inputs"))
         elif description:
-            self.admission.queue.insert(0, job)
+            self.admission.queue.insert(0, task)
         else:
-            self._enqueue(job)
+            self._enqueue(task)
 
     def recall(self, recall: link.Recall) -> None:
-        for job in filter(None, map(self.jobs.get, recall.keys)):
-            if recall.stop and not job.abandoned:
-                job.abandoned, job.stopped_at = True, self._store.now
-            if job in self.admission.queue:
-                self.admission.queue.remove(job)
-                self.end(job, None)
+        for task in filter(None, map(self.assigned.get, recall.keys)):
+            if recall.stop and not task.abandoned:
+                task.abandoned, task.stopped_at = True, self._store.now
+            if task in self.admission.queue:
+                self.admission.queue.remove(task)
+                self.end(task, None)
         for slot in self._slots.everyone if recall.stop else ():
-            if slot.job is not None and slot.job.abandoned and slot.interrupted is not slot.job:
+            if slot.task is not None and slot.task.abandoned and slot.interrupted is not slot.task:
                 self._slots.interrupt(slot)
 
     def input_gone(self, key: int) -> None:
         if key not in self._store.uses or key in self._store.copies:
             return
-        for job in [job for job in self.jobs.values() if any(e.key == key for e in job.stored)]:
-            if job in self.admission.queue:
-                self.admission.queue.remove(job)
-                self.end(job, None)
+        for task in [t for t in self.assigned.values() if any(e.key == key for e in t.stored)]:
+            if task in self.admission.queue:
+                self.admission.queue.remove(task)
+                self.end(task, None)
         for slot in self._slots.all:
-            waiting = slot.job if isinstance(slot.need, process.NeedInputs) else None
+            waiting = slot.task if isinstance(slot.need, process.NeedInputs) else None
             if waiting and any(each.key == key for each in waiting.awaited):
                 self.abort_stale(slot)
 
     def finish(self, slot: Slot, result: process.Result) -> None:
-        job = slot.job
-        assert job is not None
-        run = job.run
+        task = slot.task
+        assert task is not None
+        run = task.run
         if result.data is None:
             copy = self._slots.take_output(slot, result.size)
         else:
             copy = Copy(run.key, result.size, 0, data=result.data)
         copy.checksum, copy.ready, copy.next_use = result.checksum, copy.disk < 0, run.next_use
         copy.basis = basis_of([each.checksum for each in run.inputs])
-        job.copies_inputs |= result.tainted
+        task.copies_inputs |= result.tainted
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
         if result.keeps and (result.tainted or slot.outdated):  # its process can't be kept
             self._slots.respawn(slot)
-            self._retry(job)
+            self._retry(task)
             return
         if result.keeps:  # before its process is idle, when it could be replaced
             copy.stays = result.stays
             self._slots.staying.add(slot, copy)
         self._leave(slot, result.tainted)
-        self._forget(job)
+        self._forget(task)
         self._store.add(copy)
         if run.overflow:
             self._store.write_ahead(copy, run.overflow)
@@ -203,89 +204,89 @@ class Tasks:
                 result.seconds,
                 None if result.keeps else result.data,  # so that it is lost with its process
                 scratch if scratch > max(run.scratch, self._slots.small_grant) else 0,
-                job.copies_inputs,
-                restarts=job.restarts,
+                task.copies_inputs,
+                restarts=task.restarts,
                 meaning=result.meaning,
                 stays=result.stays,
             )
         )
 
     def raised(self, slot: Slot, raised: process.Raised) -> None:
-        job, failure = slot.job, raised.failure
-        assert job is not None
+        task, failure = slot.task, raised.failure
+        assert task is not None
         self._leave(slot, raised.tainted)
         if failure.cause is Cause.CANCELLED:
-            self._retry(job)  # it may have been wanted again meanwhile
+            self._retry(task)  # it may have been wanted again meanwhile
         elif failure.cause is Cause.MEMORY:
             too_large = self._too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
-            self._fail(job, too_large)
+            self._fail(task, too_large)
         else:
-            self._fail(job, failure)
+            self._fail(task, failure)
 
     def died(self, slot: Slot, code: int, was_refused: bool) -> None:
         """`was_refused` says that it had asked for one block larger than the cap."""
-        job = slot.job
+        task = slot.task
         to_disk = slot.output is not None and slot.output.disk >= 0
         self._slots.respawn(slot)
-        if job is None:
+        if task is None:
             return
         how = f"signal {-code}" if code < 0 else f"exit code {code}"
         if code == process.DISK_FAILED_EXIT and to_disk:
             self._store.disk_failed("a result could not be written")
-            self.end(job, Cause.NO_ROOM)
+            self.end(task, Cause.NO_ROOM)
         elif was_refused:
-            self._fail(job, self._too_large("asked for one huge block of memory"))
-        elif job.run.once:
-            self._fail(job, Failure(Cause.CRASHED, f"ended its process with {how}"))
-        elif job.crashes + 1 < MOST_CRASHES:
-            job.crashes += 1
-            job.from_disk = False  # an input may be damaged, which an ordinary load reports
-            self._retry(job)
+            self._fail(task, self._too_large("asked for one huge block of memory"))
+        elif task.run.once:
+            self._fail(task, Failure(Cause.CRASHED, f"ended its process with {how}"))
+        elif task.crashes + 1 < MOST_CRASHES:
+            task.crashes += 1
+            task.from_disk = False  # an input may be damaged, which an ordinary load reports
+            self._retry(task)
         else:
             text = f"ended its process {MOST_CRASHES} times, last with {how}"
-            self._fail(job, Failure(Cause.CRASHED, text))
+            self._fail(task, Failure(Cause.CRASHED, text))
 
     def oust(self, slot: Slot) -> None:
-        job = slot.job
-        assert job is not None
+        task = slot.task
+        assert task is not None
         wanted = slot.hunger.wanted if slot.hunger else slot.held
-        job.ousted += 1
-        job.scratch = max(job.scratch, 2 * (wanted - slot.base))  # it had not finished growing
-        self._start_again(slot, job, "it did not fit beside the tasks that were running with it")
+        task.ousted += 1
+        task.scratch = max(task.scratch, 2 * (wanted - slot.base))  # it had not finished growing
+        self._start_again(slot, task, "it did not fit beside the tasks that were running with it")
 
     def cannot_fit(self, slot: Slot, size: int) -> None:
-        job, usable, cap = slot.job, self._ledger.usable, self._ledger.cap
-        assert job is not None
+        task, usable, cap = slot.task, self._ledger.usable, self._ledger.cap
+        assert task is not None
         left_behind, pinned = slot.base - slot.fresh_size, pinned_bytes([slot])
-        may_fit = not (self._obstacle() or job.run.once)
+        may_fit = not (self._obstacle() or task.run.once)
         # What was left behind is a low estimate, so the rest is held against the whole cap.
         if may_fit and left_behind > usable // 32 and size - left_behind + pinned < cap:
-            self._start_again(slot, job, "earlier tasks had left too much in its process")
+            self._start_again(slot, task, "earlier tasks had left too much in its process")
         elif may_fit and size < usable and self._slots.live.give_way(slot):
-            self._start_again(slot, job, "it did not fit beside a value that tasks were sharing")
-        elif may_fit and size + pinned < usable and self._slots.libraries.give_way(job):
-            self._start_again(slot, job, "it did not fit beside libraries that tasks were sharing")
-        elif may_fit and pinned > usable // 16 and size < usable and not job.stepwise:
-            job.from_disk = True
-            self._start_again(slot, job, "it did not fit beside the stored copies of its inputs")
+            self._start_again(slot, task, "it did not fit beside a value that tasks were sharing")
+        elif may_fit and size + pinned < usable and self._slots.libraries.give_way(task):
+            self._start_again(slot, task, "it did not fit beside libraries that tasks were sharing")
+        elif may_fit and pinned > usable // 16 and size < usable and not task.stepwise:
+            task.from_disk = True
+            self._start_again(slot, task, "it did not fit beside the stored copies of its inputs")
         else:
             self._slots.respawn(slot)
             needs = f"needs {-(-(size + pinned) // MIB):,} MiB or more" if size else ""
-            self.end(job, Cause.MEMORY, needs)
+            self.end(task, Cause.MEMORY, needs)
 
-    def crowd_out(self, job: Job, reason: str) -> None:
-        if job in self.admission.queue:
-            self.admission.queue.remove(job)
+    def crowd_out(self, task: Task, reason: str) -> None:
+        if task in self.admission.queue:
+            self.admission.queue.remove(task)
         else:
-            self._slots.respawn(next(slot for slot in self._slots.all if slot.job is job))
-        self._fail(job, Failure(Cause.NO_ROOM, reason))
+            self._slots.respawn(next(slot for slot in self._slots.all if slot.task is task))
+        self._fail(task, Failure(Cause.NO_ROOM, reason))
 
     def abort_stale(self, slot: Slot) -> None:
-        job = slot.job
-        assert job is not None
+        task = slot.task
+        assert task is not None
         self._slots.respawn(slot)
-        self.end(job, None)
+        self.end(task, None)
 
     def describe(self, key: int) -> None:
         self._outbox.append(link.Describe(key))
@@ -296,9 +297,9 @@ class Tasks:
         while len(queue) > keep and not (queue[-1].run.sets_up and self._store.connected):
             self.end(queue.pop(), None)
 
-    def _enqueue(self, job: Job) -> None:
+    def _enqueue(self, task: Task) -> None:
         """Sessions take turns as their tasks arrive; within one, the lower order goes first."""
-        queue, run = self.admission.queue, job.run
+        queue, run = self.admission.queue, task.run
         place = sum(each.run.sets_up for each in queue) if run.sets_up else len(queue)
         while place and not queue[place - 1].run.sets_up:
             ahead = queue[place - 1]
@@ -313,25 +314,25 @@ class Tasks:
             if not (haste > others_haste or (sooner and haste == others_haste)):
                 break
             place -= 1
-        queue.insert(place, job)
+        queue.insert(place, task)
 
-    def _start_again(self, slot: Slot, job: Job, reason: str) -> None:
+    def _start_again(self, slot: Slot, task: Task, reason: str) -> None:
         if slot.hunger is None or slot.hunger.stage is not Stage.LOADING:
-            if job.run.once:
+            if task.run.once:
                 self._slots.respawn(slot)
-                return self._fail(job, Failure(Cause.MEMORY, f"was stopped, because {reason}"))
-            job.restarts += 1
+                return self._fail(task, Failure(Cause.MEMORY, f"was stopped, because {reason}"))
+            task.restarts += 1
             text = f"RuntimeWarning: a task was stopped and will start again, because {reason}"
-            self._outbox.append(Output(job.run.key, "warning", text))
+            self._outbox.append(Output(task.run.key, "warning", text))
         self._slots.respawn(slot)
-        self._retry(job)
+        self._retry(task)
 
-    def _retry(self, job: Job) -> None:
-        job.losses_when_staged = -1
-        if job.abandoned or not self._store.connected:
-            self.end(job, None)
+    def _retry(self, task: Task) -> None:
+        task.losses_when_staged = -1
+        if task.abandoned or not self._store.connected:
+            self.end(task, None)
         else:
-            self.admission.queue.insert(0, job)
+            self.admission.queue.insert(0, task)
 
     def _leave(self, slot: Slot, replace: bool) -> None:
         if replace:
@@ -342,7 +343,7 @@ class Tasks:
     def _obstacle(self) -> str:
         """What is in a task's way that can't be spilled, or "" if only its own size is."""
         ledger = self._ledger
-        descriptions = sum(job.description.size for job in self.jobs.values() if job.description)
+        descriptions = sum(t.description.size for t in self.assigned.values() if t.description)
         if ledger.overhead > ledger.cap // 2:
             return "half of it is no task's or result's, such as files left in /dev/shm"
         if self._store.disk_error or ledger.heap - descriptions <= ledger.usable // 2:
@@ -353,27 +354,27 @@ class Tasks:
         cap = self._ledger.cap / MIB
         return Failure(Cause.MEMORY, f"{what}, and does not fit a worker's cap of {cap:g} MiB")
 
-    def end(self, job: Job, cause: Cause | None, needs: str = "") -> None:
+    def end(self, task: Task, cause: Cause | None, needs: str = "") -> None:
         """With no cause it goes back to the scheduler. Otherwise it fails for want of memory."""
         if cause is None:
-            self._forget(job)
-            if not job.abandoned:
-                self._outbox.append(link.Returned([job.run.key]))
+            self._forget(task)
+            if not task.abandoned:
+                self._outbox.append(link.Returned([task.run.key]))
         elif obstacle := self._obstacle():
             reason = f"memory is full, and {obstacle}"
             self._out_of_room(reason)
-            self._fail(job, Failure(Cause.NO_ROOM, reason))
+            self._fail(task, Failure(Cause.NO_ROOM, reason))
         else:
-            self._fail(job, self._too_large(needs or "needs more memory than there is"))
+            self._fail(task, self._too_large(needs or "needs more memory than there is"))
 
-    def _fail(self, job: Job, failure: Failure) -> None:
-        self._forget(job)
-        if not job.abandoned:
-            self._outbox.append(link.Erred(job.run.key, failure))
+    def _fail(self, task: Task, failure: Failure) -> None:
+        self._forget(task)
+        if not task.abandoned:
+            self._outbox.append(link.Erred(task.run.key, failure))
 
-    def _forget(self, job: Job) -> None:
-        del self.jobs[job.run.key]
-        if job.description is not None:
-            job.description.release()
-        for each in job.stored:
+    def _forget(self, task: Task) -> None:
+        del self.assigned[task.run.key]
+        if task.description is not None:
+            task.description.release()
+        for each in task.stored:
             self._store.unuse(each.key)

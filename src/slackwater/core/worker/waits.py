@@ -31,11 +31,11 @@ class Waits:
         running: list[int] = []
         waiting: list[int] = []
         for slot in slots.all:
-            if (job := slot.job) is not None and not job.has_seceded:
+            if (task := slot.task) is not None and not task.has_seceded:
                 runs = slot.need is None and slot.waiting_since is None
-                (running if runs else waiting).append(job.run.group)
+                (running if runs else waiting).append(task.run.group)
         if (free := slots.count - len(running) - len(waiting)) > 0:
-            queued = [job.run.group for job in self._admission.queue[:free]]
+            queued = [task.run.group for task in self._admission.queue[:free]]
             waiting += queued + [0] * (free - len(queued) if self._health.paused else 0)
         cause = self._cause() if waiting else ""
         waits = [(group, cause) for group in waiting]

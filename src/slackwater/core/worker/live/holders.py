@@ -96,7 +96,7 @@ class Holders:
         store = self._store
         is_short |= store.leaving > 0
         for holder in self.sound():
-            running = [fork for fork in self._forks(holder) if fork.job]
+            running = [fork for fork in self._forks(holder) if fork.task]
             if running and self.is_wanted(holder):
                 self.note_use(holder)
             if not holder.is_tried and any(store.now > fork.started + 1 for fork in running):
@@ -114,7 +114,7 @@ class Holders:
 
     def drop_unused(self) -> bool:
         """For want of memory. True if a holder's memory is about to be free."""
-        is_stuck = all(s.job is None or s.waiting_since is not None for s in self._slots.all)
+        is_stuck = all(s.task is None or s.waiting_since is not None for s in self._slots.all)
         charged = len(self._parents.by_index)
         self._parents.release_unshared()
         self.end_retired()
@@ -169,7 +169,7 @@ class Holders:
         return [slot for slot in self._slots.all if slot.origin in parents]
 
     def _can_end(self, holder: Holder) -> bool:
-        return not any(s.job or s in self._slots.staying.keepers for s in self._forks(holder))
+        return not any(s.task or s in self._slots.staying.keepers for s in self._forks(holder))
 
     def _is_freeing(self) -> bool:
         return any(each.is_retired and self._can_end(each) for each in self.all.values())

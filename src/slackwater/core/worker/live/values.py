@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.files import Code, Files
-from slackwater.core.worker.jobs import Job
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
 
@@ -47,16 +47,16 @@ class Values:
         self._known: OrderedDict[Name, Value] = OrderedDict()
         self._cheap: OrderedDict[int, None] = OrderedDict()  # keys; arrays, mostly
 
-    def of(self, job: Job) -> list[Value]:
+    def of(self, task: Task) -> list[Value]:
         """Those of a task's large inputs that are to be kept loaded."""
-        if job.reused:
-            job.reused = [each for each in job.reused if each.key not in self._cheap]
-        if not job.reused or job.stepwise:
+        if task.reused:
+            task.reused = [each for each in task.reused if each.key not in self._cheap]
+        if not task.reused or task.stepwise:
             return []
-        return list(filter(self._is_kept, self._find(job)))
+        return list(filter(self._is_kept, self._find(task)))
 
-    def note_start(self, job: Job) -> None:
-        for value in self._find(job):
+    def note_start(self, task: Task) -> None:
+        for value in self._find(task):
             value.uses += 1
 
     def note_cheap(self, value: Value) -> None:
@@ -88,9 +88,9 @@ class Values:
             value.is_apart = self._slots > 1
         return False
 
-    def _find(self, job: Job) -> list[Value]:
-        code, found = self._files.code(job.run.files, session_of(job.run.key), job.run.user), []
-        for each in job.reused:
+    def _find(self, task: Task) -> list[Value]:
+        code, found = self._files.code(task.run.files, session_of(task.run.key), task.run.user), []
+        for each in task.reused:
             name = each.key, each.checksum, code
             if (value := self._known.get(name)) is None:
                 value = self._known[name] = Value(each.key, each.size)

@@ -14,8 +14,8 @@ SHARED_IF_HOT = 256 * KIB
 
 
 @dataclass(slots=True, eq=False)
-class Job:
-    """One task, from its arrival here to its end. Elsewhere a job is a whole graph."""
+class Task:
+    """From its arrival here to its end."""
 
     run: Run
     stored: list[Input]  # the inputs that come from the store, not with the message
