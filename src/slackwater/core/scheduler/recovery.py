@@ -2,11 +2,17 @@
 
 from __future__ import annotations
 
+from slackwater.config.limits import STALL_SECONDS
 from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.tuning import CLIENT_WAIT_SECONDS, RESEND_SECONDS
+from slackwater.core.scheduler.tuning import (
+    CLIENT_WAIT_SECONDS,
+    MOST_OWN_STALLS,
+    OWN_STALL_SECONDS,
+    RESEND_SECONDS,
+)
 from slackwater.core.state.cluster import Cluster
 from slackwater.protocol import workers as link
 
@@ -33,7 +39,9 @@ class Recovery:
         self._claims = claims
         self._awaited: set[str] = set()
         self._seconds_left = 0.0
-        self._workers_back: float | None = None
+        self._clients_due = 0.0  # when the wait for clients begins
+        self._looked = self._woke = 0.0  # when it last looked, and last ended a stall of its own
+        self._stalls = 0
         self.hints: list[link.Made] = []  # results that the journal may have missed
 
     def await_workers(self, names: list[str]) -> None:
@@ -53,13 +61,21 @@ class Recovery:
         self._seconds_left -= seconds
 
     def end_if_ready(self) -> None:
-        cluster = self._cluster
+        cluster, now = self._cluster, self._cluster.now
+        gap, self._looked = now - (self._looked or now), now
+        if gap > OWN_STALL_SECONDS and self._stalls < MOST_OWN_STALLS:
+            # What clients sent meanwhile is still unread, and some have given up their calls.
+            self._stalls += 1
+            self._woke = now
+            self._clients_due = max(self._clients_due, now + min(gap, STALL_SECONDS))
         if self._awaited and self._seconds_left > 0:
+            self._clients_due = max(self._clients_due, now)
             return
-        self._workers_back = self._workers_back or cluster.now
-        settled = cluster.now - RESEND_SECONDS
-        back = all(each.connected and each.joined < settled for each in cluster.sessions.values())
-        if back or cluster.now - self._workers_back >= CLIENT_WAIT_SECONDS:
+        self._clients_due = self._clients_due or now
+        settled = now - RESEND_SECONDS
+        sessions = cluster.sessions.values()
+        back = all(each.connected and max(each.joined, self._woke) < settled for each in sessions)
+        if back or now - self._clients_due >= CLIENT_WAIT_SECONDS:
             self._end()
 
     def _end(self) -> None:
