@@ -18,7 +18,7 @@ time, every neighbour is on another worker: Dask copies 35 to 50 GiB for `nightl
 
 ## Stealing on real machines
 
-The first stealing (`first-cluster`) let each idle worker judge its own move at the measured rate.
+The first stealing (`5c31760`) let each idle worker judge its own move at the measured rate.
 On 25 machines of 40 nodes, 1,000 thieves each found it worthwhile to cross the same few links. One
 slow machine sent 13 GiB where most sent 6, and the job ended in a tail of over 10 s.
 

@@ -14,9 +14,8 @@ STACKS_FILE = "slackwater-stacks"
 STACK_WANTED = b"\n"
 STACKS_SIGNAL = signal.SIGRTMIN + 5
 PLUMBING = re.compile(r"/(slackwater/(program|task/\w+)|dask/_task_spec)\.py$")  # in every stack
-WORKER_LOGGER = (
-    "distributed.worker"  # what tasks log here is kept for `get_worker_logs`, as in Dask
-)
+# As in Dask, what tasks log here is kept for `get_worker_logs`.
+WORKER_LOGGER = "distributed.worker"
 
 
 class GroupTime(Record):
