@@ -49,6 +49,17 @@ A poller waits longer than a sleeper for a core that others want, so the first v
 | `latency` on two cores, ms, three runs | 1.39 (1.30-1.44) | 1.67 (1.57-1.79) |
 | `tiny-tasks`, s, six runs | 3.82 (3.64-4.22) | 4.71 (4.24-5.10) |
 
-Two gaps remain. With two cores, or calls further apart than 4 ms, nothing polls. And in
-`tiny-tasks` the scheduler is the bottleneck, at 39 µs of CPU a task against 30. About a quarter of
-that goes to placement, a sixth each to intake and to reports, and an eighth to sending frames.
+With two cores, or calls further apart than 4 ms, nothing polls, and a gap remains.
+
+## Many tiny tasks
+
+In `tiny-tasks` the scheduler was the bottleneck, at 39 µs of CPU a task against 30. Windows of 16
+tasks a slot made frames small. Tasks under 0.25 ms now get 128, which is at most 32 ms of work. On
+a busy machine that took the scheduler from 40-41 µs to 32-35. On the quiet one, alternately:
+
+| | The release | f66203e |
+|---|---|---|
+| `tiny-tasks`, s, six runs | 3.79 (3.52-5.01) | 4.01 (3.91-4.58) |
+| `latency`, ms, three runs | 1.74 (1.64-2.01) | 1.66 (1.58-1.87) |
+
+A worker still spends about 140 µs of CPU on each such task, against 110 to 120.
