@@ -1,5 +1,7 @@
 # Shuffles and rechunks on a store of serialised results
 
+[Exchanges](exchange.md) have replaced all of this but the fusing of column operations.
+
 Dask's task shuffles were written for live objects. On a store of bytes they were no faster than
 Dask's peer-to-peer ones: `skewed-join` took 6.8 s against 6.6 s. Figures are from 16 nodes of
 256 MiB on a shared 32-core machine, with Dask 2027.1. Its load ran from 15 to 100, and one job's

@@ -1,0 +1,86 @@
+# Joins, sorts and rechunks as exchanges
+
+## The problem
+
+[Dask's task shuffle](shuffles.md) moves the data once for each stage, and makes a task of every
+piece. On loopback that hid. On 14 machines a 126 GiB join copied 461 GiB, spilled 304 GiB and took
+294 s, against Dask's 194 s. On 1,000 nodes a smaller one gave no answer.
+
+Figures below are single runs on 14 virtual machines of 8 cores. Their links carried 510 MiB/s a
+machine at first and 190 to 290 later, and one Python loop took 0.4 s on some and 1.2 s on others.
+So only neighbouring runs can be compared.
+
+## Keep what was sent, or what arrived
+
+| Design | |
+|---|---|
+| **Pull, in one hop.** A source becomes one block that stays where it was made. A reader gathers its section of every block just before it runs | A byte is written at most once and sent once. A lost worker costs its own blocks. There are sources × outputs pieces |
+| **Two hops.** Sources are cut for a few teams, a task in each team regroups them as they come, and outputs are gathered inside the team | Sending overlaps making, as in a push. Pieces stay large. A lost worker needs its share of many sources again |
+
+Both are built from the same blocks and the same exchange task, so the second is only a different
+plan. With 28 workers of 4 slots and 3 GiB, and 64 MiB partitions:
+
+| | One hop | Two hops, a team for each worker |
+|---|---|---|
+| `join`, 126 GiB: seconds, GiB written, GiB sent | 64.4, 90, 115 | 66.6, 130, 120 |
+| `transpose`, 112 GiB | 35.8, 73, 105 | 48.8, 114, 106 |
+
+Overlap was expected to win, and did not: making takes a fifth of the time, and two hops lose as
+much again afterwards, when the links are idle. So one hop is used until its pieces pass 4.5
+million or a reader would need more than 64 links. On one machine its 50 KiB pieces are read at
+about the disk's sequential rate.
+
+The price of two hops is recovery. First-hop blocks are let go once they are regrouped, so a lost
+machine means that every source is made again, though only its share is sent. Keeping them would
+write everything twice, and 220 GiB of input twice did not fit these machines' disks.
+
+## Two hops on 1,000 nodes were spent on handshakes
+
+`transpose` of 8,000 blocks first took 46 s, and `join` of 50,000 partitions collapsed: workers
+timed out on each other, were taken for unreachable, and had their blocks made again. A profile
+had a third of the CPU in OpenSSL, with 1,100 new connections a second on each machine. A handshake
+cost 4 ms, because these hosts prefer P-384; with X25519 it costs 0.7 ms. The choice of group
+[stays with the host](transport-security.md), so the plan had to need fewer links.
+
+| Change | Effect |
+|---|---|
+| A group's sources are made on a few workers, and sections leave in full packets | `transpose` 46.3 to 37.5 s |
+| Sources are not stolen while the job is still arriving | 34.2 s |
+| Each regrouper always asks the same makers, and keeps up to 192 links at 256 MiB | By count, 154,000 handshakes for the large join instead of 700,000 |
+| A task whose inputs are being gathered is not recalled | 70 GiB sent fell to 64, for 62.5 of input |
+| Sources wait for their regrouping when memory is full | The large join wrote 199 GiB. Before, it passed 320 and filled a disk |
+| A busy holder gets 15 s more for a handshake, and is asked twice; readers stop asking when the scheduler gives up on it | No more storms of abandoned handshakes |
+| A merge's two exchanges share one layout, and short sources are never stolen | The large join's 55 s standstill went, and it finished in 285 s |
+
+The standstill took four runs to explain. Idle workers steal from the far end of a queue, which is
+where the small side of the merge waits. Each of its groups ended up on 180 workers.
+
+## What lost
+
+- **Equal shares of sources for each machine** (`ee445d8`). One machine had sent 12.5 GiB and
+  another 3.8, which looked like the bottleneck. Equal shares took 69.1 and 54.8 s against 64.4 and
+  35.8: machines that make blocks quickly also send them quickly.
+- **Fewer teams.** With 28 or 42 in place of 70, `transpose` took 43.2 and 35.7 s against 34.2.
+- **Stealing a team's short tasks from another machine.** Serving them over TLS costs the slow
+  machine more than running them.
+- **Regrouping inside the sender's machine first** was only estimated. It needs a seventh of the
+  handshakes and recovers better, but twice the encrypted requests, and it sends persisted inputs
+  twice. It is the next design to try.
+
+## What still stops 1,000 nodes
+
+Seventy-one nodes share eight cores, so the slowest machine's CPU is the limit, and teams are of
+equal size whatever a machine's speed. Importing Dask and pandas in every node takes the first 6 to
+15 s. For 50,000 partitions the client spends 15 s on the graph, and about as long opening and
+joining the results.
+
+In the simulated fleet, a 40 TB join would have the scheduler send about 12 GB of directories,
+since each of 150,000 regroupings is told where 4,000 blocks are.
+
+## Wrong guesses
+
+- A finished exchange's blocks looked as if they were about to be freed, since their only user had
+  ended. Workers waited for that, and a 17 s join took 29.
+- Dask's `meta` was taken to be empty. After `value_counts` it has a row, which was sent as data.
+- An exchange that the disks can't hold can't be told from its first partitions, which may be the
+  only large ones. It fails once it has 40% of all room and points to 1.5 times that room.
