@@ -74,6 +74,19 @@ def test_lightgbm_trainings_that_start_at_once_are_as_good_as_in_one_process(def
         assert accuracy(model.predict(x).compute()) == pytest.approx(alone.score(X, Y), abs=0.01)
 
 
+def test_lightgbm_trains_on_workers_that_go_by_a_host_name():
+    with (
+        LocalCluster(
+            n_workers=2, threads_per_worker=1, memory_limit="1GiB", host="localhost"
+        ) as cluster,
+        Client(cluster) as client,
+    ):
+        assert all("localhost" in address for address in client.nthreads())
+        x, y = spread(client)
+        model = lightgbm.DaskLGBMClassifier(n_estimators=10, verbose=-1).fit(x, y)
+        assert accuracy(model.to_local().predict(X)) > 0.7
+
+
 def train_xgboost(client, x, y, objective):
     def loss(predicted, matrix):
         return objective(matrix.get_label(), predicted)

@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection, Hashable, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
 from importlib import import_module
+from socket import gethostbyname
 from typing import Any
 
 import slackwater
@@ -75,6 +76,15 @@ class _BalancingClient:
         _even_out(shares.values(), int)
         chosen = {place: worker for worker, share in shares.items() for place in share}
         return {key: [chosen[place]] for place, key in enumerate(holders)}
+
+    def submit(self, *args: Any, **options: Any) -> Any:
+        """A rank finds itself among `machines` by its IP address, and a worker may go by name."""
+        if machines := options.get("machines"):
+            pairs = (each.rpartition(":") for each in machines.split(","))
+            options["machines"] = ",".join(
+                f"{gethostbyname(host)}:{port}" for host, _, port in pairs
+            )
+        return self._client.submit(*args, **options)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._client, name)
