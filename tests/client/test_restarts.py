@@ -70,3 +70,32 @@ def test_a_scattered_list_is_on_disk_and_on_two_workers_on_return(tmp_path):
         assert len(os.listdir(tmp_path / "blobs")) == sum(len(value) > 50 for value in values)
         os.kill(cluster.scheduler_process.pid, signal.SIGKILL)
         assert client.gather(futures) == [*values, values[0]]
+
+
+def write_once(path):
+    with path.open("a") as file:
+        file.write("x")
+    return bytes(2_000)
+
+
+def fail_after(path):
+    while not path.exists() or len(path.read_text()) < 2:
+        time.sleep(0.005)
+    raise KeyError("bad input")
+
+
+def test_a_restart_does_not_run_the_other_inputs_of_a_failed_task_again(tmp_path):
+    log = tmp_path / "runs"
+    with (
+        LocalCluster(n_workers=1, threads_per_worker=3, memory_limit="256MiB") as cluster,
+        Client(cluster, set_as_default=False) as client,
+    ):
+        near, far = (client.submit(write_once, log, pure=False) for _ in range(2))
+        failed = client.submit(max, client.submit(max, near, client.submit(fail_after, log)), far)
+        assert isinstance(failed.exception(), KeyError)
+        del near, far
+        client.scatter(1)  # returns once all before it is on the scheduler's disk
+        os.kill(cluster.scheduler_process.pid, signal.SIGKILL)
+        client.gather([client.submit(time.sleep, 0.3, pure=False) for _ in range(6)])
+        assert isinstance(failed.exception(), KeyError)
+    assert log.read_text() == "xx"

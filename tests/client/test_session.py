@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -46,6 +45,7 @@ from slackwater.protocol.clients import (
     Unpublish,
 )
 from slackwater.protocol.parts import Joiner, Part, in_parts
+from tests.deploy.processes import free_port
 
 
 @pytest.fixture
@@ -65,11 +65,6 @@ def background():
 def client(scheduler, background):
     with Client(scheduler.address, token=TOKEN, set_as_default=False) as client:
         yield client
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
 
 
 def test_waits_for_a_scheduler_that_starts_later(background):

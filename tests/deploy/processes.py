@@ -1,6 +1,7 @@
 """Small tools for tests that start real processes."""
 
 import contextlib
+import random
 import socket
 import time
 from pathlib import Path
@@ -15,8 +16,11 @@ def eventually(condition, seconds=60):
 
 
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+    """Below the range that the kernel hands out, so that no connection takes it meanwhile."""
+    for port in random.SystemRandom().sample(range(10_000, 16_000), 100):
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
+    raise OSError("no port is free")
 
 
 def descendants(pid):

@@ -24,6 +24,11 @@ def test_random_clusters_keep_their_promises(first):
     assert faults > 20
 
 
+def test_a_task_that_is_always_steered_back_to_a_full_worker_fails():
+    chaos.run(world := chaos.build(6747))
+    assert world.work.finishes > 0
+
+
 def test_a_seed_replays_exactly_in_another_process():
     def has_faults(seed):
         chaos.run(world := chaos.build(seed))

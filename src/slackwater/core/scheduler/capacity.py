@@ -88,6 +88,9 @@ class Capacity:
         cluster = self._cluster
         self._note_shortage(task.group)
         first, refusers = self._refusals.setdefault(task.group, (cluster.now, set()))
+        in_time = cluster.now - first <= cluster.settings.full_timeout
+        if worker.name in refusers and not in_time:
+            return False  # it keeps coming back, so the untried workers have no room either
         refusers.add(worker.name)
         others = (
             each.name
@@ -101,7 +104,7 @@ class Capacity:
         if untried and not tied_to(task):
             _steer(task, untried)
             return True
-        return cluster.now - first <= cluster.settings.full_timeout
+        return in_time
 
     def tick(self) -> None:
         if self._held_back and self._cluster.now >= self._next_look:

@@ -166,7 +166,21 @@ class Lifecycle:
     def resume(self) -> None:
         """After a restart. All at once, so that tasks that are still running are found needed."""
         self._ancestors_left = sys.maxsize
+        self._inherit_failures_again()
         self.added(self._cluster.tasks.values())
+
+    def _inherit_failures_again(self) -> None:
+        """Before anything is found needed, or a doomed task's other inputs would run again."""
+        failed = [each for each in self._cluster.tasks.values() if each.state == FAILED]
+        while failed:
+            task = failed.pop()
+            if task.made or (failure := task.failure) is None:
+                continue
+            for user in [user for result in task.results for user in result.dependents or ()]:
+                if user.state == IDLE and not user.made:
+                    self._states.wait(user, [])
+                    self._failures.inherit(user, failure)
+                    failed.append(user)
 
     def requeue(self, task: Task) -> None:
         """A queued or running task did not end where it was, and goes elsewhere if still needed."""
