@@ -29,6 +29,11 @@ def test_a_task_that_is_always_steered_back_to_a_full_worker_fails():
     assert world.work.finishes > 0
 
 
+def test_random_results_do_not_undo_each_others_users_for_ever():
+    chaos.run(world := chaos.build(5880))
+    assert 0 < world.work.finishes < 5_000
+
+
 def test_a_seed_replays_exactly_in_another_process():
     def has_faults(seed):
         chaos.run(world := chaos.build(seed))

@@ -226,6 +226,7 @@ class Engine:
             self.states.wait_again(task)
         self.reachability.tick()
         self.exchanges.tick()
+        self.generations.tick()
         self.capacity.cycle(elapsed)
         self.placement.tick()
         rates = (worker.health.network_rate for worker in cluster.workers.values())

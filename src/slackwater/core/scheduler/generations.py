@@ -68,6 +68,7 @@ class Generations:
         self._lifecycle = lifecycle
         self._failures = failures
         self._owed: set[Result] = set()
+        self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
         self.unsettled: set[Result] = set()  # of a new generation, while tasks are owed
 
     def accept(self, task: Task, checksum: int, meaning: int = 0) -> bool:
@@ -127,6 +128,14 @@ class Generations:
             if task.made and not task.result.checksum and self._owe(task):
                 self.unsettled.update(task.deps)
 
+    def tick(self) -> None:
+        """Lets replaced results go once their client has no work left."""
+        sessions = {result.group.session for result in self._replaced}
+        busy = {each for each in sessions if any(job.active for job in each.jobs.values())}
+        for result in [each for each in self._replaced if each.group.session not in busy]:
+            if self._replaced.pop(result):
+                self._lifecycle.let_go(result)
+
     def ended(self, result: Result) -> None:
         """An owed task has run again, or never will."""
         self._owed.remove(result)
@@ -149,6 +158,7 @@ class Generations:
         reason = f"it came out differently, so {len(derived)} tasks made from it are redone"
         self._cluster.note("recompute", result, None, reason)
         self._cluster.strike_all(result)
+        self._keep_if_replaced_before(result)
         for each in affected:
             if each.checksum:
                 self._facts.record(each, _CHECKSUM, 0)
@@ -161,6 +171,15 @@ class Generations:
         if self._owed:
             self.unsettled.add(result)
         return True
+
+    def _keep_if_replaced_before(self, result: Result) -> None:
+        """Redone tasks need their other inputs again. If those are random too, and are let go
+        each time, they would undo each other's users for ever."""
+        if result not in self._replaced:
+            self._replaced[result] = False
+        elif not self._replaced[result] and result.cancelled is None:
+            self._replaced[result] = True
+            self._lifecycle.hold(result)
 
     def _owe(self, task: Task) -> bool:
         result = task.result
