@@ -19,6 +19,7 @@ import msgspec
 from faults.cluster import Cluster
 from faults.network import Way
 from faults.plan import CLIENTS, FAULT_SECONDS, RESTARTING, SCHEDULER, TAKEOVERS, Fault
+from faults.processes import Process
 from faults.record import Injected, Link, Load
 from faults.standbys import StandbyCluster, Takeovers
 from slackwater.config.limits import KIB, MIB
@@ -109,6 +110,17 @@ class Injector:
         if left is not None:
             self._record.exercised["retirements"] += 1
             await self.kill(fault)
+        else:
+            cluster.spawn(self._replace_if_it_leaves(fault, process))
+
+    async def _replace_if_it_leaves(self, fault: Fault, process: Process) -> None:
+        """A worker that was lost in mid-retirement is drained when it comes back."""
+        status = await process.child.wait()
+        async with self._turns[fault.victim]:
+            if self._cluster.processes[fault.victim] is process:
+                if status:
+                    self._record.violate("drain", f"{fault.victim}'s exit status is {status}")
+                await self.kill(fault)
 
     async def kill_task(self, fault: Fault) -> None:
         if children := self._cluster.processes[fault.victim].tree()[1:]:
