@@ -1,4 +1,4 @@
-"""Draws docs/benchmarks.png from the tables in docs/benchmarks.md.
+"""Draws docs/benchmarks.png from the main table in docs/benchmarks.md.
 
 python benchmarks/plot.py
 """
@@ -9,40 +9,30 @@ from pathlib import Path
 from matplotlib.figure import Figure
 
 PAGE = Path(__file__).parent.parent / "docs" / "benchmarks.md"
-SECTIONS = ["The nightly job", "Realistic jobs"]
-SERIES = {"Slackwater": "Slackwater, within its cap", "Dask": "dask.distributed, no memory limit"}
 
 
-def first_table(section):
-    text = PAGE.read_text().split(f"## {section}\n")[1]
-    header, _, *rows = (
-        [cell.strip(" `") for cell in line.strip("|").split("|")]
-        for line in re.search(r"(^\|.*\n)+", text, re.MULTILINE)[0].splitlines()
-    )
-    return [dict(zip(header, row, strict=True)) for row in rows]
-
-
-def draw(axes, section):
-    rows = [row for row in first_table(section) if row["Dask"]]
-    for place, (column, label) in enumerate(SERIES.items()):
-        # A cell is "median (least-most)", or the only run.
-        cells = [[float(each) for each in re.findall(r"[\d.]+", row[column])] for row in rows]
-        medians = [cell[0] for cell in cells]
-        ranges = [[abs(end(cell) - cell[0]) for cell in cells] for end in (min, max)]
-        heights = [index + 0.4 * place - 0.2 for index in range(len(rows))]
-        bars = axes.barh(heights, medians, 0.38, label=label, xerr=ranges, error_kw={"lw": 1})
-        axes.bar_label(bars, fmt="%.1f", padding=3, fontsize=9)
-    axes.set_yticks(range(len(rows)), [row["Job"] for row in rows])
-    axes.invert_yaxis()
-    axes.margins(x=0.12)
-    axes.set_title(section, loc="left")
-    axes.set_xlabel("seconds: median and range (less is better)")
-    axes.spines[["top", "right"]].set_visible(False)
+def speed_ups():
+    """Dask's figure over Slackwater's, for each job that both finished."""
+    section = PAGE.read_text().split("## Results\n")[1]
+    for line in re.search(r"(^\|.*\n)+", section, re.MULTILINE)[0].splitlines():
+        job, _, *cells = (cell.strip() for cell in line.strip("|").split("|"))
+        ours, dasks = (re.match(r"[\d.]+", cell) for cell in cells[:2])
+        if ours and dasks:
+            yield job, float(dasks[0]) / float(ours[0])
 
 
 if __name__ == "__main__":
-    figure = Figure(figsize=(11, 4.4), dpi=120, layout="constrained")
-    for axes, section in zip(figure.subplots(1, 2), SECTIONS, strict=True):
-        draw(axes, section)
-    figure.legend(*axes.get_legend_handles_labels(), loc="outside upper center", ncols=2)
+    jobs, ratios = zip(*speed_ups(), strict=True)
+    figure = Figure(figsize=(9, 1 + 0.26 * len(jobs)), dpi=120, layout="constrained")
+    axes = figure.subplots()
+    colours = ["C0" if ratio >= 1 else "C1" for ratio in ratios]
+    bars = axes.barh(jobs, [ratio - 1 for ratio in ratios], left=1, color=colours)
+    axes.bar_label(bars, [f"{ratio:.1f}x" for ratio in ratios], padding=3, fontsize=9)
+    axes.axvline(1, color="black", linewidth=1)
+    axes.set_xscale("log", base=2)
+    axes.xaxis.set_major_formatter("{x:g}x")
+    axes.set_xlim(min(*ratios, 1) / 1.4, max(ratios) * 1.4)
+    axes.set_ylim(len(jobs) - 0.4, -0.6)
+    axes.set_xlabel("Dask's time over Slackwater's (left of the line, Dask wins)")
+    axes.spines[["top", "right"]].set_visible(False)
     figure.savefig(PAGE.with_suffix(".png"))
