@@ -27,4 +27,7 @@ def test_a_worker_that_dies_while_it_is_drained_is_not_called_retired():
     request = ann.pose("retire", workers=["a"])
     desk.handle(Closed("a"))
     desk.wait(0.2)
-    assert ann.answer(request).error == "a was lost before it had been drained"
+    assert (
+        ann.answer(request).error
+        == "a was lost before it had been drained; it will be if it returns"
+    )

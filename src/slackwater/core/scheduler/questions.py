@@ -229,7 +229,9 @@ class Questions:
             *(w.name for w in leaving),
         ]
         if lost := [name for name in names if name not in self._cluster.drained]:
-            raise OrderFailed(f"{', '.join(lost)} was lost before it had been drained")
+            raise OrderFailed(
+                f"{', '.join(lost)} was lost before it had been drained; it will be if it returns"
+            )
         return described
 
     def _cancel_job(self, asker: Asker, name: str) -> Order:
