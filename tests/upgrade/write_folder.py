@@ -1,8 +1,12 @@
-"""Writes a state folder for `test_old_folders`. Run it with a release's Python:
+"""Writes a state folder, a spill folder and a scheduler file for `test_old_folders`.
 
-    python tests/upgrade/write_folder.py tests/upgrade/format-1.tar.xz
+Run it with a release's Python, under a host name of its own, so that the holder of its locks
+is on another machine for every reader:
+
+    unshare -ru sh -c 'hostname elsewhere; python tests/upgrade/write_folder.py format-2.tar.xz'
 
 No function is defined here: it would be stored as bytecode, which only one Python can read.
+Format 1 came from an earlier form of this script, which had nothing that `since_format_2` reads.
 """
 
 import operator
@@ -12,6 +16,7 @@ import sys
 import tarfile
 import tempfile
 import time
+import zlib
 from pathlib import Path
 
 import dask
@@ -21,7 +26,17 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 
-from slackwater import Client, LocalCluster, fire_and_forget, wait
+from slackwater import (
+    Client,
+    Event,
+    LocalCluster,
+    Lock,
+    Queue,
+    Semaphore,
+    Variable,
+    fire_and_forget,
+    wait,
+)
 
 MODULE = """
 import os, pathlib
@@ -34,12 +49,17 @@ def last_digit(x):
 
 def leave_mark():
     pathlib.Path(os.environ["MARK"]).write_text("ran")
+
+def draw(repeats):
+    return os.urandom(16) * repeats
 """
 
-with tempfile.TemporaryDirectory() as folder:
-    state, module = Path(folder, "state"), Path(folder, "old_helpers.py")
-    module.write_text(MODULE)
+os.environ["SLACKWATER_TOKEN"] = "the token of the old folders"
+with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+    state, spill, file = (Path(folder, name) for name in ("state", "spill", "scheduler.json"))
+    (module := Path(folder, "old_helpers.py")).write_text(MODULE)
     settings = {"memory_limit": "512MiB", "state_dir": str(state), "restart": False}
+    settings |= {"local_directory": spill, "scheduler_file": str(file), "drain_timeout": 1}
     with LocalCluster(n_workers=1, **settings) as cluster, Client(cluster, name="ann") as client:
         client.upload_file(module)
         sys.path.append(folder)
@@ -58,8 +78,38 @@ with tempfile.TemporaryDirectory() as folder:
         client.unpublish_dataset("gone")
         client.publish_dataset(large=large, seen=seen, seen_frame=seen_frame, failed=failed)
 
-        for worker in cluster.workers.values():  # so that all that follows stays unfinished
-            os.killpg(worker.pid, signal.SIGKILL)
+        # Only the spill folder can give these again.
+        drawn = client.map(old_helpers.draw, [4, 200, 20_000], pure=False)
+        client.publish_dataset(drawn=(drawn, [zlib.crc32(each) for each in client.gather(drawn)]))
+        # Its first blocks are cut and spilled. The last must wait for a later version to cut it.
+        parts = client.map(table.iloc.__getitem__, [slice(0, 200), slice(200, 400)])
+        parts.append(client.submit(table.tail, 200, resources={"LATER": 1}))
+        half_cut = dd.from_delayed(parts, meta=table, verify_meta=False).shuffle("key")
+        client.publish_dataset(half_cut=half_cut.persist())
+
+        Variable("plain").set("monday")
+        Variable("plain").set({"day": "tuesday"})
+        Variable("future").set(client.submit(np.add, large, 1))
+        Variable("deleted").set(1)
+        Variable("deleted").delete()
+        queue = Queue("orders", maxsize=5)
+        for value in ("taken", "first", client.submit(old_helpers.triple, 4), b"x" * 100_000):
+            queue.put(value)
+        queue.get()
+        Event("started").set()
+        held = [Lock("held"), Semaphore(3, "seats")]
+        for each in held:
+            each.acquire()
+        with Lock("released"):
+            pass
+        client.ask("set_user", name="bob", ticket=11, weight=4, kept_quota=10**9, state_quota=10**8)
+        client.ask("set_user", name="eve", ticket=12)
+        client.ask("set_user", name="eve", ticket=0)
+
+        time.sleep(3)
+        (worker,) = cluster.workers.values()
+        worker.terminate()  # so that all that follows stays unfinished
+        worker.wait()
         frame = dd.from_pandas(table, npartitions=5)
         square = da.arange(3600, chunks=600).reshape(60, 60)
         triple = dask.delayed(old_helpers.triple)
@@ -76,11 +126,15 @@ with tempfile.TemporaryDirectory() as folder:
             chain=client.compute(triple(triple(5))),
             mapped=client.map(old_helpers.triple, range(5)),
         )
+        graph = {"a": 2, "b": (old_helpers.triple, "a"), "c": (operator.neg, "b")}
+        graph |= {"d": (abs, "c"), "e": (sum, ["a", "d", (old_helpers.triple, "d")])}
+        client.publish_dataset(plain_graph=client.get(graph, "e", sync=False))
         fire_and_forget(client.submit(old_helpers.leave_mark))
         client.list_datasets()
         time.sleep(0.5)
         os.kill(cluster.scheduler_process.pid, signal.SIGKILL)
         time.sleep(0.5)
-        (state / "token").unlink(missing_ok=True)
         with tarfile.open(sys.argv[1], "w:xz") as archive:
             archive.add(state, "state")
+            archive.add(next(spill.glob("*/spill-0")), "spill")
+            archive.add(file, file.name)
