@@ -9,13 +9,12 @@ from the same arguments.
 from __future__ import annotations
 
 import contextlib
-import copy
 import itertools
 import pickle
 import sys
 from collections.abc import Callable, Mapping, Sequence
 from contextvars import ContextVar
-from types import BuiltinFunctionType, CoroutineType, GeneratorType
+from types import BuiltinFunctionType, CoroutineType
 from typing import Any
 
 from slackwater.serialization import Bundle, Packed, deserialize
@@ -33,13 +32,6 @@ CONSTANT = 7  # a tuple of immutable values
 INDIRECT = 8  # an expression that gives the expression, when that is too large for a payload
 
 CACHED_PICKLES = 256
-
-# These can't be stored, or be read again by a retry, so a step that returns one drains it.
-_LAZY = frozenset(
-    {GeneratorType, map, filter, zip, enumerate, itertools.chain, itertools.islice}
-    | {itertools.starmap, itertools.accumulate, itertools.takewhile, itertools.dropwhile}
-)
-_DRAINED: type = type(iter([]))
 
 
 def _load_fresh(data: bytes) -> Any:
@@ -127,10 +119,7 @@ class Step:
         """`carried` is the previous step's result, and `values` has those of `inputs`."""
         global latest_step
         latest_step = self.name
-        if type(carried) is _DRAINED:
-            carried = copy.copy(carried)
-        result = _evaluate(self._expression, carried, values)
-        return iter(list(result)) if type(result) in _LAZY else result
+        return _evaluate(self._expression, carried, values)
 
     def import_code(self) -> None:
         """Imports the modules of the function that it calls. Running it reports any failure."""

@@ -188,3 +188,17 @@ def test_a_shunned_worker_is_taken_back_for_a_task_that_needs_its_resource():
     task = rig.submit(resources={"GPU": 1})
     rig.pass_time(1)
     assert where(task) == "gpu"
+
+
+def test_distinct_amounts_share_few_queues_and_one_that_fits_nowhere_blocks_none():
+    rig = Rig()
+    rig.join("a", MEM=700)
+    too_large = rig.submit(resources={"MEM": 701})
+    tasks = [rig.submit(resources={"MEM": 600 + n}) for n in range(100)]
+    assert len(rig.engine.reservations._queues) == 2
+    for task in tasks:
+        assert state(task) == "running"
+        rig.finish(task)
+    rig.join("b", MEM=800)
+    rig.pass_time(0.25)
+    assert where(too_large) == "b"

@@ -119,11 +119,6 @@ def test_other_disk_shuffles_are_refused():
             collection.compute()
 
 
-def test_generators_cross_between_tasks():
-    numbers = dask.delayed(lambda: (n for n in range(4)))()
-    assert dask.compute(dask.delayed(sum)(numbers), dask.delayed(next)(numbers)) == (6, 0)
-
-
 def test_persisted_collections_with_equal_keys_stay_apart(machine):
     def persisted(value):
         handle = machine.handle(("x", 0), np.full(3, value))
@@ -188,38 +183,16 @@ def test_files_can_be_written(tmp_path):
         assert read.v.compute().tolist() == list(range(200))
 
 
-def waits(machine):
-    """For each task that waits for another's turn, how many it waits for."""
-    return [len(task.deps) for task in machine.tasks if task.deps]
-
-
-@pytest.mark.parametrize(("layout", "turns"), [({"chunks": (2,)}, 0), ({"chunks": (8,)}, 6)])
-def test_only_writes_to_the_same_zarr_chunk_take_turns(machine, tmp_path, layout, turns):
-    target = zarr.create_array(tmp_path / "z", shape=(16,), dtype=float, **layout)
-    stored = da.store(noise(16), target, lock=True, compute=False)
-    machine.get(stored.dask, stored.__dask_keys__())
-    assert waits(machine) == [1] * turns
+@pytest.mark.parametrize(("width", "locks"), [(2, 0), (8, 8)])
+def test_only_writes_to_part_of_a_zarr_chunk_take_a_lock(tmp_path, monkeypatch, width, locks):
+    taken = []
+    monkeypatch.setattr(SerializableLock, "__enter__", lambda lock: taken.append(lock.token))
+    monkeypatch.setattr(SerializableLock, "__exit__", lambda *_: None)
+    monkeypatch.setattr(SerializableLock, "acquire", lambda lock: taken.append(lock.token))
+    target = zarr.create_array(tmp_path / "z", shape=(16,), dtype=float, chunks=(width,))
+    da.store(noise(16), target, lock=True)
+    assert (len(taken), len(set(taken))) == (locks, locks // 4)
     assert (target[:] == noise(16).compute()).all()
-
-
-def test_tasks_that_share_a_lock_take_turns(machine):
-    lock = SerializableLock()
-
-    def in_closure(n):
-        with lock:
-            return n
-
-    as_argument = dask.delayed(lambda n, lock: n)
-    tasks = [dask.delayed(in_closure)(0), as_argument(1, lock), as_argument(2, lock=lock)]
-    tasks += [as_argument(3, dask.delayed(lock)), as_argument(4, SerializableLock())]
-    assert dask.compute(*tasks) == (0, 1, 2, 3, 4)
-    assert waits(machine) == [1, 1, 1]
-
-
-def test_reads_under_a_lock_do_not_take_turns(machine):
-    array = da.from_array(np.arange(8), chunks=2, lock=True)
-    machine.get(array.dask, array.__dask_keys__())
-    assert waits(machine) == []
 
 
 @pytest.mark.parametrize(

@@ -188,12 +188,12 @@ def test_calls_and_literals(machine):
         assert machine.run(compile_literals([("v", value)], machine.reserve)) == {"v": value}
 
 
-def test_a_retry_gets_fresh_arguments_and_an_unread_iterator(machine):
+def test_a_retry_gets_fresh_arguments(machine):
     def spoil(items, seen):
         seen.extend(items)
         return seen
 
-    graph = {"a": (lambda: (i for i in range(3)),), "b": Task("b", spoil, TaskRef("a"), [9])}
+    graph = {"a": (range, 3), "b": Task("b", spoil, TaskRef("a"), [9])}
     (batch,) = compile_graph(graph, ["b"], machine.reserve).batches()
     first, second = program.load(batch.tasks[0].payload)
     carried = first.run(None, {})

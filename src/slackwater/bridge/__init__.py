@@ -16,7 +16,7 @@ import slackwater
 from slackwater import unsupported
 from slackwater.bridge import boosting
 from slackwater.dask_compat.diverting import divert, divert_class, divert_context, stand_in_for
-from slackwater.dask_compat.imports import after_import
+from slackwater.system.imports import after_import
 
 Original = Callable[..., Any]
 
@@ -111,7 +111,7 @@ def _client_for_caller() -> Any:
     if caller.startswith("distributed."):
         return None  # its own code can only use a real one
     if caller == "dask.utils":
-        return None  # so `da.store` takes a lock whose tasks run in turn, and none waits in a slot
+        return None  # so `da.store` takes the same lock whether or not `distributed` is there
     if caller.startswith("dask."):
         return _default()  # it is only looking, so a task's own collections stay in its process
     return slackwater.get_client() if _is_ours_to_answer() else None

@@ -4,17 +4,18 @@ from __future__ import annotations
 
 from typing import Any
 
-from slackwater.dask_compat import mapped_files
+from slackwater.dask_compat import array_locks, mapped_files
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges import arrays, bags, frames
-from slackwater.dask_compat.imports import after_import
 from slackwater.exchange.declaring import Meeting, Section
+from slackwater.system.imports import after_import
 
 
 def install() -> None:
     """Changes nothing for graphs that are built for another scheduler."""
     after_import("dask._expr", _install_renaming)
     after_import("dask.array.core", mapped_files.install)
+    after_import("dask.array.core", array_locks.install)
     after_import("dask.array.rechunk", arrays.install)
     after_import("dask.bag.core", bags.install)
     after_import("dask.dataframe.dask_expr", frames.install)

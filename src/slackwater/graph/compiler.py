@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
-from slackwater.graph import hazards
+from slackwater.graph import bags, hazards
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
@@ -30,7 +30,7 @@ from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, Sizes, order
 from slackwater.graph.sizes import chunk_bytes, node_bytes
 from slackwater.graph.topology import Topology
-from slackwater.program import CARRIED, Expression
+from slackwater.program import CALL, CARRIED, Expression
 from slackwater.protocol.clients import Options
 from slackwater.serialization import serialize
 from slackwater.system.collector import collector_paused
@@ -64,6 +64,7 @@ def compile_graph(
         chunks: dict[str, float] = {}
         namesake = keys[0] if keys else "empty"
         is_collection = not isinstance(graph, Mapping)
+        is_bag = is_collection and bags.has_bag(graph)
         if is_collection:
             namesake = first_output(graph) or namesake
             chunks = chunk_bytes(graph)
@@ -78,7 +79,9 @@ def compile_graph(
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
         name, layout = group_of(namesake), Layout(topology, teams)
         sizes = node_bytes(topology, chunks) if chunks else None
-        return Compiled(name, topology, keys, choices, kinds, reserve, gathering, layout, sizes)
+        return Compiled(
+            name, topology, keys, choices, kinds, reserve, gathering, layout, sizes, is_bag
+        )
 
 
 class Compiled:
@@ -95,9 +98,11 @@ class Compiled:
         gathering: Gathering | None,
         exchanges: Layout,
         sizes: Sizes | None,
+        is_bag: bool,
     ) -> None:
         self.steps = int(topology.live.sum())
         self.name, self.gathering = name, gathering
+        self._is_bag = is_bag
         self.existing: dict[Hashable, Handle] = {}
         if self.steps > MAX_SESSION_TASKS:
             raise GraphError(
@@ -105,7 +110,7 @@ class Compiled:
             )
         self._topology, self._reserve, self._layers = topology, reserve, Layers()
         self._choices, self._kinds = choices, None if kinds is None else compact(kinds)
-        claims = hazards.inspect(topology)
+        hazards.refuse_disk_shuffle(topology)
 
         chains = fuse(topology.edges, topology.live, topology.outputs, exchanges.apart(kinds))
         computed = topology.outputs[topology.live[topology.outputs]]
@@ -128,16 +133,9 @@ class Compiled:
             else:
                 self._outputs.setdefault(self._places[number], []).append(key)
 
-        self._after = self._take_turns(claims)
         of_chain = place[chains.last]
-        turns = np.array([(p, b) for p in self._after for b in self._after[p]], np.int32)
-        owners, needed = turns.reshape(-1, 2).T
-        edges = Edges(
-            len(sequence),
-            np.concatenate([of_chain[chains.edges.owners], owners]),
-            np.concatenate([of_chain[chains.edges.needed], needed]),
-        )
-        self._uses = compact((edges.distinct() if self._after else edges).uses())
+        edges = Edges(len(sequence), of_chain[chains.edges.owners], of_chain[chains.edges.needed])
+        self._uses = compact(edges.uses())
         self._last_user = np.full(edges.size, -1, dtype=np.int32)
         np.maximum.at(self._last_user, edges.needed, edges.owners)
         self._last_user[list(self._outputs)] = -1  # the client holds these itself
@@ -205,10 +203,11 @@ class Compiled:
                 expression = encoder.node(node, scope)
             except Exception as error:
                 raise unpicklable(name, error) from error
+            if self._is_bag and number == members[-1]:
+                keep = bags.listed if place in self._outputs else bags.copied
+                expression = CALL, (), encoder.value(keep, scope), expression
             steps.append((name, tuple(scope.used), expression))
             scope.used.clear()
-        for before in self._after.get(place, ()):
-            scope.take(first + before)
         options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
         if self._teams and (
             team := next(filter(None, map(self._teams.get, [*scope.positions, first + place])), 0)
@@ -238,18 +237,6 @@ class Compiled:
             members.append(number)
         members.reverse()
         return members
-
-    def _take_turns(self, claims: Mapping[int, set[Hashable]]) -> dict[int, list[int]]:
-        """Stands in for a lock: a task waits for the previous one that claims the same thing."""
-        after: dict[int, list[int]] = {}
-        holders: dict[Hashable, int] = {}
-        for place, last in enumerate(self._last_nodes if claims else ()):
-            members = self._members(last, self._previous)
-            claimed = set().union(*[claims.get(number, ()) for number in members])
-            if earlier := {holders[claim] for claim in claimed if claim in holders}:
-                after[place] = sorted(earlier)
-            holders.update(dict.fromkeys(claimed, place))
-        return after
 
     def _cycle_error(self, lasts: list[int], previous: Numbers) -> GraphError:
         numbers = [n for last in lasts for n in reversed(self._members(last, previous))]

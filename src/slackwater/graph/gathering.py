@@ -11,7 +11,6 @@ from typing import Any
 
 from dask.task_spec import Task
 
-from slackwater.graph.batch import Handle
 from slackwater.graph.nodes import Reader, is_fused, modernise
 
 _JOINING = ("finalize-hlgfinalizecompute-", "repartitiontofewer-")  # the last is a dataframe's
@@ -26,9 +25,9 @@ class Gathering:
         for key in wanted:
             parts: list[Hashable] = []
             if _is_joining(key) and type(node := modernise(graph.get(key), graph)) is Task:
-                reader = Reader(lambda value: isinstance(value, Handle))
+                reader = Reader()
                 reader.references(node, parts)
-                if len(parts) > 1 and not reader.notable and not is_fused(node):
+                if len(parts) > 1 and not reader.met_handle and not is_fused(node):
                     self._joins[key] = node
             keys += parts if key in self._joins else [key]
         self.keys = list(dict.fromkeys(keys))

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Container, Hashable
+from collections.abc import Container, Hashable
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,7 +16,7 @@ from slackwater.dask_compat.private import (
     convert_legacy_task,
     execute_subgraph,
 )
-from slackwater.graph.batch import GraphError
+from slackwater.graph.batch import GraphError, Handle
 
 ATOMS = frozenset({int, float, bool, complex, type(None)})
 INERT = ATOMS | {str, tuple, slice}  # as a task's arguments, these are never looked into
@@ -83,15 +83,13 @@ class Layout:
     graph: dict[Hashable, Any]
     order: dict[Hashable, list[Hashable]]  # each key with those it refers to; the output is last
     inputs: dict[Hashable, int]  # the outer argument for each outside key, in order of first use
-    notable: bool
 
 
 class Reader:
     """Finds what nodes refer to, in argument order, never in hash order."""
 
-    def __init__(self, is_notable: Callable[[Any], bool]) -> None:
-        self.notable = False  # set on meeting a function or argument that `is_notable`
-        self._is_notable = is_notable
+    def __init__(self) -> None:
+        self.met_handle = False
         self._layouts: dict[tuple[int, Hashable, int], tuple[Layout, Task]] = {}
 
     def references(self, node: Any, found: list[Hashable]) -> None:
@@ -101,10 +99,8 @@ class Reader:
         elif kind in TRANSPARENT:
             if is_fused(node):
                 layout = self.layout(node)
-                self.notable |= layout.notable
                 arguments = [node.args[position] for position in layout.inputs.values()]
             else:
-                self.notable |= self._is_notable(node.func)
                 arguments = [*node.args, *node.kwargs.values()]
             for argument in arguments:
                 if (kind := type(argument)) is TaskRef:
@@ -114,11 +110,11 @@ class Reader:
         elif kind is Alias:
             found.append(node.target)
         elif kind is DataNode:
-            self.notable |= self._is_notable(node.value)
+            self.met_handle |= isinstance(node.value, Handle)
         elif isinstance(node, TaskRef):
             found.append(node.key)
         else:
-            self.notable |= self._is_notable(node)
+            self.met_handle |= isinstance(node, Handle)
             if isinstance(node, GraphNode):
                 found += sorted(node.dependencies, key=str)
 
@@ -133,8 +129,7 @@ class Reader:
 
     def _lay_out(self, graph: dict[Hashable, Any], output: Hashable, inputs: Any) -> Layout:
         outside = {key: position for position, key in enumerate(inputs, SUBGRAPH_ARGUMENTS)}
-        layout = Layout(graph, {}, {}, False)
-        was_notable, self.notable = self.notable, False
+        layout = Layout(graph, {}, {})
         opened: dict[Hashable, list[Hashable]] = {}
         stack = [(output, False)]
         while stack:
@@ -151,5 +146,4 @@ class Reader:
                 stack += [(needed, False) for needed in reversed(opened[key])]
             elif key not in layout.order:
                 raise GraphError(f"the graph has a cycle through the fused key {key!r}")
-        layout.notable, self.notable = self.notable, was_notable
         return layout

@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
-from slackwater.graph import hazards
 from slackwater.graph.batch import GraphError, Handle, MissingKey
 from slackwater.graph.edges import Edges, Numbers, follow
 from slackwater.graph.nodes import INERT, MEMO_ENTRIES, Reader, modernise
@@ -31,9 +30,8 @@ class Topology:
         self.keys = list(graph)
         self.nodes = list(graph.values())
         self.index = {key: number for number, key in enumerate(self.keys)}
-        self.reader = Reader(hazards.is_notable)
+        self.reader = Reader()
         self.constants: dict[int, Any] = {}
-        self.notable: set[int] = set()  # nodes that may hide a hazard
         self._aliases: dict[int, int] = {}
         self._absent: list[int] = []
         counts, needed = self._read(graph)
@@ -48,7 +46,6 @@ class Topology:
         edges = edges.where(self.live[edges.owners])
         self.uses = edges.uses()
         self._find_absent(edges, known)
-        self._note_users_of_notable_data(edges)
 
         for number in self.outputs.tolist():
             if not isinstance(self.constants.get(number), Handle):
@@ -59,17 +56,17 @@ class Topology:
     def _read(self, graph: Mapping[Hashable, Any]) -> tuple[array[int], array[int]]:
         """The loop that every task passes through, with a short cut for plain calls."""
         index, counts, needed = self.index, array("i"), array("i")
-        harmless: set[int] = set()
+        plain: set[int] = set()
         for number, node in enumerate(self.nodes[:]):
             start = len(needed)
-            if type(node) is Task and id(node.func) in harmless and not node.kwargs:
+            if type(node) is Task and id(node.func) in plain and not node.kwargs:
                 for argument in node.args:
                     kind = type(argument)
                     if kind is TaskRef:
                         if (other := index.get(argument.key)) is None:
                             break
                         needed.append(other)
-                    elif kind not in INERT and id(argument) not in harmless:
+                    elif kind not in INERT and id(argument) not in plain:
                         break
                 else:
                     counts.append(len(needed) - start)
@@ -78,13 +75,11 @@ class Topology:
             needed.extend(map(self._number, self._read_node(number, graph)))
             counts.append(len(needed) - start)
             node = self.nodes[number]
-            if type(node) is Task and number not in self.notable and not node.has_subgraph():
-                if len(harmless) >= MEMO_ENTRIES:
-                    harmless.clear()
-                harmless.add(id(node.func))
-                harmless.update(
-                    [id(a) for a in node.args if not isinstance(a, GraphNode | TaskRef)]
-                )
+            if type(node) is Task and not node.has_subgraph():
+                if len(plain) >= MEMO_ENTRIES:
+                    plain.clear()
+                plain.add(id(node.func))
+                plain.update([id(a) for a in node.args if not isinstance(a, GraphNode | TaskRef)])
         return counts, needed
 
     def _read_node(self, number: int, graph: Mapping[Hashable, Any]) -> list[Hashable]:
@@ -95,10 +90,7 @@ class Topology:
                 node = DataNode(self.keys[number], node)
             self.nodes[number] = node
         found: list[Hashable] = []
-        self.reader.notable = False
         self.reader.references(node, found)
-        if self.reader.notable:
-            self.notable.add(number)
         if type(node) is DataNode:
             self.constants[number] = node.value
         elif isinstance(node, Alias | TaskRef):
@@ -152,8 +144,3 @@ class Topology:
                 reason = f"{self.keys[users[0]]!r} needs" if len(users) else "was asked for"
                 raise MissingKey(f"the graph has no key {key!r}, which {reason}")
             self.constants[number] = handle
-
-    def _note_users_of_notable_data(self, edges: Edges) -> None:
-        if data := self.notable & self.constants.keys():
-            self.notable.update(edges.owners[np.isin(edges.needed, list(data))].tolist())
-            self.notable -= data

@@ -16,6 +16,8 @@ import pickle
 from collections.abc import Callable
 from typing import Any
 
+from slackwater.serialization.locks import reduce_lock
+
 Reducer = Callable[[Any], Any]  # as `Pickler.reducer_override`
 
 _X87_MANTISSA_BITS = 63
@@ -174,6 +176,8 @@ def load_torch_storage(data: Any, dtype: Any, device: Any) -> Any:
 
 
 _STORED: dict[tuple[str, str], Reducer] = {
+    ("dask", "SerializableLock"): reduce_lock,
+    ("xarray", "SerializableLock"): reduce_lock,
     ("numpy", "longdouble"): _numpy_scalar,
     ("numpy", "clongdouble"): _numpy_scalar,
     ("numpy", "void"): _numpy_scalar,

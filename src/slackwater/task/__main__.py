@@ -5,8 +5,12 @@ from __future__ import annotations
 import os
 import resource
 import sys
+from functools import partial
 
+from slackwater.serialization import locks
+from slackwater.system.imports import after_import
 from slackwater.system.kinship import adopt_orphans, die_with_parent
+from slackwater.task import worker as this_worker
 from slackwater.task.slot import Slot
 from slackwater.task.stopping import leave_stopping_to_the_worker, obey_stop_signals
 
@@ -35,6 +39,10 @@ def main(
     adopt_orphans()  # so that all that a task starts stays in sight
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     _keep_from_children(int(link), int(arena))
+    for name in locks.MODULES:
+        after_import(
+            name, partial(locks.share_with_cluster, in_task=lambda: bool(this_worker.task))
+        )
     del sys.argv[1:]  # user code that parses its arguments should find none
     Slot(int(link), gate, int(arena), int(arena_bytes), spill_path, files).serve()
 

@@ -118,7 +118,10 @@ class Engine:
 
     def worker_joined(self, hello: workers.Register) -> Worker:
         self.recovery.joined(hello)
-        return self.membership.join(hello)
+        worker = self.membership.join(hello)
+        if worker.resources:
+            self.reservations.offered(worker)
+        return worker
 
     def worker_left(self, worker: Worker) -> None:
         self.membership.link_closed(worker)

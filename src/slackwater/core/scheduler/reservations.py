@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import math
 from collections import Counter
 from collections.abc import Iterable
-from heapq import heappop, heappush
-from itertools import islice
+from heapq import heappop, heappush, heapreplace
+from itertools import chain, islice
 from typing import NamedTuple
 
 from slackwater.core.scheduler.placement import Placement
@@ -16,6 +17,7 @@ from slackwater.core.state.records import RESERVING, Task, Worker
 from slackwater.core.state.users import User
 from slackwater.protocol.base import KEY_MASK
 
+LEAST_CLASS = -10  # so amounts below a thousandth share one queue
 ROUNDING = 1e-9  # so that ten tasks of 0.1 fit in 1
 
 
@@ -23,8 +25,14 @@ class _Demand(NamedTuple):
     """What tasks that wait in one queue have in common."""
 
     user: User
-    resources: tuple[tuple[str, float], ...]
+    resources: tuple[tuple[str, int], ...]  # each with its amount's class: see `_class_of`
     workers: tuple[str, ...]  # any will do, if there are none
+    is_possible: bool  # some worker has enough; the other tasks must not block those that fit
+
+
+def _class_of(amount: float) -> int:
+    """Amounts within a factor of two share a queue, so there are few however many amounts."""
+    return max(math.frexp(amount)[1], LEAST_CLASS)
 
 
 def resources_of(task: Task) -> dict[str, float]:
@@ -44,9 +52,12 @@ def keepers(task: Task) -> set[Worker]:
 
 def could_run(task: Task, worker: Worker) -> bool:
     """Whether a worker has the resources and the staying inputs that a task needs, if idle."""
+    return _has_enough(task, worker) and keepers(task) <= {worker}
+
+
+def _has_enough(task: Task, worker: Worker) -> bool:
     needs = resources_of(task).items()
-    enough = all(amount <= worker.resources.get(name, 0.0) for name, amount in needs)
-    return enough and keepers(task) <= {worker}
+    return all(amount <= worker.resources.get(name, 0.0) for name, amount in needs)
 
 
 class Reservations:
@@ -64,6 +75,8 @@ class Reservations:
         self._queues: dict[_Demand, list[int]] = {}  # heaps of ranks; stale entries are skipped
         self._untried: set[_Demand] = set()  # any worker may suit these
         self._freed: dict[Worker, None] = {}  # only these may suit the rest
+        self._offering: list[Worker] = []  # those with resources, as of the last review
+        self._kinds: list[Worker] = []  # one for each distinct offer
 
     @property
     def busy(self) -> bool:
@@ -71,11 +84,29 @@ class Reservations:
 
     def add(self, task: Task) -> None:
         workers = [each.name for each in keepers(task)] or tied_to(task)
-        resources = tuple(sorted(resources_of(task).items()))
-        demand = _Demand(task.group.session.principal, resources, tuple(workers))
+        resources = tuple(sorted((name, _class_of(n)) for name, n in resources_of(task).items()))
+        able = self._cluster.find_workers(workers) if workers else self._kinds
+        is_possible = not resources or any(_has_enough(task, each) for each in able)
+        demand = _Demand(task.group.session.principal, resources, tuple(workers), is_possible)
         if demand not in self._queues:
             self._untried.add(demand)
         heappush(self._queues.setdefault(demand, []), rank(task))
+
+    def offered(self, worker: Worker) -> None:
+        """A worker with resources has joined. If it is like another, the next tick will do."""
+        if not any(each.alive and each.resources == worker.resources for each in self._kinds):
+            self._review()
+
+    def _review(self) -> None:
+        """Sorts the waiting tasks again if a worker with resources has come or gone."""
+        offering = [each for each in self._cluster.workers.values() if each.resources]
+        if offering != self._offering:
+            self._offering = offering
+            self._kinds = list({str(each.resources): each for each in offering}.values())
+            queues, self._queues, self._untried = self._queues, {}, set()
+            for entry in chain.from_iterable(queues.values()):
+                if (task := self._cluster.tasks.get(entry & KEY_MASK)) and task.state == RESERVING:
+                    self.add(task)
 
     def fits(self, task: Task, worker: Worker, beside: Iterable[Task] = ()) -> bool:
         others = [*self._by_worker.get(worker, ()), *beside]
@@ -103,23 +134,26 @@ class Reservations:
         """Books what it can, each time to the user who has least for their weight."""
         freed, untried = list(self._freed), self._untried
         self._freed, self._untried = {}, set()
-        pools = {
-            demand: self._pool(demand, None if demand in untried else freed)
-            for demand in self._queues
-        }
+        demands = [each for each in self._queues if each.is_possible or each in untried]
+        pools = [self._pool(each, None if each in untried else freed) for each in demands]
+        turns = [(0.0, index) for index in range(len(demands))]  # a usage here may be too low
         booked = []
-        while pools:
-            demand = min(pools, key=lambda each: self._by_user[each.user] / each.user.weight)
-            if (task := self._first(demand)) and (worker := self._choose(task, pools[demand])):
+        while turns:
+            usage, index = turns[0]
+            demand = demands[index]
+            if (actual := self._by_user[demand.user] / demand.user.weight) > usage:
+                heapreplace(turns, (actual, index))
+            elif (task := self._first(demand)) and (worker := self._choose(task, pools[index])):
                 heappop(self._queues[demand])
                 self.book(task, worker)
                 booked.append(task)
             else:
-                del pools[demand]
+                heappop(turns)
         return booked
 
     def tick(self) -> list[Task]:
         """Workers may have come or gone. Returns the tasks that wait for one that has gone."""
+        self._review()
         self._untried = set(self._queues)
         stranded = []
         for demand in [each for each in self._queues if not self._pool(each, None)]:
@@ -134,11 +168,9 @@ class Reservations:
         """Some of the tasks that no open worker could ever run, with the workers that could."""
         parked = []
         for demand, queue in self._queues.items():
-            able = [
-                worker
-                for worker in self._pool(demand, None)
-                if all(amount <= worker.resources.get(name, 0) for name, amount in demand.resources)
-            ]
+            if (head := self._cluster.tasks.get(queue[0] & KEY_MASK) if queue else None) is None:
+                continue
+            able = [worker for worker in self._pool(demand, None) if _has_enough(head, worker)]
             if not any(worker.open for worker in able):
                 tasks = (self._cluster.tasks.get(entry & KEY_MASK) for entry in queue[:MOST_PARKED])
                 parked += [(task, able) for task in tasks if task and task.state == RESERVING]
