@@ -1,8 +1,12 @@
 import collections
 import dataclasses
 import decimal
+import functools
+import io
 import logging
+import mmap
 import os
+import sqlite3
 import threading
 
 import cloudpickle
@@ -10,7 +14,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from slackwater.task.live.kept import watch_for
+from slackwater.task.live.watch import Watch
 
 
 @dataclasses.dataclass(slots=True)
@@ -20,10 +24,10 @@ class Point:
 
 
 class Guarded:
-    """Like a model with a native handle: it can be pickled only by its own methods."""
+    """Its pickle leaves some of its state out."""
 
     def __init__(self):
-        self.lock, self.table = threading.Lock(), dict.fromkeys(range(100))
+        self.lock, self.table, self.seen = threading.Lock(), dict.fromkeys(range(100)), []
 
     def __getstate__(self):
         return self.table
@@ -39,12 +43,15 @@ def counter():
     return tick
 
 
-COUNT = 0
+COUNT, LOG = 0, []
 
 
 def by_value():
     class Local:
-        calls = 0
+        calls, seen = 0, []
+
+        def log(self, into=[]):  # noqa: B006
+            LOG.append(1)
 
     def count():
         global COUNT
@@ -74,6 +81,8 @@ class Model:
         self.frame = pd.DataFrame({"x": np.arange(1000.0), "tags": [[i] for i in range(1000)]})
         self.frame.index = pd.Index(self.names[:1000], dtype=object)
         self.guarded = Guarded()
+        self.column = pd.Series([Guarded(), [].append])
+        self.masked = np.ma.array([1, 2], mask=[0, 1])
         self.tick = counter()
         self.context = decimal.Context()
         self.record = logging.makeLogRecord({})
@@ -85,6 +94,8 @@ def read(model):
     assert model.vocabulary["3"] + model.weights.sum() == model.frame.loc["3", "x"]
     assert sum(point.near[0] for point in model.points) == sum(model.known)
     assert [*model.ordered, memoryview(model.data)[0]] == ["a", "b", 0]
+    with model.guarded.lock:
+        assert model.masked.sum() == 1
     return model.names[5], model.nested, model.frame.groupby("x").size()
 
 
@@ -125,7 +136,17 @@ CHANGES = [
     "model.context.prec = 3",
     "model.record.msg = 1",
     "model.local.count()",
-    "type(model.local).calls += 1",
+    "type(model.local).seen.append(1)",
+    "model.local.log()",
+    "model.local.log.__defaults__[0].append(1)",
+    "model.local.count.__defaults__ = ()",
+    "model.guarded.seen.append(1)",
+    "model.guarded.lock.acquire()",
+    "model.column[0].seen.append(1)",
+    "model.column[1](1)",
+    "model.frame._note = 1",
+    "model.frame.attrs['unit'] = 'm'",
+    "model.masked.harden_mask()",
     "for _ in range(100): model.local.ratio = 1.5",
     "model.local.ratio += 1; model.local.ratio += 1",
     "del model.local.ratio",
@@ -155,7 +176,9 @@ def watched():
     model = Model()
     read(model)  # imports what that needs
     model = Model()
-    return model, watch_for(model)
+    watch = Watch(model)
+    assert watch.sees_all
+    return model, watch
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
@@ -193,10 +216,98 @@ def test_values_that_share_pages_do_not_hide_each_others_changes():
     for turn in range(1, 40):
         whole = np.zeros((400, 2, 256))
         halves = list(whole[:, 0]), list(whole[:, 1])
-        first, second = map(watch_for, halves)
+        first, second = map(Watch, halves)
         for _ in range(turn):
             halves[0][7][0] = 0
             assert first.is_intact() and second.is_intact()
         halves[1][7][0] = 1
         assert first.is_intact()
         assert not second.is_intact()
+
+
+def test_a_class_that_came_by_value_is_put_back_as_it_was_loaded():
+    local = by_value()
+    watch, log = Watch(local), type(local).log
+    cloudpickle.loads(cloudpickle.dumps(type(local))).calls += 1  # as another task's function does
+    local.log()
+    assert watch.is_intact()
+    watch.restore_classes()
+    assert (local.calls, type(local).log, log.__globals__["LOG"]) == (0, log, [])
+
+
+class Remembers:
+    @functools.cache  # noqa: B019
+    def seen(self):
+        return []
+
+
+class Handle:
+    def __del__(self):
+        pass
+
+
+class Frame(pd.DataFrame):
+    pass
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: sqlite3.connect(":memory:"),
+        lambda: functools.lru_cache(lambda: []),
+        lambda: mmap.mmap(-1, 10),
+        lambda: iter([1]),
+        *(io.BytesIO, Remembers, Handle, Frame),
+    ],
+)
+@pytest.mark.parametrize("holder", [list, collections.deque, pd.Series])
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+def test_a_value_with_a_member_of_an_unknown_type_is_not_trusted(make, holder):
+    guarded = Guarded()
+    guarded.seen = make()
+    assert not Watch(holder([guarded])).sees_all
+
+
+def fitted(library, name, **options):
+    rows = np.random.default_rng(0).random((60, 3))
+    model = getattr(pytest.importorskip(library), name)(**options).fit(rows, rows[:, 0] > 0.5)
+    return model, lambda model: model.predict(rows)
+
+
+@dataclasses.dataclass
+class Row:
+    tags: list[str] = dataclasses.field(default_factory=list)
+
+
+def table():
+    days = pd.date_range("2020", periods=200, tz="UTC")
+    columns = {"text": list("ab") * 100, "day": days, "count": pd.array(range(200), "Int64")}
+    frame = pd.DataFrame(columns).assign(kind=lambda f: f.text.astype("category"))
+    return frame.set_index(["text", "day"], drop=False), lambda f: (f.loc["a"], f.text.str.len())
+
+
+def records():
+    Pair = collections.namedtuple("Pair", "a b")
+    Local = dataclasses.make_dataclass("Local", [("a", int | None)], bases=(), frozen=True)
+    return [Pair(1, Local(2)), Row()], lambda value: hash(value[0])
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        table,
+        records,
+        lambda: fitted("sklearn.ensemble", "RandomForestClassifier", n_estimators=2),
+        lambda: fitted("sklearn.ensemble", "GradientBoostingClassifier", n_estimators=2),
+        lambda: fitted("sklearn.ensemble", "HistGradientBoostingClassifier", max_iter=2),
+        lambda: fitted("sklearn.linear_model", "SGDClassifier"),
+        lambda: fitted("xgboost", "XGBClassifier", n_estimators=2, n_jobs=1),
+        lambda: fitted("lightgbm", "LGBMClassifier", n_estimators=2, n_jobs=1, verbose=-1),
+    ],
+)
+def test_tables_and_models_can_be_used_again(make):
+    value, use = make()
+    value = cloudpickle.loads(cloudpickle.dumps(value))
+    watch = Watch(value)
+    use(value)
+    assert watch.sees_all and watch.is_intact()

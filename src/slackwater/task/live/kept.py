@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.slots import Placed
 from slackwater.task import staying
+from slackwater.task.live import outside
 from slackwater.task.live.loading import CHEAP, load_if_costly
 from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
@@ -29,7 +30,7 @@ Name = tuple[int, int, tuple[str, ...]]  # a key, a checksum, and the uploaded c
 @dataclass(slots=True)
 class _Value:
     value: Any
-    watch: Watch | None  # None if a change can't be seen, so that any use counts as one
+    watch: Watch
     is_large: bool
     used_at: float
     uses: int = 0
@@ -39,8 +40,8 @@ class _Value:
 
     def is_intact(self) -> bool:
         watch = self.watch
-        if watch is None or (self.inherited and watch.pickling_seconds > FORK_SECONDS):
-            return not (self.in_doubt and self.is_lent)
+        if not watch.sees_all or (self.inherited and watch.pickling_seconds > FORK_SECONDS):
+            return not (self.in_doubt and self.is_lent)  # any use counts as a change
         if self.in_doubt and not watch.is_intact():
             return False
         self.in_doubt = self.is_lent = False
@@ -76,10 +77,14 @@ class Kept:
         kept = self._values[self._name(placed)]
         kept.is_lent, kept.used_at = True, time.monotonic()
         kept.uses += 1
+        kept.watch.restore_classes()
         return kept.value
 
     def load(self, placed: Placed) -> bool:
         """False if it is not worth keeping."""
+        from slackwater.task.live.watch import Watch  # few processes need it
+
+        files = outside.files()
         if placed.on_disk:
             value = self._spill_file.load(placed, partial(load_if_costly, placed))
         else:
@@ -87,7 +92,8 @@ class Kept:
             value = load_if_costly(placed, self._descriptor, stored)
         if value is CHEAP:
             return False
-        kept = _Value(value, watch_for(value), placed.size >= LARGE_VALUE, time.monotonic())
+        kept = _Value(value, Watch(value), placed.size >= LARGE_VALUE, time.monotonic())
+        kept.watch.sees_all &= outside.files() <= files  # a descriptor looks like any number
         self._values[self._name(placed)] = kept
         return True
 
@@ -120,7 +126,7 @@ class Kept:
     def prime(self) -> None:
         """Does once what the first task in each fork would do to the large values."""
         for kept in self._values.values():
-            if kept.is_large and kept.watch and not kept.inherited:
+            if kept.is_large and not kept.inherited:
                 kept.watch.prime()
 
     def bequeath(self, inputs: Collection[Placed]) -> None:
@@ -129,15 +135,13 @@ class Kept:
         for name, kept in list(self._values.items()):
             if kept.is_large and name in wanted and not kept.inherited:
                 kept.inherited = True
-                if kept.watch is not None:
-                    kept.watch.make_permanent()
+                kept.watch.make_permanent()
             elif not kept.inherited:
                 del self._values[name]
 
     def after_fork(self) -> None:
         for kept in self._values.values():
-            if kept.watch is not None:
-                kept.watch.inherit()
+            kept.watch.inherit()
 
     def _name(self, placed: Placed) -> Name:
         return placed.key, placed.checksum, self.code
@@ -149,16 +153,3 @@ class Kept:
         if kept.inherited:
             self._spoilt.append(kept)
         return False
-
-
-def watch_for(value: Any) -> Watch | None:
-    from slackwater.task.live.watch import Watch  # few processes need it
-
-    for trusts_classes in True, False:  # a member that can't be pickled is a handle or a lock
-        try:
-            return Watch(value, trusts_classes)
-        except MemoryError:
-            raise
-        except Exception:
-            continue
-    return None

@@ -1,13 +1,20 @@
-"""Sorts types by where their objects keep their state, for native/live/walk.c."""
+"""The types whose whole state can be watched, and where they keep it.
+
+These lists are all that is trusted. A value with a member of any other type serves one task.
+"""
 
 from __future__ import annotations
 
 import enum
 import functools
+import operator
 import sys
+import threading
 import types
 from collections import OrderedDict, defaultdict
 from typing import Any
+
+from slackwater.program import is_importable
 
 _LEAF = 0  # it can't change
 _FIXED = 1  # nor can this, but its members may
@@ -27,43 +34,47 @@ _BUILT_IN: dict[type, int] = {
     dict: _BODY | _DICT,
     defaultdict: _BODY | _DICT,
     OrderedDict: _BODY | _DICT,
-    types.CellType: _BODY,
-    types.MethodType: _BODY,
-    types.SimpleNamespace: _BODY,
-    functools.partial: _BODY,
+    **dict.fromkeys((types.CellType, types.MethodType, types.SimpleNamespace, slice), _BODY),
+    **dict.fromkeys((types.MappingProxyType, property, staticmethod, classmethod), _BODY),
+    **dict.fromkeys((functools.partial, operator.itemgetter, operator.attrgetter), _BODY),
+    **dict.fromkeys((type(threading.Lock()), type(threading.RLock())), _BODY),
 }
 SCALARS = frozenset({types.NoneType, bool, int, float, complex, str, bytes, range})
 # These can't change, or else belong to the process and not to the value.
-_LEAF_BASES = (type, enum.Enum, types.ModuleType, types.CodeType)
-_LEAF_NAMES = (  # how they start
-    *(
-        "datetime.",
-        "decimal.Decimal.",
-        "fractions.",
-        "ipaddress.",
-        "pathlib.",
-        "uuid.",
-        "zoneinfo.",
-    ),
-    *("logging.Logger.", "logging.RootLogger.", "re.Pattern.", "pandas._libs.tslibs."),
-    "shapely.geometry.",
+_LEAF_BASES = (
+    *(enum.Enum, types.CodeType, types.EllipsisType, types.GenericAlias, types.UnionType),
+    *(types.MemberDescriptorType, types.GetSetDescriptorType, types.MethodDescriptorType),
+    types.WrapperDescriptorType,
 )
-_ARROW_LEAVES = frozenset({"Array", "ChunkedArray", "_Tabular", "Scalar", "Schema", "DataType"})
-_CACHING_PACKAGES = ("pandas.", "xarray.")  # reading these objects changes their attributes
-_PICKLING = ("__reduce__", "__reduce_ex__", "__getstate__")
+_LEAF_NAMES = (  # how they start
+    *("datetime.", "zoneinfo.", "pandas._libs.tslibs.", "decimal.Decimal.", "fractions."),
+    *("ipaddress.", "pathlib.", "uuid.", "re.Pattern.", "shapely.geometry.", "typing."),
+    *("logging.Logger.", "logging.RootLogger.", "numpy.ufunc.", "numpy._ArrayFunctionDispatcher."),
+    *("collections._tuplegetter.", "_collections._tuplegetter.", "torch.dtype.", "torch.device."),
+)
+_ARROW_LEAVES = {"Array", "ChunkedArray", "_Tabular", "Scalar", "Schema", "DataType", "Buffer"}
+# Reading these fills caches in their attributes, which only their pickles leave out.
+_CACHING_NAMES = ("pandas.", "xarray.core.")
+# The pickles of these show all that a task can change, but for attributes that it adds.
+_PICKLED_NAMES = (
+    *_CACHING_NAMES,
+    *("collections.deque.", "array.array.", "decimal.Context.", "random.Random."),
+    *("numpy.dtypes.", "numpy.random.", "numpy.ma.", "numpy.matrix.", "numpy.rec."),
+    *("sklearn.", "scipy.spatial._kdtree.", "scipy.spatial._ckdtree."),
+    *("xgboost.core.Booster.", "lightgbm.basic.Booster."),
+    *("torch.Tensor.", "torch.nn.parameter.Parameter."),
+    *("polars.dataframe.frame.DataFrame.", "polars.series.series.Series."),
+)
+_METHOD_CACHE = type(functools.cache(id))
 
 
-def classify(kind: type, trusted: bool) -> int:
-    """Unless it is `trusted`, a class that pickles itself may have state that is out of sight."""
+def classify(kind: type) -> int:
+    """How native/live/walk.c is to watch its objects, whatever they choose to pickle."""
     if is_leaf(kind):
         return _LEAF
     base = next(each for each in kind.__mro__ if not _is_written_in_python(each))
     classes = [each for each in kind.__mro__ if each not in base.__mro__]
-    own = {name for each in classes for name in vars(each)}
-    hides_state = not own.isdisjoint(_PICKLING) and ("__del__" in own or not trusted)
-    if base not in _BUILT_IN or hides_state or any(_is_in(c, _CACHING_PACKAGES) for c in classes):
-        return _OTHER
-    if not all(map(_is_written_in_python, classes)):
+    if base not in _BUILT_IN or not all(map(_keeps_state_in_attributes, classes)):
         return _OTHER
     flags = _BUILT_IN[base]
     if kind.__dictoffset__:
@@ -73,9 +84,22 @@ def classify(kind: type, trusted: bool) -> int:
     return flags | kind.__basicsize__ << 8 | max(kind.__weakrefoffset__, 0) << 32
 
 
+def is_shown_by_pickle(kind: type) -> bool:
+    return _is_in(kind, _PICKLED_NAMES)
+
+
+def goes_by_name(value: Any) -> bool:
+    """A module's class or function. It is the process's, and would be after a new load too."""
+    if isinstance(value, types.BuiltinMethodType):
+        return isinstance(value.__self__, types.ModuleType | type | None)
+    return callable(value) and hasattr(value, "__qualname__") and is_importable(value)
+
+
 def is_leaf(kind: type) -> bool:
-    if kind.__module__ == "numpy":
-        return issubclass(kind, sys.modules["numpy"].generic) and kind.__name__ != "void"
+    if kind.__module__ == "numpy" and issubclass(kind, sys.modules["numpy"].generic):
+        return not issubclass(kind, sys.modules["numpy"].void)
+    if kind.__module__ == "numpy.dtypes":
+        return kind.__name__ != "VoidDType"  # whose fields can be renamed
     if kind.__module__ == "pyarrow.lib":
         return any(base.__name__ in _ARROW_LEAVES for base in kind.__mro__)
     return kind in SCALARS or issubclass(kind, _LEAF_BASES) or _is_in(kind, _LEAF_NAMES)
@@ -91,6 +115,12 @@ def is_array(value: Any) -> bool:
 
 def _is_in(kind: type, names: tuple[str, ...]) -> bool:
     return f"{kind.__module__}.{kind.__name__}.".startswith(names)
+
+
+def _keeps_state_in_attributes(kind: type) -> bool:
+    """A finaliser shows that it owns something else. A method's cache is kept in the class."""
+    has_more = "__del__" in vars(kind) or _METHOD_CACHE in map(type, vars(kind).values())
+    return _is_written_in_python(kind) and not (has_more or _is_in(kind, _CACHING_NAMES))
 
 
 def _is_written_in_python(kind: type) -> bool:

@@ -1,4 +1,7 @@
-"""Digests objects whose state can be seen only by pickling them, without their large parts."""
+"""Digests the objects whose pickles show their state.
+
+Their large parts are left out to be watched, and so is any member of another type.
+"""
 
 from __future__ import annotations
 
@@ -14,11 +17,11 @@ from typing import Any
 from xxhash import xxh3_64
 
 from slackwater.serialization.canonical import bytes_of_storage
-from slackwater.task.live.kinds import SCALARS, is_array, is_leaf
+from slackwater.task.live.kinds import SCALARS, goes_by_name, is_array, is_leaf, is_shown_by_pickle
 
 LARGE = 64  # members, or words of an array
 _CONTAINERS = frozenset({dict, list, set, tuple, frozenset, defaultdict, OrderedDict})
-_OF_THE_PROCESS = (type, types.FunctionType, types.ModuleType)
+_BYTES_AND_BOUNDS = (bytearray, pickle.PickleBuffer, slice)
 
 
 def lasting_parts(objects: list[Any]) -> dict[Hashable, Any]:
@@ -43,11 +46,6 @@ def lasting_parts(objects: list[Any]) -> dict[Hashable, Any]:
 def digest(objects: list[Any], watched: Container[Hashable]) -> int:
     """Changes if the objects do, unless the change is within a part that is `watched`."""
     return _Digester(lambda name, _: name in watched).digest(objects) if objects else 0
-
-
-def class_data(kind: type) -> list[tuple[str, Any]]:
-    named = (each for each in vars(kind).items() if not each[0].startswith(("__", "_abc_")))
-    return [(name, value) for name, value in named if not hasattr(value, "__get__")]
 
 
 def contents(part: Any) -> Any:
@@ -89,12 +87,30 @@ class _Digester(pickle.Pickler):
     def persistent_id(self, part: Any) -> Any:
         if type(part) in SCALARS:
             return None
-        if isinstance(part, _OF_THE_PROCESS):
-            return id(part)
-        if (name := _name_of(part)) is None or not self._leaves_out(name, part):
-            return None
-        self._names.append(name)
-        return len(self._names)
+        if goes_by_name(part):
+            return part.__qualname__
+        if (name := _name_of(part)) is not None and self._leaves_out(name, part):
+            self._names.append(name)
+            return len(self._names)
+        if not _may_pickle(part):
+            raise pickle.PicklingError(f"{type(part)} may have state that its pickle lacks")
+        if is_shown_by_pickle(type(part)):
+            if hasattr(type(part), "_ndarray"):  # pandas' arrays of dates would pickle their cache
+                getattr(part, "__dict__", {}).pop("_cache", None)
+            self._hash.update(ascii(_attributes(part)).encode())
+        return None
+
+
+def _may_pickle(part: Any) -> bool:
+    kind = type(part)
+    is_plain = kind in _CONTAINERS or kind in _BYTES_AND_BOUNDS or is_array(part)
+    return is_plain or is_shown_by_pickle(kind) or is_leaf(kind)
+
+
+def _attributes(part: Any) -> list[tuple[str, Any]]:
+    """Enough to show that a task has set one that the pickle leaves out."""
+    own = getattr(part, "__dict__", {}).items()
+    return [(name, type(each) in SCALARS and each) for name, each in own if name != "_cache"]
 
 
 def _name_of(part: Any) -> Hashable:
@@ -109,7 +125,7 @@ def _name_of(part: Any) -> Hashable:
         layout = part.data_ptr(), part.shape, part.stride(), part.dtype
         learning = part.requires_grad, id(part.grad) if part.is_leaf else 0
         return id(part), layout, learning, len(part._backward_hooks or ())
-    return id(part) if kind.__module__ == "pyarrow.lib" and is_leaf(kind) else None
+    return id(part) if kind.__module__ == "pyarrow.lib" or not _may_pickle(part) else None
 
 
 def _is_dense_tensor(value: Any) -> bool:

@@ -1,13 +1,14 @@
 """Tells whether a loaded value has changed, in a small part of the time that loading it takes.
 
-Containers, instances and arrays are watched as words of memory, by native/live. Objects that
-keep their state elsewhere are pickled again, with their large parts watched and left out.
+Containers, instances and arrays are watched as words of memory, by native/live. Some libraries'
+objects are pickled again. kinds.py lists both, and no other object is believed to be unchanged.
 """
 
 from __future__ import annotations
 
 import builtins
 import ctypes
+import functools
 import sys
 import time
 import types
@@ -15,48 +16,55 @@ import weakref
 from collections.abc import Hashable
 from typing import Any
 
-from slackwater.program import is_importable, pickled_classes
+from slackwater.program import pickled_classes
 from slackwater.task.live import opaque
-from slackwater.task.live.kinds import classify, is_array
+from slackwater.task.live.kinds import classify, goes_by_name, is_array, is_shown_by_pickle
 from slackwater.task.live.native import HAS_IMMORTALS, IMMORTAL, library
 
 _HEADS, _TABLES = 0, 1
 _ARRAY_FIELDS = 52  # from data to flags, in numpy's PyArrayObject_fields
-
-
-class _Kinds(dict[type, int]):
-    def __init__(self, trusted: bool) -> None:
-        self._trusted = trusted
-
-    def __missing__(self, kind: type) -> int:
-        return self.setdefault(kind, classify(kind, self._trusted))
+_DECLARATIONS = ("__annotat", "__dataclass_", "_abc_impl")  # in a class, by how they start
 
 
 class Watch:
-    """Keeps the value's members alive. Raises whatever pickling one of them raises."""
+    """Keeps the value's members alive."""
 
-    def __init__(self, value: Any, trusts_classes: bool = True) -> None:
-        """Unless it `trusts_classes`, those that do their own pickling are asked to."""
+    def __init__(self, value: Any) -> None:
+        self.sees_all = True  # or else `is_intact` means nothing
         self._native = native = library()
         self._watch: int = native.watch_new()
         weakref.finalize(self, native.watch_free, self._watch)
-        self._kinds = _Kinds(trusts_classes)
+        self._kinds = functools.cache(classify)
         self._members: list[Any] = []
         self._leaves: list[Any] = []
         self._others: list[Any] = []
         self._opaque: list[Any] = []
         self._parts: dict[Hashable, Any] = {}  # of opaque objects, that are watched
-        self._walk(value)
-        self._survey()
-        started = time.thread_time()
-        self._classes = [c for c in pickled_classes() if any(c in k.__mro__ for k in self._kinds)]
-        self._digest = self._digest_rest()
-        self.pickling_seconds = time.thread_time() - started  # in each check
+        self._functions: list[Any] = []  # that came by value
+        self._classes: dict[type, dict[str, Any]] = {}  # likewise, with their attributes
+        self._by_value = set(pickled_classes())
+        try:
+            self._walk(value)
+            self._survey()
+            started = time.thread_time()
+            self._digest = self._digest_rest()
+            self.pickling_seconds = time.thread_time() - started  # in each check
+        except MemoryError:
+            raise
+        except Exception:
+            self.sees_all = False
         native.watch_seal(self._watch)
         self._dict_changes = native.watch_dict_changes()
 
     def prime(self) -> None:
         opaque.prime(self._opaque)
+
+    def restore_classes(self) -> None:
+        """As a new load would. All pickles of a class by value set the attributes of one class."""
+        for kind, attributes in self._classes.items():
+            for name, each in attributes.items():
+                if vars(kind).get(name, self) is not each:
+                    type.__setattr__(kind, name, each)
 
     def make_permanent(self) -> None:
         """The members are then never freed, which saves the lists of them."""
@@ -87,28 +95,30 @@ class Watch:
         # Last, because their memory may be gone if anything else has changed.
         return bool(native.watch_is_intact(self._watch, _TABLES))
 
-    def _digest_rest(self) -> tuple[int, int]:
-        """A class that came by value is set up again by each load, so its data is the value's."""
-        data = [opaque.class_data(kind) for kind in self._classes]
-        return opaque.digest(self._opaque, self._parts), opaque.digest(data, ())
+    def _digest_rest(self) -> tuple[int, list[int]]:
+        held = [id(part) for each in self._functions for part in _parts_of(each)]
+        return opaque.digest(self._opaque, self._parts), held
 
     def _walk(self, *roots: Any) -> None:
         self._walk_from((ctypes.py_object * len(roots))(*roots), len(roots))
 
     def _walk_from(self, table: Any, count: int) -> None:
         lists = self._members, self._leaves, self._others
-        self._native.watch_walk(self._watch, *lists, self._kinds.__getitem__, table, count)
+        self._native.watch_walk(self._watch, *lists, self._kinds, table, count)
 
     def _survey(self) -> None:
         while self._others:
             known = len(self._opaque)
             while self._others:
-                self._members.append(other := self._others.pop())
+                other = self._others.pop()
+                (self._leaves if isinstance(other, type) else self._members).append(other)
                 self._look_into(other)
             self._add_parts(self._opaque[known:])
 
     def _look_into(self, other: Any) -> None:
         kind = type(other)
+        if goes_by_name(other):
+            return
         if is_array(other):
             self._watch_array(other)
         elif kind is bytearray:
@@ -116,25 +126,36 @@ class Watch:
             if other:
                 start = ctypes.addressof(ctypes.c_char.from_buffer(other))
                 self._mark(_TABLES, start, len(other))
-        elif kind is types.FunctionType:
-            self._watch_function(other)
+        elif isinstance(other, type):
+            self._watch_class(other)
+        elif isinstance(other, types.ModuleType):
+            self.sees_all &= sys.modules.get(other.__name__) is other
         elif kind is types.BuiltinMethodType:
             self._walk(other.__self__)
+        elif kind is types.FunctionType:
+            self._watch_function(other)
         elif (kind.__module__, kind.__name__) == ("sklearn.tree._tree", "Tree"):
             self._mark(_HEADS, id(other) + 16, kind.__basicsize__ - 16)
             self._walk(other.__getstate__())  # views of its own memory
-        else:
+        elif is_shown_by_pickle(kind):
             self._opaque.append(other)
+        else:
+            self.sees_all = False
+
+    def _watch_class(self, kind: type) -> None:
+        if kind in self._by_value:
+            named = vars(kind).items()
+            self._classes[kind] = {n: each for n, each in named if not n.startswith(_DECLARATIONS)}
+            self._walk(*self._classes[kind].values(), type(kind), *kind.__bases__)
 
     def _watch_function(self, function: Any) -> None:
         """One that came by value brought globals of its own."""
-        if not is_importable(function):
-            self._walk(function.__closure__, function.__defaults__, function.__kwdefaults__)
-            self._walk(vars(function))
-            module = sys.modules.get(function.__globals__.get("__name__"))
-            if getattr(module, "__dict__", None) is not function.__globals__:
-                self._mark(_HEADS, id(vars(builtins)) + 8, 8)  # as met already, so it is not walked
-                self._walk(function.__globals__)
+        self._functions.append(function)
+        self._walk(function.__closure__, *_parts_of(function))
+        module = sys.modules.get(function.__globals__.get("__name__"))
+        if getattr(module, "__dict__", None) is not function.__globals__:
+            self._mark(_HEADS, id(vars(builtins)) + 8, 8)  # as met already, so it is not walked
+            self._walk(function.__globals__)
 
     def _watch_array(self, array: Any) -> None:
         data, _, shape, strides = (ctypes.c_size_t * 4).from_address(id(array) + 16)
@@ -161,3 +182,8 @@ class Watch:
             if name not in self._parts:
                 self._parts[name] = part
                 self._walk(opaque.contents(part))
+
+
+def _parts_of(function: Any) -> tuple[Any, ...]:
+    """Those that can be replaced."""
+    return function.__code__, function.__defaults__, function.__kwdefaults__, vars(function)
