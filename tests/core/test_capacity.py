@@ -113,3 +113,50 @@ def test_a_child_fails_if_the_tasks_that_wait_for_it_fill_every_worker():
     rig.pass_time(rig.cluster.settings.full_timeout + 1)
     assert "nested in 1 waiting tasks" in child.error.text
     assert (state(parent), state(other)) == ("running", "queued")
+
+
+def run_all(rig, results, size):
+    for _ in results:
+        rig.pass_time(0.25)
+        for each in [each for each in results if state(each) == "running"]:
+            rig.finish(each, size=size)
+
+
+def past_a_quota_by_new_names():
+    rig = Rig("a", "b")
+    rig.session.principal.kept_quota = 45 * MIB
+    parts = [rig.submit(group=f"load {number}") for number in range(12)]
+    run_all(rig, parts, 10 * MIB)
+    return rig, parts
+
+
+def test_new_function_names_pass_a_quota_by_one_result_at_most():
+    rig, parts = past_a_quota_by_new_names()
+    assert sum(part.ready for part in parts) == 5
+    rig.pass_time(16)
+    assert "of a quota of 45 MiB" in parts[-1].error.text
+
+
+def test_a_user_past_a_quota_can_still_reduce_results_and_set_workers_up():
+    rig, parts = past_a_quota_by_new_names()
+    assert state(rig.submit(parts[0], group="len")) == "running"
+    assert state(rig.submit(on="a", group="set-up", sets_up=True)) == "running"
+
+
+def test_new_function_names_do_not_take_the_fifth_that_is_kept_for_others():
+    rig = cluster_of_200_mib()
+    rig.submit(session=rig.client("bob"), on="elsewhere")
+    parts = [rig.submit(group=f"load {number}") for number in range(20)]
+    run_all(rig, parts, 10 * MIB)
+    assert sum(part.ready for part in parts) == 17
+
+
+def test_a_guess_at_a_size_fails_no_task_and_holds_none_back_for_ever():
+    rig = Rig("a", "b")
+    rig.session.principal.kept_quota = 100 * MIB
+    rig.finish(large := rig.submit(), size=60 * MIB)
+    rig.pass_time(0.25)
+    waits, wakes = rig.submit(group="waits"), rig.submit(group="wakes")
+    assert (large.ready, state(waits), state(wakes)) == (True, "running", "held back")
+    rig.pass_time(rig.cluster.settings.full_timeout + 1)
+    assert (state(waits), state(wakes)) == ("running", "running")

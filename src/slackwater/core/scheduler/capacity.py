@@ -222,6 +222,7 @@ class Capacity:
                 relief = any(each.session.principal is user for each in relieving)
             else:
                 relief = any(each.held > least for each in relieving)
+            relief = relief or (self._quota.is_guessing(user) and not self._quota.admits(task))
             if relief or (task.group is waiting.group and finished != waiting.finished):
                 waiting.since = now
             waiting.group, waiting.finished = task.group, finished

@@ -100,6 +100,7 @@ class Claims:
             cluster.discard(worker, held.key, held.copy)
             return
         result = task.result
+        task.group.size = task.group.size or held.size  # which a restart forgets
         if result.ready and result.stays and worker not in (result.holders or ()):
             cluster.discard(worker, held.key, held.copy)  # the same stub, for another value
             return

@@ -2,6 +2,9 @@
 
 By default, a user who is alone may fill the cluster. While others are connected, a user may keep a
 few times what that leaves free, so there is always room for the next one.
+
+A task's size is not known until one of its group has finished. Until then it is taken to be that of
+its user's largest kept results. Such a guess may delay a task, but never fails one.
 """
 
 from __future__ import annotations
@@ -29,6 +32,10 @@ def kept_growth(task: Task) -> int:
     return max(task.group.size - sum(dep.size for dep in task.deps if dep.refs == 1), 0)
 
 
+def _is_unknown(task: Task) -> bool:
+    return not (task.group.size or (task.options and task.options.sets_up))
+
+
 class KeptQuota:
     """Counts what each user keeps, but for the copies that the memory manager chose to make."""
 
@@ -36,6 +43,9 @@ class KeptQuota:
         self._cluster = cluster
         self.kept: Counter[User] = Counter()
         self._coming: Counter[User] = Counter()  # from tasks that have been sent or admitted
+        self._guessed: Counter[User] = Counter()  # the same, from those of unknown size
+        self._guessed_since: dict[Task, float] = {}
+        self._largest: Counter[User] = Counter()
         self._free = 0
         self._present: set[User] = set()
         self._working: set[User] = set()
@@ -57,21 +67,33 @@ class KeptQuota:
         if cluster.now < self.next_survey:
             return False
         records = len(cluster.jobs) + len(cluster.hot) + SURVEYED_A_SLOT * cluster.slots
-        self.next_survey = cluster.now + SURVEY_SECONDS_A_RECORD * records
         self.kept, self._coming = Counter(), Counter()
+        self._guessed, self._largest = Counter(), Counter()
         lately = cluster.now - IDLE_SHARE * cluster.settings.full_timeout
         self._working = set()
         for job in cluster.jobs.values():
-            self.kept[job.session.principal] += job.held
+            user = job.session.principal
+            self.kept[user] += job.held
+            if job.held:
+                sizes = (group.size for group in job.groups.values())
+                self._largest[user] = max(self._largest[user], 0, *sizes)
+                records += len(job.groups)
             if job.active or job.ended > lately:
-                self._working.add(job.session.principal)
+                self._working.add(user)
+        self.next_survey = cluster.now + SURVEY_SECONDS_A_RECORD * records
         for result in cluster.hot.values():
             spare = len(result.holders or ()) - cluster.requested_copies.get(result.key, 1)
             self.kept[result.group.session.principal] -= max(spare, 0) * result.size
+        earlier, self._guessed_since = self._guessed_since, {}
         for worker in cluster.workers.values():
             for task in worker.assigned.values():
-                if task.state == RUNNING:
+                if task.state == RUNNING and not _is_unknown(task):
                     self._coming[task.group.session.principal] += kept_growth(task)
+                elif task.state == RUNNING:
+                    # A guess lapses, since its task may be waiting for one that it holds back.
+                    since = self._guessed_since[task] = earlier.get(task, cluster.now)
+                    if cluster.now - since < cluster.settings.full_timeout:
+                        self._guessed[task.group.session.principal] += self._guess(task)
         self._present = {each.principal for each in cluster.sessions.values()}
         self._free = cluster.capacity - self.kept.total() - self._coming.total()
         return True
@@ -80,23 +102,43 @@ class KeptQuota:
         self.next_survey = float("-inf")
 
     def admits(self, task: Task) -> bool:
-        user, size = task.group.session.principal, kept_growth(task)
-        total, free = self.kept[user] + self._coming[user] + size, self._free - size
-        if not size:
+        guessed = self._guessed[task.group.session.principal]
+        if not _is_unknown(task):
+            return not (size := kept_growth(task)) or self._fits(task, size, guessed)
+        if not (size := self._guess(task)) or self._fits(task, size, guessed):
             return True
+        # One at a time finds out its size. Its inputs are excused, since it may reduce them.
+        return not guessed and self._fits(task, 0, -sum(dep.size for dep in task.deps))
+
+    def is_guessing(self, user: User) -> bool:
+        """Whether some of what is counted as on its way may turn out to be nothing."""
+        return self._guessed[user] > 0
+
+    def _guess(self, task: Task) -> int:
+        user = task.group.session.principal
+        size = self._largest[user] or user.kept_quota // max(self._cluster.slots, 1)
+        freed = sum(dep.size for dep in task.deps if dep.refs == 1)
+        return max(size - freed, 0)
+
+    def _fits(self, task: Task, size: int, other_bytes: int) -> bool:
+        user = task.group.session.principal
+        total = self.kept[user] + self._coming[user] + other_bytes + size
+        free = self._free - other_bytes - size
         if user.kept_quota:
             return total <= user.kept_quota
         if total <= TIMES_FREE * free or self.is_small(user) or self._present <= {user}:
             return True
         # What is kept for others is lent while they are idle, but only to work that will then fit.
-        return (
-            self._working <= {user} and task.group.active * size <= free + self._coming[user] + size
-        )
+        lendable = self._free + self._coming[user]
+        return self._working <= {user} and task.group.active * size <= lendable
 
     def count(self, task: Task) -> None:
         """It has been admitted, and is being sent."""
-        self._coming[task.group.session.principal] += (size := kept_growth(task))
-        self._free -= size
+        if _is_unknown(task):
+            self._guessed[task.group.session.principal] += self._guess(task)
+        else:
+            self._coming[task.group.session.principal] += (size := kept_growth(task))
+            self._free -= size
 
     def explain(self, task: Task) -> str:
         """Why there is no room for a task."""
