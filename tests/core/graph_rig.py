@@ -10,6 +10,7 @@ from slackwater.core.state.history import History
 from slackwater.core.state.records import STATE_NAMES, Batch, Session
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure, basis_of
+from slackwater.protocol.coordination import Process
 
 
 class Rig:
@@ -86,7 +87,7 @@ class Rig:
             name, f"{name}:1", hash(name), 1, 2 * GIB, {}, [], list(holding), [], self.health
         )
         hello.running = [each.key for each in running]
-        hello.resources = resources
+        hello.resources, hello.identity = resources, Process(name, 1, 0)
         worker = self.engine.worker_joined(hello)
         self.settle()
         return worker
@@ -107,6 +108,10 @@ class Rig:
         self.say(result.task.worker, workers.Erred(result.key, failure))
 
     def kill(self, name):
+        self.hang_up(name)
+        self.engine.failures.process_ended(Process(name, 1, 0))
+
+    def hang_up(self, name):
         self.engine.worker_left(self.cluster.workers[name])
         self.settle()
 

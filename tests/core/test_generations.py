@@ -121,6 +121,29 @@ def test_an_irreplaceable_result_waits_for_its_frozen_holder(second_run):
     assert (model.ready, model.checksum, back.struck) == (True, FIRST, [])
 
 
+@pytest.mark.parametrize("seen_to_end", [False, True])
+def test_a_closed_link_is_waited_for_unless_its_process_has_ended(second_run, seen_to_end):
+    rig, model = model_on_a()
+    rig.collect(model)
+    rig.hang_up("a")
+    second_run(rig, model)
+    (process,) = rig.engine.failures.suspects()
+    if seen_to_end:
+        rig.engine.failures.process_ended(process)
+    rig.pass_time(rig.cluster.settings.worker_timeout + 1 if seen_to_end else RETURN_SECONDS - 1)
+    assert state(model) == ("failed" if seen_to_end else "missing")
+
+
+def test_the_wait_does_not_run_out_while_the_scheduler_is_cut_off_from_everyone(second_run):
+    rig, model = model_on_a()
+    rig.collect(model)
+    rig.hang_up("a"), rig.hang_up("b")
+    rig.pass_time(2 * RETURN_SECONDS)
+    rig.join("b")
+    second_run(rig, model)
+    assert state(model) == "missing"
+
+
 def test_a_holder_that_returns_late_takes_the_failure_back(second_run):
     rig, model = model_on_a()
     rig.collect(model)

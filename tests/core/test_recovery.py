@@ -1,11 +1,18 @@
-"""A restarted scheduler frees nothing until its clients have had time to resend."""
+"""What a restarted scheduler waits for, and what it learns again from workers."""
 
 import pytest
 from core.desk import Desk
 
+from slackwater.config.limits import MIB
+from slackwater.core.scheduler import events
+from slackwater.core.scheduler.tuning import RETURN_SECONDS
+from slackwater.protocol.base import basis_of
+from slackwater.protocol.clients import Delivered
+from slackwater.protocol.workers import Done, Held
+
 
 @pytest.mark.parametrize("client_is_back", [False, True])
-def test_its_own_stall_does_not_count_as_that_time(client_is_back):
+def test_its_own_stall_does_not_count_as_its_clients_time_to_resend(client_is_back):
     desk = Desk()
     desk.client(1).submit()
     desk = desk.restarted()
@@ -17,3 +24,47 @@ def test_its_own_stall_does_not_count_as_that_time(client_is_back):
     assert desk.cluster.recovering
     desk.wait(1.5)
     assert not desk.cluster.recovering
+
+
+def finish(desk, worker, key, checksum, size=MIB):
+    desk.handle(events.WorkerSpoke(worker, [Done(key, key, size, checksum, basis_of([]), 0.1)]))
+    return Held(key, key, size, checksum, basis_of([]), False)
+
+
+@pytest.mark.parametrize("given_up_before", [False, True])
+@pytest.mark.parametrize("returns", [False, True])
+def test_an_irreplaceable_result_waits_for_a_holder_that_is_away(given_up_before, returns):
+    desk = Desk()
+    desk.worker("a")
+    ann = desk.client(1)
+    original = finish(desk, "a", key := ann.submit(), 111)
+    ann.say(Delivered([(key, 111)]))
+    if given_up_before:
+        desk.handle(events.Closed("a"))
+    desk.wait(1)
+    desk = desk.restarted()
+    desk.worker("b", process=2), desk.client(1), desk.wait(1)
+    finish(desk, "b", key, 222)
+    desk.wait(RETURN_SECONDS - 2)
+    model = desk.cluster.result(key)
+    assert not (model.ready or model.error)
+    if returns:
+        desk.worker("a", inventory=[original])
+    desk.wait(3)
+    assert (model.ready, model.checksum, bool(model.error)) == (returns, 111, not returns)
+
+
+def test_restarts_let_nothing_more_past_a_quota():
+    desk, held = Desk(), []
+    desk.worker("a")
+    ann = desk.client(1)
+    ann.ask("set_user", name="ann", kept_quota=35 * MIB)
+    ann.batch(*(ann.spec() for _ in range(10)))
+    for _ in range(3):
+        desk.wait(1)
+        while running := list(desk.cluster.workers["a"].assigned):
+            held.append(finish(desk, "a", running[0], 7, size=10 * MIB))
+            desk.wait(0.2)
+        assert len(held) == 3
+        desk = desk.restarted()
+        desk.worker("a", inventory=held), desk.client(1)

@@ -7,6 +7,7 @@ an earlier connection counts on a later one. Within it, every copy has a number 
 from __future__ import annotations
 
 from slackwater.protocol.base import Message, Ping, Record, Rejected
+from slackwater.protocol.coordination import Process
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.observing import Probe, Probed, Spent
 from slackwater.protocol.stamps import Stamps
@@ -55,6 +56,7 @@ class Register(Message):
     met: list[int] = []  # the scheduler instances that recorded its copies, oldest first
     resources: dict[str, float] = {}
     seceded: list[int] = []  # those of `running` that have
+    identity: Process | None = None  # by which its end can be seen
 
 
 class Health(Message):

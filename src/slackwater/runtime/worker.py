@@ -44,6 +44,7 @@ from slackwater.runtime.sections import Sections
 from slackwater.runtime.serving import listen_or_refuse, stop_on_error
 from slackwater.runtime.slots import SlotDriver
 from slackwater.runtime.spill import SpillFile, batches
+from slackwater.system.liveness import this_process
 from slackwater.system.requirements import Unsupported, check_machine
 
 log = logging.getLogger(__name__)
@@ -221,6 +222,8 @@ class Worker:
         if ready.greeting is not None:
             assert self._channel is not None
             for page in ready.greeting:
+                if isinstance(page, link.Register):
+                    page.identity = this_process(page.address.rpartition(":")[0].strip("[]"))
                 self._channel.send([page])
         if ready.effects:
             self._perform(ready.effects)

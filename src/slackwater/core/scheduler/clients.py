@@ -123,12 +123,13 @@ class Clients:
             self._history.urgent = True  # the client now waits, so there is nothing to gather
 
     def suspects(self) -> list[Process]:
-        """Processes that may have ended, if that would free a lock or a task's own work."""
+        """Processes that may have ended, if that would free a lock or a task, or end a wait."""
         absent = (process for each, process in self._in_tasks.items() if not each.connected)
-        return [*self._coordination.suspects(), *absent]
+        return [*self._coordination.suspects(), *self._engine.failures.suspects(), *absent]
 
     def process_ended(self, process: Process) -> None:
         self._coordination.process_ended(process)
+        self._engine.failures.process_ended(process)
         for session in [each for each, its in self._in_tasks.items() if its == process]:
             self.end(session)
 

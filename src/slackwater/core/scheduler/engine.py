@@ -80,7 +80,7 @@ class Engine:
         self.capacity = capacity = Capacity(cluster, states, lifecycle, placement, reservations)
         self.probes = Probes(cluster)
         self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
-        self.recovery = Recovery(cluster, lifecycle, generations, forgetting, claims)
+        self.recovery = Recovery(cluster, lifecycle, failures, generations, forgetting, claims)
         self.membership = members = Membership(
             cluster,
             history,
@@ -217,6 +217,7 @@ class Engine:
 
     def cycle(self, elapsed: float) -> None:
         cluster = self.cluster
+        before = self.membership.listening
         self.membership.tick(elapsed)
         self.accounts.cycle()
         if cluster.recovering:
@@ -224,7 +225,7 @@ class Engine:
             return
         self.arbiter.tick()
         self.lifecycle.tick()
-        self.failures.tick()
+        self.failures.tick(self.membership.listening - before)
         for task in self.reservations.tick():
             self.states.wait_again(task)
         self.reachability.tick()

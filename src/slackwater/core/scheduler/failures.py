@@ -9,19 +9,22 @@ from dataclasses import dataclass, field
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.scheduler.tuning import RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.records import FAILED, IDLE, MISSING, RUNNING, Result, Task
+from slackwater.core.state.records import FAILED, IDLE, MISSING, RUNNING, Result, Task, Worker
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import JobFailed
+from slackwater.protocol.coordination import Process
 
 
 @dataclass(slots=True, eq=False)
 class _Absence:
     """A worker that left with last copies, and may be back with them."""
 
-    until: float
+    seconds_left: float = RETURN_SECONDS
     keys: list[int] = field(default_factory=list)
+    process: Process | None = None  # until it is seen to have ended
 
 
 def _may_run_again(task: Task, failure: Failure) -> bool:
@@ -37,7 +40,8 @@ class Failures:
 
     If a copy is still on record, that copy is used. If one left with a worker a moment ago, the
     task is MISSING until the worker returns or is given up. Even after that, the original's
-    return clears the failure.
+    return clears the failure. Only the end of a worker's process shortens the wait: a closed link
+    proves nothing, and after a restart nobody knows which workers are away, or what they have.
     """
 
     def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
@@ -47,6 +51,7 @@ class Failures:
         self.spreading: deque[tuple[Iterator[Task], Result, Failure]] = deque()
         self._absences: dict[str, _Absence] = {}  # by worker's name
         self._absent: dict[int, _Absence] = {}  # by key
+        self._after_restart = 0.0  # seconds for which any result may still be with an absent worker
         self._missing: dict[Task, tuple[Failure, bool]] = {}  # with whether it is the task's own
         self._cleared: list[Task] = []
         self.revived: list[Result] = []  # no longer failed; `Delivery` tells their clients
@@ -165,12 +170,26 @@ class Failures:
         cleared, self._cleared = self._cleared, []
         return cleared[::-1]
 
-    def await_return(self, worker: str, keys: list[int], seconds: float) -> None:
-        """These last copies have left with a worker that may be back within this time."""
-        absence = self._absences.setdefault(worker, _Absence(0.0))
-        absence.until = self._cluster.now + seconds
-        absence.keys += keys
-        self._absent.update(dict.fromkeys(keys, absence))
+    def await_return(self, worker: Worker, keys: list[int]) -> None:
+        """These last copies have left with a worker that may be back."""
+        if keys:
+            absence = self._absences[worker.name] = _Absence(keys=keys, process=worker.identity)
+            self._absent.update(dict.fromkeys(keys, absence))
+
+    def await_any_return(self) -> None:
+        self._after_restart = RETURN_SECONDS
+
+    def suspects(self) -> list[Process]:
+        """The workers that something waits for, and that may have ended."""
+        awaited = (self._absent.get(task.key) for task in self._missing)
+        return list(dict.fromkeys(each.process for each in awaited if each and each.process))
+
+    def process_ended(self, process: Process) -> None:
+        """It may yet be started again, with its spill folder."""
+        for absence in [each for each in self._absences.values() if each.process == process]:
+            waited = RETURN_SECONDS - absence.seconds_left
+            absence.seconds_left = self._cluster.settings.worker_timeout - waited
+            absence.process = None
 
     def returned(self, worker: str) -> None:
         """Whatever it still has is on record by now, so the rest is waited for no longer."""
@@ -179,16 +198,22 @@ class Failures:
                 if self._absent.get(key) is absence:
                     del self._absent[key]
 
-    def tick(self) -> None:
-        now = self._cluster.now
-        for name in [name for name, each in self._absences.items() if each.until < now]:
-            self.returned(name)
+    def tick(self, listened: float) -> None:
+        """Waits run only while the scheduler hears from someone, as no one can return otherwise."""
+        self._after_restart -= listened
+        for name, absence in list(self._absences.items()):
+            absence.seconds_left -= listened
+            if absence.seconds_left < 0:
+                self.returned(name)
         for task, (failure, own) in list(self._missing.items()):
             if task.state != MISSING:
                 del self._missing[task]
-            elif not (task.key in self._absent and task.result.checksum):
+            elif not (self._may_return(task) and task.result.checksum):
                 del self._missing[task]
                 (self.fail if own else self.inherit)(task, failure)
+
+    def _may_return(self, task: Task) -> bool:
+        return task.key in self._absent or self._after_restart > 0
 
     def _spared(self, task: Task, failure: Failure, own: bool) -> bool:
         result = task.result
@@ -197,7 +222,7 @@ class Failures:
         if result.holders:
             self._cluster.note("keep", result, next(iter(result.holders)), "it can't be made again")
             self._states.finish(task)
-        elif task.key in self._absent and task.needed:
+        elif self._may_return(task) and task.needed:
             if task.state != MISSING:
                 self._states.set_aside(task, MISSING)
             self._missing[task] = failure, own

@@ -14,7 +14,6 @@ from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.tuning import (
     MOST_DOUBLINGS,
     REMEMBERED_PROCESSES,
-    RETURN_SECONDS,
     SHUN_SECONDS,
 )
 from slackwater.core.state.cluster import Cluster
@@ -89,6 +88,7 @@ class Membership:
             hello.health,
             self.listening,
             hello.resources,
+            hello.identity,
             open=False,
         )
         cluster.workers[worker.name] = cluster.addresses[worker.address] = worker
@@ -207,8 +207,7 @@ class Membership:
             self._patient_until = now + timeout
         self._in_touch_at = now
 
-    def leave(self, worker: Worker, reason: str, silent: bool = False) -> None:
-        """One whose link closed is dead or calls again at once. A silent one may take longer."""
+    def leave(self, worker: Worker, reason: str) -> None:
         if worker.alive:
             self._end_incarnation(worker)
             if worker.held or worker.has_tasks or not worker.retiring:
@@ -218,8 +217,7 @@ class Membership:
                     worker.name, worker.address, worker.host, self._cluster.now, reason
                 )
             last_copies = self._write_off(worker, f"its last holder is gone: {reason}")
-            seconds = RETURN_SECONDS if silent else self._cluster.settings.worker_timeout
-            self._failures.await_return(worker.name, last_copies, seconds)
+            self._failures.await_return(worker, last_copies)
 
     def tick(self, elapsed: float) -> None:
         cluster = self._cluster
@@ -236,7 +234,7 @@ class Membership:
         if self._quiet < min(2 * HEARTBEAT_SECONDS, timeout / 4):
             self.listening += elapsed
         for worker in [w for w in cluster.workers.values() if w.heard < self.listening - timeout]:
-            self.leave(worker, f"silent for {timeout:g} s", silent=True)
+            self.leave(worker, f"silent for {timeout:g} s")
         if self._roster_changed and not cluster.recovering:
             self._roster_changed = False
             self._history.replace(Shelf.WORKERS, PRESENT, list(cluster.workers))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from slackwater.config.limits import STALL_SECONDS
 from slackwater.core.scheduler.claims import Claims
+from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
@@ -28,12 +29,14 @@ class Recovery:
         self,
         cluster: Cluster,
         lifecycle: Lifecycle,
+        failures: Failures,
         generations: Generations,
         forgetting: Forgetting,
         claims: Claims,
     ) -> None:
         self._cluster = cluster
         self._lifecycle = lifecycle
+        self._failures = failures
         self._generations = generations
         self._forgetting = forgetting
         self._claims = claims
@@ -81,6 +84,7 @@ class Recovery:
     def _end(self) -> None:
         cluster = self._cluster
         cluster.recovering = False
+        self._failures.await_any_return()
         self._lifecycle.restore()
         self._learn_missed_checksums()
         self._forgetting.restarted()

@@ -4,7 +4,7 @@ from slackwater.config.limits import MIB, STALL_SECONDS
 
 # --- Workers that fail
 
-RETURN_SECONDS = 30.0  # for which a silent worker's irreplaceable results are waited for
+RETURN_SECONDS = 30.0  # for which an absent worker's irreplaceable results are waited for
 SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever its length
 MOST_DOUBLINGS = 12  # of that, which is then over a day
 FAILED_RELAY_SECONDS = 3 * STALL_SECONDS  # three tries, so that one bad one condemns no worker

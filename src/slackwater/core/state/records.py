@@ -16,6 +16,7 @@ from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.users import User
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
+from slackwater.protocol.coordination import Process
 from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
 
@@ -295,6 +296,7 @@ class Worker:
     health: Health
     heard: float = 0.0  # on the clock of time spent listening
     resources: dict[str, float] = field(default_factory=dict)
+    identity: Process | None = None
     alive: bool = True
     open: bool = True  # alive, and not paused, retiring or shunned
     retiring: bool = False
