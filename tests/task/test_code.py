@@ -8,7 +8,7 @@ import pytest
 from slackwater import Client, LocalCluster
 from slackwater.core.worker.files import Files
 from slackwater.core.worker.slot_effects import Uninstall
-from slackwater.protocol.slots import Context, Identity
+from slackwater.protocol.slots import INSTALLED, Context, Identity
 from slackwater.protocol.tasks import File
 
 ANN, BOB, CAROL = 1, 2, 3
@@ -20,8 +20,8 @@ def test_a_task_sees_its_own_clients_version_or_else_the_newest():
     files.add(File("a.py", b"ann", 1, ANN))
     files.add(File("a.py", b"bob", 2, BOB))
     ann, bob = ((f"{each.folder}/a.py",) for each in effects)
-    assert [files.code(2, who, 0) for who in (ANN, BOB, CAROL)] == [ann, bob, bob]
-    assert [files.code(newest, CAROL, 0) for newest in (0, 1)] == [(), ann]
+    assert [files.code(2, who, who) for who in (ANN, BOB, CAROL)] == [ann, bob, (INSTALLED, *bob)]
+    assert [files.code(newest, CAROL, CAROL) for newest in (0, 1)] == [(), (INSTALLED, *ann)]
     files.forget(1)
     files.remove_unused(running=set(ann))
     assert len(effects) == 2
@@ -92,3 +92,28 @@ def test_a_users_second_client_imports_that_users_version(tmp_path):
         for name, owner in [("ann", "ann"), ("bob", "bob"), ("carol", "bob")]:
             with Client(cluster, name=name) as client:
                 assert client.submit(ask).result(60) == owner
+
+
+def test_an_upload_hides_an_installed_module_only_from_its_own_user(tmp_path, monkeypatch):
+    def ask():
+        return [__import__(name).OWNER for name in ("rates", "uses_rates", "fees")]
+
+    (tmp_path / "up").mkdir()
+    for name in ("rates", "fees"):
+        (tmp_path / f"{name}.py").write_text("OWNER = 'installed'")
+    (tmp_path / "uses_rates.py").write_text("from rates import OWNER")
+    (tmp_path / "up/rates.py").write_text("OWNER = 'bob'")
+    with zipfile.ZipFile(tmp_path / "up/bundle.zip", "w") as archive:
+        archive.writestr("fees/__init__.py", "OWNER = 'bob'")
+    monkeypatch.chdir(tmp_path)
+    with (
+        LocalCluster(n_workers=1, threads_per_worker=1, memory_limit="256MiB") as cluster,
+        Client(cluster, name="ann") as ann,
+        Client(cluster, name="bob") as bob,
+    ):
+        bob.upload_file("up/rates.py")
+        bob.upload_file("up/bundle.zip")
+        assert bob.submit(ask, pure=False).result(60) == ["bob"] * 3
+        for _ in range(2):
+            assert ann.submit(ask, pure=False).result(60) == ["installed"] * 3
+            assert bob.submit(ask, pure=False).result(60)[::2] == ["bob"] * 2

@@ -40,7 +40,7 @@ class Context(Record):
     """What a process must have in place. Uploaded files are paths within their folder."""
 
     identity: Identity
-    code: tuple[str, ...] = ()  # the uploaded files to import from
+    code: tuple[str, ...] = ()  # the uploaded files to import from: see INSTALLED
     plugins: tuple[str, ...] = ()  # preloads, and uploaded files that end in PLUGIN_SUFFIX
     repeats: tuple[bytes, ...] = ()  # see Unforkable
 
@@ -154,6 +154,7 @@ FromSlot = (
     Idle | Stale | _Needs | Result | Raised | Output | Sampled | Unforkable | Importing | Secede
 )
 
+INSTALLED = ""  # in `Context.code`: the files after it are others', and hide no installed module
 PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
 INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED
 DISK_FAILED_EXIT = 75  # how a task process ends when the spill file refuses its result

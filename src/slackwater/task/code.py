@@ -10,6 +10,7 @@ import sys
 from types import ModuleType
 
 from slackwater import program
+from slackwater.protocol.slots import INSTALLED
 
 ARCHIVES = (".zip", ".egg", ".whl")
 MODULES = (".py", ".pyc", ".so")
@@ -28,45 +29,76 @@ class Code:
         self._folder = os.path.abspath(folder)
         self._files: tuple[str, ...] = ()
         self._modules: dict[str, set[str]] = {}  # the top-level modules in each file in use
+        self._hiding: set[str] = set()  # those of them that are installed too
+        self._inherited: set[str] = set()  # and were imported before this process was forked
+        self._hidden: dict[str, ModuleType] = {}  # the installed ones, if they were imported
         self._aside: dict[tuple[str, ...], dict[str, ModuleType]] = {}
         self._path: list[str] = []
+
+    def would_leak(self, files: tuple[str, ...]) -> bool:
+        """Whether libraries may have taken an upload for an installed module, and would keep it."""
+        own = files[: files.index(INSTALLED)] if INSTALLED in files else files
+        lost = (modules for file, modules in self._modules.items() if file not in own)
+        return any(
+            name in sys.modules for each in lost for name in each & self._hiding - self._inherited
+        )
 
     def use(self, files: tuple[str, ...]) -> None:
         if files == self._files:
             return
-        old, new = self._modules, {file: self._modules_in(file) for file in files}
-        changed = set().union(*((old | new)[file] for file in old.keys() ^ new.keys()))
-        if not changed.isdisjoint(sys.modules):
-            self._aside[self._files] = _take_modules(changed.union(*old.values()))
+        sys.path[:] = [entry for entry in sys.path if entry not in self._path]
+        old, new, hiding = self._modules, {}, set()
+        for place, file in enumerate(files):
+            modules = self._modules_in(file)
+            installed = set(filter(_is_installed, modules))
+            if INSTALLED not in files[:place]:
+                hiding |= installed
+            elif installed and not file.endswith(ARCHIVES):
+                continue
+            else:
+                modules -= installed
+            new[file] = modules
+        changed = [names for file, names in old.items() if new.get(file) != names]
+        changed += [names for file, names in new.items() if old.get(file) != names]
+        uploaded = set().union(*old.values())
+        if not (uploaded & set().union(*changed)).isdisjoint(sys.modules):
+            self._aside[self._files] = _take_modules(uploaded, sys.modules)
+        self._hidden |= _take_modules(hiding - uploaded, sys.modules)
+        sys.modules.update(_take_modules(self._hiding - hiding, self._hidden))
         sys.modules.update(self._aside.pop(files, {}))
         if len(self._aside) > KEPT_VERSIONS:
             del self._aside[next(iter(self._aside))]
-        self._files, self._modules = files, new
-        self.link_files()
+        self._files, self._modules, self._hiding = files, new, hiding
+        self._inherited &= hiding
+        self._link_files()
         program.forget_functions()
 
-    def link_files(self) -> None:
+    def after_fork(self) -> None:
+        self._inherited = self._hiding & sys.modules.keys()
+        self._link_files()  # the parent's links go when it does
+
+    def _link_files(self) -> None:
         if not (self._files or self._path):
             return
         view = os.path.join(self._folder, str(os.getpid()))
-        sources = [os.path.join(self._folder, file) for file in self._files]
         shutil.rmtree(view, ignore_errors=True)
         with contextlib.suppress(OSError):  # the worker has logged why it could not store them
             os.mkdir(view)
-        for source in sources:
+        installed = [entry for entry in sys.path if entry not in self._path]
+        path = [view]
+        for file in self._modules:
+            source = os.path.join(self._folder, file)
             link = os.path.join(view, os.path.basename(source))
+            path += installed if file == INSTALLED else [source] * file.endswith(ARCHIVES)
             with contextlib.suppress(OSError):
                 os.link(source, link)
                 # Bytecode may lie elsewhere, and Python tells versions only by second and size.
                 os.unlink(importlib.util.cache_from_source(link))
-        others = [entry for entry in sys.path if entry not in self._path]
-        self._path = [view, *(source for source in sources if source.endswith(ARCHIVES))]
-        sys.path[:] = self._path + others
+        self._path = [entry for entry in path if entry not in installed]
+        sys.path[:] = dict.fromkeys(path + installed)
         importlib.invalidate_caches()
 
     def _modules_in(self, file: str) -> set[str]:
-        if file in self._modules:
-            return self._modules[file]
         path = os.path.join(self._folder, file)
         if not file.endswith(ARCHIVES):
             return {os.path.basename(file).partition(".")[0]} if file.endswith(MODULES) else set()
@@ -78,6 +110,12 @@ class Code:
         return set()
 
 
-def _take_modules(packages: set[str]) -> dict[str, ModuleType]:
-    names = [name for name in sys.modules if name.partition(".")[0] in packages]
-    return {name: sys.modules.pop(name) for name in names}
+def _is_installed(name: str) -> bool:
+    return any(
+        finder.find_spec(name, None) for finder in sys.meta_path if hasattr(finder, "find_spec")
+    )
+
+
+def _take_modules(packages: set[str], table: dict[str, ModuleType]) -> dict[str, ModuleType]:
+    names = [name for name in table if name.partition(".")[0] in packages]
+    return {name: table.pop(name) for name in names}

@@ -25,12 +25,17 @@ class ImportClock:
         self.seconds = self._last = 0.0
 
     def find_spec(self, name: str, *_: object, **__: object) -> None:
-        if name in LIBRARIES and self._link.task is not None:
+        # Libraries look for optional ones with `find_spec`, and then may never import them.
+        if name in LIBRARIES and self._link.task is not None and _is_import():
             self._link.send(Importing(name))
         now = time.perf_counter()
         if now - self._last < LONGEST_MODULE:
             self.seconds += now - self._last
         self._last = now
+
+
+def _is_import() -> bool:
+    return sys._getframe(3).f_code.co_name == "_find_and_load_unlocked"
 
 
 def import_all(order: Import) -> None:

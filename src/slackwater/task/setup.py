@@ -62,7 +62,7 @@ class SetUp:
 
     def __init__(self, folder: str) -> None:
         self._folder = os.path.abspath(folder)
-        self._code = Code(folder)
+        self.code = Code(folder)
         self.seeds = forking.Seeds()
         self._applied: dict[str, _Applied] = {}
         self._repeated = 0
@@ -73,7 +73,7 @@ class SetUp:
 
     def use(self, context: Context) -> None:
         self._worker.describe(context.identity)
-        self._code.use(context.code)
+        self.code.use(context.code)
         for source in [each for each in self._applied if each not in context.plugins]:
             applied = self._applied.pop(source)
             self._worker.plugins.pop(applied.name, None)
@@ -113,7 +113,7 @@ class SetUp:
     def after_fork(self, in_child: bool) -> None:
         self.seeds.after_fork(in_child)
         if in_child:
-            self._code.link_files()  # the parent's links go when it does
+            self.code.after_fork()
             forking.disconnect(self._connections)
             self._connections = set()
             self._applied = {s: each for s, each in self._applied.items() if each.inheritable}

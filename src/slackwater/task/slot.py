@@ -100,11 +100,14 @@ class Slot:
             self._prefaulter = Prefaulter(self._kit.allowance)
             self._send_at_rest(Idle())
 
+    def _give_up(self) -> NoReturn:
+        self._link.send(Stale())
+        while True:
+            self._link.receive()
+
     def _leave_task(self) -> None:
         if self._kept.must_end:
-            self._link.send(Stale())
-            while True:
-                self._link.receive()
+            self._give_up()
         self._setup.seeds.after_tasks()
         trim_heap()
         self._send_at_rest(Idle())
@@ -120,6 +123,9 @@ class Slot:
 
     def _execute(self, order: Execute) -> None:
         kit, link, allowance = self._kit, self._link, self._kit.allowance
+        may_end = not (order.sets_up or staying.has_results())
+        if order.context and may_end and self._setup.code.would_leak(order.context.code):
+            self._give_up()
         self._stopper.stopped = False
         self._console.begin_task()
         self._imports.reset()

@@ -9,7 +9,7 @@ from functools import lru_cache
 from xxhash import xxh3_128
 
 from slackwater.core.worker.slot_effects import Install, SlotEffect, Uninstall
-from slackwater.protocol.slots import PLUGIN_SUFFIX
+from slackwater.protocol.slots import INSTALLED, PLUGIN_SUFFIX
 from slackwater.protocol.tasks import File
 
 Code = tuple[str, ...]  # uploaded files, as paths within the worker's folder for them
@@ -27,12 +27,14 @@ class Files:
     """A task sees the files that were there when it was submitted.
 
     Of each name it sees the newest that its own client uploaded, or else its user, or else anyone.
+    Only its own client's and user's take the place of an installed module.
     Plugins come as files too, and the newest of each name applies to every task.
     """
 
     def __init__(self, emit: Callable[[SlotEffect], None]) -> None:
         self.plugins: tuple[str, ...] = ()  # in the order that they were registered
         self._plugins: dict[str, tuple[int, str]] = {}  # the version and path for each name
+        self._registrar = -1, -1  # the session and user of the latest plugin
         self._emit = emit
         self._versions: dict[tuple[int, str], _Version] = {}
         self._installed: set[str] = set()
@@ -47,13 +49,14 @@ class Files:
             self.code.cache_clear()
         elif file.version >= self._plugins.get(name, (0,))[0]:
             self._plugins[name] = file.version, f"{folder}/{name}" if file.content else ""
+            self._registrar = file.session, file.user
             self.plugins = tuple(path for _, path in sorted(self._plugins.values()) if path)
         if folder not in self._installed:
             self._installed.add(folder)
             self._emit(Install(folder, name, file.content))
 
     def newest_code(self) -> Code:
-        return self.code(max(self._versions, default=(0,))[0], -1, -1)
+        return self.code(max(self._versions, default=(0,))[0], *self._registrar)
 
     def forget(self, version: int) -> None:
         self._versions = {at: each for at, each in self._versions.items() if at[0] != version}
@@ -75,5 +78,7 @@ class Files:
     def _resolve(self, newest: int, session: int, user: int) -> Code:
         seen = [each for at, each in sorted(self._versions.items()) if at[0] <= newest]
         seen.sort(key=lambda each: (each.session == session, each.user == user))
-        chosen = {each.name: each.folder for each in seen}
-        return tuple(f"{folder}/{name}" for name, folder in sorted(chosen.items()))
+        chosen = sorted({each.name: each for each in seen}.values(), key=lambda each: each.name)
+        paths = {f"{e.folder}/{e.name}": e.session == session or e.user == user for e in chosen}
+        others = [path for path, is_own in paths.items() if not is_own]
+        return (*filter(paths.get, paths), *([INSTALLED, *others] if others else []))
