@@ -1,10 +1,13 @@
 """When a queued task starts, and who gets memory when running tasks want more than there is."""
 
+import pytest
+
 from slackwater.config.limits import MIB
 from slackwater.core.worker import effects, events
+from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.slot_effects import Respawn, Tell
 from slackwater.protocol import slots as process
-from slackwater.protocol.base import Cause
+from slackwater.protocol.base import Cause, Output
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.memory import Allow, Holding, NeedMemory, Recount
 from slackwater.protocol.tasks import Done, Erred, Input, Run
@@ -185,3 +188,61 @@ def test_a_fork_is_not_held_up_by_the_tasks_that_wait_for_its_predecessors_memor
     assert not node.grows(0, 850)
     node.says(3, NeedMemory(101 * MIB, 101 * MIB))
     assert node.orders[-1] == Tell(3, Allow(101 * MIB))
+
+
+def ask_for(node, seconds, size, *slots):
+    """Lets time pass while tasks keep asking for this size."""
+    for _ in range(10 * seconds):
+        node.wait(0.1)
+        node.says(0)
+        for slot in slots:
+            if node.machine.slots.at(slot).task and not node.take(Respawn):
+                node.grows(slot, size)
+            if any(task.reasons for task in node.machine.assigned.values()):
+                return
+
+
+def test_tasks_that_wait_for_each_other_do_not_wait_for_a_small_long_one():
+    node = Busy(slots=3)
+    for key in (1, 2, 3):
+        node.run(key)
+    for slot in (0, 1):
+        assert node.grows(slot, 450)
+        node.now += 0.6
+    ask_for(node, 2, 700, 0, 1)
+    assert node.running == [1, 3] and len(node.take(Output)) == 1
+
+
+@pytest.mark.parametrize("holder", [0, 1])
+def test_a_task_does_not_wait_for_ever_for_one_that_may_want_its_lock(holder):
+    node = Busy(slots=2)
+    for slot in (0, 1):
+        node.run(slot + 1)
+        assert node.grows(slot, 450)
+        node.now += 0.6
+    ask_for(node, 4, 700, holder)
+    assert node.running == [1, 2]
+    ask_for(node, 4, 700, holder)
+    assert node.running == [1]
+
+
+def test_a_task_that_is_expected_to_need_everything_is_tried_beside_a_small_long_one():
+    node = Busy(slots=2)
+    node.run(1)
+    node.run(2, scratch=1200)
+    node.wait(3)
+    assert node.running == [1, 2]
+
+
+@pytest.mark.parametrize("reason", Reason)
+def test_every_restart_is_announced_and_limited(reason):
+    node = Busy(slots=1)
+    node.run(1)
+    node.run(2)
+    tasks, task = node.machine._tasks, node.machine.assigned[2]
+    for _ in range(reason.limit + 1):
+        tasks.admission.queue.remove(task)
+        tasks.restart(task, reason)
+    node.tell()
+    assert [reason.words in each.text for each in node.take(Output)] == [True] * reason.limit
+    assert [each.failure.cause for each in node.take(Erred)] == [reason.cause]

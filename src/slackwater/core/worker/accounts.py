@@ -16,6 +16,7 @@ class Account:
     held: int = 0  # when it last said so, or asked
     loose: int = 0  # and on top of that, freed heap that it can reuse or give back
     base: int = 0  # what it held before its latest task
+    left_behind: int = 0  # the part of that which earlier tasks had left
     peak: int = 0  # the most that it has held since
     expected: int = 0  # what it is likely to hold at the peak of its running task
     grew_at: float = float("-inf")  # when that task last passed both `peak` and `expected`

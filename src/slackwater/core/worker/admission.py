@@ -16,6 +16,7 @@ from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.grants import Endings, Grants
 from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, When
 from slackwater.core.worker.records import Task
+from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.slots import Phase, Slot, Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
@@ -24,7 +25,9 @@ from slackwater.protocol.base import Cause
 
 LEAST_GRANT = 2 * MIB  # enough to receive a task and begin it
 LEAST_LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early; four a slot if more
-OUSTED_BEFORE_ALONE = 2  # a task that has been ousted this often starts only on an idle worker
+OUSTED_BEFORE_ALONE = 2  # a task that has been ousted this often is expected to need everything
+HELD_BACK_SECONDS = 2.0  # after which a task starts if it may fit, though it is not expected to
+SETTLED_SECONDS = 10.0  # a task that has run this long is then taken to need what it holds
 
 
 class Outcomes(Endings, Protocol):
@@ -143,21 +146,27 @@ class Admission:
 
     def _fits_beside_running(self, task: Task, slot: Slot) -> bool:
         """Whether this task and the running ones could all reach their expected peaks at once."""
-        ledger, slots = self._ledger, self._slots
-        if task.ousted >= OUSTED_BEFORE_ALONE:
-            return not any(each.task for each in slots.all)
+        slots, usable, now = self._slots, self._ledger.usable, self._store.now
         if not (running := [each for each in slots.all if each.task]):
             return True
-        crowded = task.is_crowded(slots.share)
-        expected = task.expected_growth(crowded) + slots.live.foreseen(task, slot)
+        expected = task.expected_growth(task.is_crowded(slots.share))
+        expected += slots.live.foreseen(task, slot) + usable * (task.ousted >= OUSTED_BEFORE_ALONE)
         if expected <= slots.small_grant:
             return True
         inputs = {copy.key: copy.size for each in running for copy in each.pinned}
         inputs.update((each.key, each.size) for each in task.resident_inputs)
-        processes = sum(max(each.held, each.expected) for each in running) + slot.held + expected
-        rest = sum(each.held for each in slots.parents)
-        rest += sum(each.fresh_size for each in slots.all if not each.task and each is not slot)
-        return processes + rest + sum(inputs.values()) + ledger.heap <= ledger.usable
+        room = usable - self._ledger.heap - sum(inputs.values()) - slot.held
+        room -= sum(each.fresh_size for each in slots.all if not each.task and each is not slot)
+        claims = sum(max(each.held, each.expected) for each in running)
+        if claims + sum(each.held for each in slots.parents) + expected <= room:
+            return True
+        if now - (task.waiting_since or now) < HELD_BACK_SECONDS:
+            return False
+        # What is expected is a guess, which must not keep it waiting for a long task's end.
+        settled = [each for each in running if now - each.started > SETTLED_SECONDS]
+        claims -= sum(max(each.expected - each.held, 0) for each in settled)
+        is_worth_trying = claims <= usable // 8 or 0 < task.ousted <= OUSTED_BEFORE_ALONE
+        return is_worth_trying and claims + task.least <= room
 
     def _make_room(self, task: Task, slot: Slot, short: int) -> bool:
         task.waiting_since = task.waiting_since or self._store.now
@@ -200,7 +209,7 @@ class Admission:
         ledger, slots, run = self._ledger, self._slots, task.run
         crowded = task.is_crowded(slots.share)
         expected = task.expected_growth(crowded)
-        needs_much = run.once or expected > slots.small_grant
+        needs_much = run.once or task.reasons or expected > slots.small_grant
         if needs_much and self._clears_process(task, slot, expected):
             return True
         least = LEAST_GRANT + run.bulk // 2
@@ -220,7 +229,7 @@ class Admission:
         self.queue.remove(task)
         slot.phase, slot.task, slot.started = Phase.RUNNING, task, self._store.now
         slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
-        slot.tight, slot.counted_at = False, None
+        slot.tight, slot.counted_at, slot.left_behind = False, None, slot.held - slot.fresh_size
         slot.output = Copy(run.key, output, 0, offset=offset) if output else None
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
         spare = (ledger.untouched if hint else ledger.available) // (2 * len(slots.all))
@@ -241,8 +250,8 @@ class Admission:
         inputs = sum(each.size for each in task.resident_inputs)
         room = self._ledger.usable - self._ledger.heap - inputs - expected
         room -= sum(each.fresh_size for each in slots.all if each is not slot)
-        if task.run.once:
-            room = slot.fresh_size + self._ledger.usable // 8
+        if task.run.once or Reason.LEFT_BEHIND in task.reasons:
+            room = slot.fresh_size + self._ledger.usable // (8 if task.run.once else 32)
         if task.run.sets_up or not (slot.fresh_size <= room < slot.held and slots.is_bloated(slot)):
             return False
         (slots.respawn if slot.shrunk else slots.shrink)(slot)

@@ -21,6 +21,8 @@ from slackwater.protocol import slots as process
 from slackwater.protocol.memory import Allow, NeedMemory, Stage
 
 DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read it back
+# The first in line waits for running tasks about as long as ousting one would lose, within these.
+LEAST_WAIT_SECONDS, MOST_WAIT_SECONDS = 6.0, 15.0
 HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still growing
 
 
@@ -41,12 +43,17 @@ class Grants:
     """Results go first, since storing one ends a task. Then the oldest task goes first.
 
     Memory is freed only for the first in line, or for a result. The others get what is available
-    while the first waits for a task to end, as that may let one of them end. If every running task
-    waits, the youngest is ousted. So the oldest always gets what it asks for or all there is.
+    while the first waits for a task to end, as that may let one of them end.
+
+    No wait lasts, whatever else is running. The youngest task is ousted at once if the end of all
+    that don't wait would let no waiting one go on, and otherwise within MOST_WAIT_SECONDS: they may
+    be long, or be waiting for a lock. So the oldest always gets what it asks for or all there is.
     """
 
     def __init__(self, store: Store, slots: Slots, reclaimer: Reclaimer, endings: Endings) -> None:
         self.waiting_since = 0.0  # of the first in line, if `advance` left it waiting
+        self._first: Slot | None = None  # the latest to be left waiting for running tasks
+        self._first_since = self._first_started = 0.0
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
@@ -62,11 +69,42 @@ class Grants:
             if when is When.NOW:
                 continue
             served = [slot for slot in line[1:] if self._serve_out_of_turn(slot, when)]
-            if when is When.NEVER and not served:
-                self._break_deadlock(first, line)
-            elif when is not When.NEVER:
+            if when is When.NEVER:
+                if not served:
+                    self._break_deadlock(line, line[-1] if len(line) > 1 else None)
+            elif when is When.AFTER_TASKS and not served and (victim := self._victim(line)):
+                self._break_deadlock(line, victim)
+            else:
                 return when
         return When.NOW
+
+    def _waited(self, slot: Slot) -> float:
+        """As the first in line, for running tasks, and with nothing granted."""
+        is_first = slot is self._first and slot.started == self._first_started
+        return self._store.now - self._first_since if is_first else 0.0
+
+    def _victim(self, line: list[Slot]) -> Slot | None:
+        """The task to oust, if the line should wait no longer for those that are working."""
+        first = line[0]
+        if not (waited := self._waited(first)):
+            self._first, self._first_since, self._first_started = (
+                first,
+                self._store.now,
+                first.started,
+            )
+        if waited <= PATIENCE_SECONDS or first.task is None:
+            return None
+        working, available = self._slots.working(), self._ledger.available
+        short = min(s.hunger.least - s.allowance - available if s.hunger else 0 for s in line)
+        waiting = [each for each in line if each.task and not each.task.run.once]
+        if len(line) > 1 and waiting and short > sum(map(_weight, working)):
+            return line[-1] if line[-1].task is None else waiting[-1]
+        large = [each for each in working if _weight(each) > max(short, self._slots.share) // 2]
+        large = [each for each in large if each.task and not (each.task.run.once or each.is_parent)]
+        if (victim := max(waiting + large, key=_age, default=None)) is None:
+            return None
+        lost = self._first_since - victim.started
+        return victim if waited > min(max(lost, LEAST_WAIT_SECONDS), MOST_WAIT_SECONDS) else None
 
     def _line(self) -> list[Slot]:
         """Those that wait for memory. A task whose inputs are on their way is not among them."""
@@ -151,6 +189,8 @@ class Grants:
         if wanted <= slot.expected or need.wanted <= slot.allowance or need.stage is Stage.STORING:
             return False
         claims, growing = 0, False
+        if self._waited(slot) > LEAST_WAIT_SECONDS / 2:
+            return False
         for each in self._slots.everyone:
             if each is slot:
                 continue
@@ -185,6 +225,7 @@ class Grants:
             if not slot.memory.grow(need.wanted + extra - slot.allowance):
                 return False
             slot.counted_at = None
+            self._first = None if slot is self._first else self._first
             self._slots.tell(slot, Allow(slot.allowance, slot.tight))
         slot.note_growth(need, self._store.now)
         if slot.need is None:
@@ -204,17 +245,17 @@ class Grants:
         else:
             self._endings.cannot_fit(slot, size)
 
-    def _break_deadlock(self, first: Slot, line: list[Slot]) -> None:
-        """Every running task waits, and nothing more can be freed."""
+    def _break_deadlock(self, line: list[Slot], victim: Slot | None) -> None:
+        """Nothing more can be freed. With no victim, the only running task does not fit."""
         if hopeful := [slot for slot in line if slot.hunger is not None and not slot.tight]:
             for slot in hopeful:
                 self._tighten(slot)
-        elif len(line) == 1:
-            self._refuse(first, first.hunger.wanted if first.hunger else 0)
-        elif line[-1].task is None:
-            self._slots.respawn(line[-1])
+        elif victim is None:
+            self._refuse(line[0], line[0].hunger.wanted if line[0].hunger else 0)
+        elif victim.task is None:
+            self._slots.respawn(victim)
         else:
-            self._endings.oust(line[-1])
+            self._endings.oust(victim)
 
     def _serve_output(self, slot: Slot, task: Task, size: int) -> When:
         ledger, store = self._ledger, self._store
@@ -268,6 +309,11 @@ class Grants:
     def _answer(self, slot: Slot, granted: process.Granted) -> None:
         slot.need = slot.waiting_since = None
         self._slots.tell(slot, granted)
+
+
+def _weight(slot: Slot) -> int:
+    """The most that its task's end could free."""
+    return slot.allowance + pinned_bytes([slot]) + (slot.output.size if slot.output else 0)
 
 
 def _age(slot: Slot) -> tuple[bool, int, float, int]:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.worker.ledger import Reservation
+from slackwater.core.worker.restarts import Reason
 from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.tasks import Input, Run
 
@@ -28,8 +29,8 @@ class Task:
     lost_inputs: bool = False  # inputs that were brought in for it have been pushed out again
     waiting_since: float | None = None  # for memory, with a slot free for it
     overtaken: int = 0  # by urgent tasks
-    crashes: int = 0
-    ousted: int = 0  # times that it had to give way to other tasks
+    reasons: tuple[Reason, ...] = ()  # for which it has been started again
+    least: int = 0  # the memory that it had asked for when it last had to give way
     restarts: int = 0  # times that the user's code was begun again for want of memory
     from_disk: bool = False  # its inputs don't fit both stored and unpickled
     has_seceded: bool = False  # as far as the scheduler knows
@@ -41,6 +42,14 @@ class Task:
     def __post_init__(self) -> None:
         stored = () if self.run.sets_up else self.stored
         self.reused = [e for e in stored if (e.hot or e.single) and e.size >= LARGE_VALUE]
+
+    @property
+    def ousted(self) -> int:
+        """Times that it had to give way to other tasks."""
+        return self.reasons.count(Reason.OUSTED)
+
+    def may_restart(self, reason: Reason) -> bool:
+        return self.reasons.count(reason) < reason.limit
 
     @property
     def resident_inputs(self) -> list[Input]:

@@ -50,16 +50,13 @@ class Seceding:
         self._endings = endings
         self._outbox = outbox
         self._lacks_room = False  # for a spare process
-        self._blocked: dict[Slot, Task] = {}  # waiting for a lock or the like, in their slots
         self._refused = 0  # the latest task to be refused, which returns if nowhere has room
         self._stuck_for = self._ticked_at = 0.0
 
     def said(self, slot: Slot, message: Secede) -> None:
         slots, task = self._slots, slot.task
         assert task is not None
-        self._blocked.pop(slot, None)
-        if message.blocked:
-            self._blocked[slot] = task
+        slot.is_blocked = message.blocked
         if message.waits == (slot in slots.seceded):
             return
         if not message.waits:
@@ -106,7 +103,6 @@ class Seceding:
                 and spare not in slots.staying.keepers
             ):
                 slots.end_spare(spare)
-        self._blocked = {slot: task for slot, task in self._blocked.items() if slot.task is task}
         # A waiting process is answered and asks again, so one look may miss that it is stuck.
         elapsed, self._ticked_at = min(now - self._ticked_at, 1.0), now
         self._stuck_for = max(
@@ -119,16 +115,16 @@ class Seceding:
     def _is_stuck(self, stalled: bool) -> bool:
         """Whether there is a lack of memory that only the end of waiting tasks could relieve."""
         slots, admission = self._slots, self._admission
-        waiting = {*slots.seceded, *self._blocked}
+        waiting = slots.seceded or any(each.is_blocked for each in slots.all)
         dying = any(each.retired and each.hunger is None for each in slots.all)
         if self._locked_out() is not None:
             return True
         if not waiting or dying or self._store.leaving:
             return False
-        if any(
-            each.task and each.waiting_since is None for each in slots.all if each not in waiting
-        ):
+        if sum(max(s.held, s.expected) for s in slots.working()) > self._store.ledger.usable // 16:
             return False
+        if sum(bool(each.task and each.waiting_since) for each in slots.all) > 1:
+            return False  # one of them is about to be ousted
         lacking = self._lacks_room or admission.blocked or admission.holding_back
         return (stalled and bool(slots.seceded)) or lacking
 
@@ -149,6 +145,8 @@ class Seceding:
             return self._endings.crowd_out(task, reason)
         depths = Counter(map(_depth, slots.seceded))
         hungry = [each.task for each in slots.all if each.task and each.waiting_since is not None]
+        since = self._store.now - RELIEF_SECONDS
+        just_asked = any((each.waiting_since or 0) > since for each in slots.all)
         # Nothing here can be waiting for these, and a child may be behind them.
         for task in [task for task in queue if depths and task.run.depth <= min(depths)]:
             if not (task.run.sets_up or task.run.once):
@@ -156,13 +154,13 @@ class Seceding:
                 self._endings.end(task, None)
         held_up = hungry or [task for task in queue if depths and task.run.depth > min(depths)]
         rivals = [each for each in slots.seceded if depths[_depth(each)] > 1]
-        rivals += [each for each in self._blocked if each not in slots.seceded]
+        rivals += [each for each in slots.all if each.is_blocked and each not in slots.seceded]
         if len(slots.seceded) > 1 or any(task.run.key == self._refused for task in held_up):
             rivals += [each for each in slots.seceded if _would_be_smaller(each)]
         rivals = [each for each in rivals if each.task and not each.task.run.once]
         if rivals and (held_up or stalled):
             self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
-        elif held_up:
+        elif held_up and not (slots.working() or just_asked):
             held = sum(each.held for each in slots.seceded) // MIB
             task = max(held_up, key=lambda task: task.run.depth)
             self._refused = task.run.key

@@ -67,6 +67,7 @@ class Slot(Account):
     need: process.NeedInputs | process.NeedOutput | None = None
     retired: Retired | None = None
     context: process.Context | None = None  # the latest that its process was given
+    is_blocked: bool = False  # its task keeps its slot, but waits for a lock or the like
     interrupted: Task | None = None
     origin: Slot | None = None  # the parent that its process was forked from
     origins: list[Slot] = field(default_factory=list)  # and those of its retired processes too
@@ -200,6 +201,11 @@ class Slots:
                 return slot
         return None
 
+    def working(self) -> list[Slot]:
+        """Those whose tasks may end by themselves: they wait neither for memory nor for others."""
+        busy = (each for each in self.everyone if each.task and each.waiting_since is None)
+        return [each for each in busy if not (each.is_blocked or each in self.seceded)]
+
     def is_bloated(self, slot: Slot) -> bool:
         most = min(BLOATED, self._ledger.usable // (8 * self.count))
         is_replaceable = not (slot.is_parent or slot in self.staying.keepers)
@@ -284,7 +290,7 @@ class Slots:
         slot.retired.pinned += slot.pinned
         slot.retired.outputs += filter(None, [slot.output])
         slot.pinned, slot.output, slot.task, slot.need, slot.context = [], None, None, None, None
-        slot.phase, slot.outdated = Phase.STARTING, False
+        slot.phase, slot.outdated, slot.is_blocked = Phase.STARTING, False, False
         slot.forget_process()
 
     def _release_retired(self, slot: Slot) -> None:
@@ -340,7 +346,7 @@ class Slots:
         self.unpin(slot)
         self.drop_output(slot)
         self.live.task_ended(slot)
-        slot.phase, slot.task, slot.shrunk = Phase.IDLE, None, False
+        slot.phase, slot.task, slot.shrunk, slot.is_blocked = Phase.IDLE, None, False, False
         if slot.outdated:
             self.respawn(slot)
         elif slot.is_parent:

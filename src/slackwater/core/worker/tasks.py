@@ -11,6 +11,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.reclaiming import pinned_bytes
 from slackwater.core.worker.records import Task
+from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.seceding import Seceding
 from slackwater.core.worker.slots import Slot, Slots
 from slackwater.core.worker.store import Store
@@ -22,7 +23,6 @@ from slackwater.protocol.live import Loaded, Stale
 from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
 from slackwater.protocol.workers import FromWorker, Health
 
-MOST_CRASHES = 3  # as in Dask
 RECENT_RESULTS = 1_024
 MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
 UNWIND_SECONDS = 5.0  # for a cancelled task's `finally` blocks
@@ -87,12 +87,12 @@ class Tasks:
                 self._slots.libraries.importing(slot, message.module)
             case Loaded():
                 if (task := slot.task) and not self._slots.live.loaded(slot, message):
-                    self._retry(task)
+                    self.restart(task, Reason.MOVED, has_run=False)
             case Stale():
                 task = slot.task
                 self._slots.respawn(slot)
                 if task is not None:
-                    self._retry(task)
+                    self.restart(task, Reason.MOVED, has_run=False)
             case process.InputsCopied():
                 self._slots.unpin(slot)
             case process.Secede():
@@ -182,9 +182,7 @@ class Tasks:
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
         if result.keeps and (result.tainted or slot.outdated):  # its process can't be kept
-            self._slots.respawn(slot)
-            self._retry(task)
-            return
+            return self._stop(slot, Reason.UNKEPT)
         if result.keeps:  # before its process is idle, when it could be replaced
             copy.stays = result.stays
             self._slots.staying.add(slot, copy)
@@ -216,7 +214,7 @@ class Tasks:
         assert task is not None
         self._leave(slot, raised.tainted)
         if failure.cause is Cause.CANCELLED:
-            self._retry(task)  # it may have been wanted again meanwhile
+            self.restart(task, Reason.WANTED_AGAIN)
         elif failure.cause is Cause.MEMORY:
             too_large = self._too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
@@ -237,39 +235,60 @@ class Tasks:
             self.end(task, Cause.NO_ROOM)
         elif was_refused:
             self._fail(task, self._too_large("asked for one huge block of memory"))
-        elif task.run.once:
-            self._fail(task, Failure(Cause.CRASHED, f"ended its process with {how}"))
-        elif task.crashes + 1 < MOST_CRASHES:
-            task.crashes += 1
-            task.from_disk = False  # an input may be damaged, which an ordinary load reports
-            self._retry(task)
         else:
-            text = f"ended its process {MOST_CRASHES} times, last with {how}"
-            self._fail(task, Failure(Cause.CRASHED, text))
+            task.from_disk = False  # an input may be damaged, which an ordinary load reports
+            times = task.reasons.count(Reason.CRASHED) + 1
+            text = f"ended its process {f'{times} times, last ' if times > 1 else ''}with {how}"
+            self.restart(task, Reason.CRASHED, last_words=text)
+
+    def restart(
+        self, task: Task, reason: Reason, has_run: bool = True, last_words: str = ""
+    ) -> None:
+        """Queues a task that has left its process, or fails it if it may not start again."""
+        if not task.may_restart(reason) or (has_run and task.run.once):
+            cause = Cause.MEMORY if task.run.once and reason.is_for_memory else reason.cause
+            text = last_words or f"was stopped, because {reason.words}"
+            return self._fail(task, Failure(cause, text))
+        task.reasons += (reason,)
+        task.losses_when_staged = -1
+        if has_run and not task.abandoned:
+            task.restarts += reason.is_for_memory
+            text = f"a task was stopped and will start again, because {reason.words}"
+            self._outbox.append(Output(task.run.key, "warning", f"RuntimeWarning: {text}"))
+        if task.abandoned or not self._store.connected:
+            self.end(task, None)
+        else:
+            self.admission.queue.insert(0, task)
 
     def oust(self, slot: Slot) -> None:
         task = slot.task
         assert task is not None
         wanted = slot.hunger.wanted if slot.hunger else slot.held
-        task.ousted += 1
-        task.scratch = max(task.scratch, 2 * (wanted - slot.base))  # it had not finished growing
-        self._start_again(slot, task, "it did not fit beside the tasks that were running with it")
+        task.least = max(task.least, wanted - slot.base)
+        task.scratch = max(task.scratch, 2 * task.least)  # it had not finished growing
+        self._stop(slot, Reason.OUSTED)
 
     def cannot_fit(self, slot: Slot, size: int) -> None:
+        """Starts the task again without one more thing that was in its way, if there is one."""
         task, usable, cap = slot.task, self._ledger.usable, self._ledger.cap
         assert task is not None
-        left_behind, pinned = slot.base - slot.fresh_size, pinned_bytes([slot])
-        may_fit = not (self._obstacle() or task.run.once)
+        left, pinned = slot.left_behind, pinned_bytes([slot])
+        hopeless = self._obstacle() or task.run.once
+        may = [each for each in Reason if task.may_restart(each) and not hopeless]
         # What was left behind is a low estimate, so the rest is held against the whole cap.
-        if may_fit and left_behind > usable // 32 and size - left_behind + pinned < cap:
-            self._start_again(slot, task, "earlier tasks had left too much in its process")
-        elif may_fit and size < usable and self._slots.live.give_way(slot):
-            self._start_again(slot, task, "it did not fit beside a value that tasks were sharing")
-        elif may_fit and size + pinned < usable and self._slots.libraries.give_way(task):
-            self._start_again(slot, task, "it did not fit beside libraries that tasks were sharing")
-        elif may_fit and pinned > usable // 16 and size < usable and not task.stepwise:
+        if Reason.LEFT_BEHIND in may and left > usable // 32 and size - left + pinned < cap:
+            self._stop(slot, Reason.LEFT_BEHIND)
+        elif Reason.SHARED_VALUE in may and size < usable and self._slots.live.give_way(slot):
+            self._stop(slot, Reason.SHARED_VALUE)
+        elif (
+            Reason.LIBRARIES in may
+            and size + pinned < usable
+            and self._slots.libraries.give_way(task)
+        ):
+            self._stop(slot, Reason.LIBRARIES)
+        elif Reason.STORED_INPUTS in may and size < usable < 16 * pinned and not task.stepwise:
             task.from_disk = True
-            self._start_again(slot, task, "it did not fit beside the stored copies of its inputs")
+            self._stop(slot, Reason.STORED_INPUTS)
         else:
             self._slots.respawn(slot)
             needs = f"needs {-(-(size + pinned) // MIB):,} MiB or more" if size else ""
@@ -316,23 +335,11 @@ class Tasks:
             place -= 1
         queue.insert(place, task)
 
-    def _start_again(self, slot: Slot, task: Task, reason: str) -> None:
-        if slot.hunger is None or slot.hunger.stage is not Stage.LOADING:
-            if task.run.once:
-                self._slots.respawn(slot)
-                return self._fail(task, Failure(Cause.MEMORY, f"was stopped, because {reason}"))
-            task.restarts += 1
-            text = f"RuntimeWarning: a task was stopped and will start again, because {reason}"
-            self._outbox.append(Output(task.run.key, "warning", text))
+    def _stop(self, slot: Slot, reason: Reason) -> None:
+        task, has_run = slot.task, slot.hunger is None or slot.hunger.stage is not Stage.LOADING
+        assert task is not None
         self._slots.respawn(slot)
-        self._retry(task)
-
-    def _retry(self, task: Task) -> None:
-        task.losses_when_staged = -1
-        if task.abandoned or not self._store.connected:
-            self.end(task, None)
-        else:
-            self.admission.queue.insert(0, task)
+        self.restart(task, reason, has_run)
 
     def _leave(self, slot: Slot, replace: bool) -> None:
         if replace:

@@ -1,0 +1,31 @@
+"""Every reason for which a worker starts a task again, and how often it may.
+
+`Tasks.restart` alone acts on them. If any of the task's own code had run, its user is warned.
+"""
+
+from __future__ import annotations
+
+from enum import Enum
+
+from slackwater.protocol.base import Cause
+
+
+class Reason(Enum):
+    """The most times for one task, what it fails with after that, and the user's words for it."""
+
+    MOVED = 100, Cause.CRASHED, "its process was needed for a shared value, or had a changed one"
+    WANTED_AGAIN = 100, Cause.CANCELLED, "it was cancelled, and then wanted again"
+    CRASHED = 2, Cause.CRASHED, "its process ended"  # three runs in all, as in Dask
+    UNKEPT = 2, Cause.CRASHED, "its result can't be pickled, and its process had to be replaced"
+    OUSTED = 10, Cause.NO_ROOM, "it did not fit beside the tasks that were running with it"
+    LEFT_BEHIND = 2, Cause.MEMORY, "earlier tasks had left too much in its process"
+    SHARED_VALUE = 2, Cause.MEMORY, "it did not fit beside a value that tasks were sharing"
+    LIBRARIES = 1, Cause.MEMORY, "it did not fit beside libraries that tasks were sharing"
+    STORED_INPUTS = 1, Cause.MEMORY, "it did not fit beside the stored copies of its inputs"
+
+    def __init__(self, limit: int, cause: Cause, words: str) -> None:
+        self.limit, self.cause, self.words = limit, cause, words
+
+    @property
+    def is_for_memory(self) -> bool:
+        return self.cause in (Cause.MEMORY, Cause.NO_ROOM)
