@@ -138,8 +138,15 @@ class Objects:
         return cls(np.fromiter((item for piece in pieces for item in piece), object, count))
 
 
+class Origins(Fixed):
+    """Each row's source, counted from its piece's. It is the last column of a regrouped piece."""
+
+    __slots__ = ()
+
+
 Column = Fixed | Text | Chunks | Objects
-_KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects)  # numbered in stored pieces
+_KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects, Origins)  # stored by number
+NOTES = 1 << 40  # added to the source of a note, so that notes and rows are never in one run
 
 
 @dataclass(slots=True)
@@ -151,6 +158,14 @@ class Rows:
     labels: Numbers = field(default_factory=lambda: np.zeros(0, np.intp))  # each row's output
     layout: bytes = b""  # what the columns mean, if the join can't know; sent with every piece
     source: int = 0
+    note: bytes = b""  # a source's, for the exchange's last output
+    pieces: tuple[Sequence[int], Sequence[int]] = (), ()  # once joined, their sources and lengths
+    origins: Origins | None = None
+
+    def sources(self) -> Numbers:
+        """Each row's source, once the rows have been joined."""
+        firsts = np.repeat(np.array(self.pieces[0], np.int64), self.pieces[1])
+        return firsts if self.origins is None else firsts + self.origins.values
 
 
 def chunks(labels: Iterable[int], items: Iterable[Any]) -> Rows:
@@ -165,6 +180,10 @@ def chunks_of(runs: Iterable[Rows]) -> Iterator[memoryview]:
         (column,) = run.columns
         assert isinstance(column, Chunks)
         yield from column.items
+
+
+def notes_of(runs: Iterable[Rows]) -> Iterator[memoryview]:
+    return chunks_of(run for run in runs if run.source >= NOTES)
 
 
 def to_pieces(rows: Rows, sections: Numbers, count: int, empty_too: bool) -> list[list[Bytes]]:
@@ -214,8 +233,13 @@ def from_pieces(sections: Iterable[memoryview]) -> list[Rows]:
 def _join(pieces: list[tuple[int, int, list[memoryview]]]) -> Rows:
     sources, counts, parts = zip(*pieces, strict=True)
     kinds, layouts, *buffers = zip(*parts, strict=True)
-    rows = Rows(sum(counts), [], layout=bytes(layouts[0]), source=sources[0])
+    rows = Rows(
+        sum(counts), [], layout=bytes(layouts[0]), source=sources[0], pieces=(sources, counts)
+    )
     for kind in map(_KINDS.__getitem__, kinds[0]):
         rows.columns.append(kind.join(rows.count, buffers[: kind.BUFFERS]))
         del buffers[: kind.BUFFERS]
+    if rows.columns and isinstance(last := rows.columns[-1], Origins):
+        rows.origins = last
+        rows.columns.pop()
     return rows

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from slackwater.exchange import blocks
-from slackwater.exchange.rows import Fixed, Rows, from_pieces, to_pieces
+from slackwater.exchange.rows import NOTES, Fixed, Origins, Rows, chunks, from_pieces, to_pieces
 from slackwater.serialization import Packed
 
 
@@ -20,16 +20,24 @@ def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
     labels, rows.source = rows.labels, source
     if rows.count and not 0 <= labels.min() <= labels.max() < count:
         raise ValueError(f"a row is meant for an output that is not one of the {count}")
-    if teams:
-        within, labels = np.divmod(labels.astype(np.uint32), np.uint32(teams))
-        rows.columns.append(Fixed(within.astype(np.min_scalar_type(-(-count // teams)))))
-    return _block([rows], [labels], teams or count)
+    runs = [rows]
+    if rows.note:
+        runs.append(note := chunks([count - 1], [rows.note]))
+        note.source, note.layout = NOTES + source, b"note"
+    sections = [run.labels for run in runs]
+    for at, run in enumerate(runs if teams else ()):
+        within, sections[at] = np.divmod(run.labels.astype(np.uint32), np.uint32(teams))
+        run.columns.append(Fixed(within.astype(np.min_scalar_type(-(-count // teams)))))
+    return _block(runs, sections, teams or count)
 
 
 def regroup(sections: Any, count: int) -> Packed:
     """Makes a block for a team's `count` outputs, from its section of some sources' blocks."""
     runs = _read(sections)
     labels = [run.columns.pop() for run in runs]
+    for run in runs:
+        offsets = np.array([each - run.source for each in run.pieces[0]], np.uint16)
+        run.columns.append(Origins(np.repeat(offsets, run.pieces[1])))
     return _block(runs, [each.values for each in labels if isinstance(each, Fixed)], count)
 
 

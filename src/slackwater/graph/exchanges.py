@@ -108,7 +108,8 @@ class Plan:
                     users = self._users_of(number)
                     if len(users) != 1 or not _takes_once(graph[keys[users[0]]], keys[number]):
                         break
-                    if self._input_counts[number := users[0]] > 1:
+                    # The section's own user may also take a survey.
+                    if self._input_counts[number := users[0]] > 1 and path:
                         paths[number].append((meeting, path))
                         break
                     path.append(number)

@@ -18,6 +18,7 @@ from dask.task_spec import Task, TaskRef
 from dask.tokenize import tokenize
 
 from slackwater.dask_compat.diverting import by_name, divert
+from slackwater.dask_compat.exchanges.layers import ExchangeLayer
 from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.exchange import arrays
 from slackwater.exchange.declaring import declare
@@ -75,7 +76,7 @@ def _exchanged(x: Any, chunks: Chunks, old_to_new: Any) -> Any:
         tasks = [Task(None, arrays.cut, TaskRef((x.name, *at)), *spans) for at, spans in sources]
         joins = [((name, *at), arrays.join, *widths) for at, widths in outputs]
         layer |= declare(f"rechunk-{token}-{number}", tasks, dict(enumerate(joins)), len(joins))
-    graph = HighLevelGraph.from_collections(name, layer, dependencies=[x])
+    graph = HighLevelGraph.from_collections(name, ExchangeLayer(layer), dependencies=[x])
     return type(x)(graph, name, chunks, meta=x)
 
 

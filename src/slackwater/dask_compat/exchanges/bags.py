@@ -10,6 +10,7 @@ from dask.task_spec import Task, TaskRef
 from dask.tokenize import tokenize
 
 from slackwater.dask_compat.diverting import by_name, divert
+from slackwater.dask_compat.exchanges.layers import ExchangeLayer
 from slackwater.dask_compat.exchanges.stages import count_stages
 from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.exchange import bags
@@ -33,7 +34,7 @@ def _groupby(original: Any, *args: Any, **kwargs: Any) -> Any:
         grouper = operator.itemgetter(*grouper if isinstance(grouper, list) else [grouper])
     cuts = [Task(None, bags.cut, TaskRef(key), grouper, count) for key in bag.__dask_keys__()]
     joins = {output: ((name, output), bags.join, grouper) for output in range(count)}
-    layer = declare(name, cuts, joins, count)
+    layer = ExchangeLayer(declare(name, cuts, joins, count))
     return type(bag)(HighLevelGraph.from_collections(name, layer, [bag]), name, count)
 
 

@@ -7,7 +7,7 @@ that is made from them changes.
 from __future__ import annotations
 
 from collections.abc import Hashable
-from itertools import chain, pairwise
+from itertools import accumulate, pairwise
 from operator import getitem
 from typing import Any
 
@@ -17,7 +17,6 @@ from dask.task_spec import Alias, DataNode, Task, TaskRef
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.stages import MAX_BRANCH, count_stages
 from slackwater.dask_compat.exchanges.switch import is_on
-from slackwater.dask_compat.reads import read_apart
 from slackwater.exchange.declaring import declare
 
 Layer = dict[Hashable, Any]
@@ -60,18 +59,20 @@ def _shuffle(original: Any, *args: Any, **kwargs: Any) -> Any:
 def _graph(original: Any, top: Any) -> Any:
     if not is_on():
         return original(top)
-    from slackwater.dask_compat.exchanges.indexes import users_of, with_unused_index
+    from slackwater.dask_compat.exchanges.indexes import with_unused_index
 
     exprs = list(top.walk())
-    shuffles = {expr._name: _is_direct(expr) for expr in exprs if type(expr).__name__ in _SHUFFLES}
+    shuffles = {expr._name: expr for expr in exprs if type(expr).__name__ in _SHUFFLES}
     # Another graph may be merged with this one, so what has other contents needs other keys.
-    bare = with_unused_index(exprs, {name for name, is_direct in shuffles.items() if is_direct})
+    bare = with_unused_index(
+        exprs, {name for name, expr in shuffles.items() if _is_direct(expr, is_bare=True)}
+    )
     graph: Layer = {}
-    users = users_of(exprs)
     for expr in exprs:
         name, kind = expr._name, type(expr).__name__
         if name in shuffles:
-            graph.update(_direct(expr, name in bare, users) if shuffles[name] else _staged(expr))
+            is_direct = _is_direct(expr, name in bare)
+            graph.update(_direct(expr, name in bare) if is_direct else _staged(expr))
         elif kind in _REPARTITIONS:
             graph.update(_with_splits_exchanged(expr._layer()))
         elif bare and any(each._name in bare for each in expr.dependencies()):
@@ -117,7 +118,6 @@ def _stages(shuffle: Any) -> tuple[int, int]:
 
 
 def _has_unknown_categories(meta: Any) -> bool:
-    """An output then has the categories of all that its rows met on the way."""
     from dask.dataframe.utils import UNKNOWN_CATEGORIES
 
     dtypes = [*meta.dtypes, *getattr(meta.index, "dtypes", [meta.index.dtype])]
@@ -125,24 +125,29 @@ def _has_unknown_categories(meta: Any) -> bool:
     return any(len(each) == 0 or UNKNOWN_CATEGORIES in each for each in categories)
 
 
-def _is_direct(shuffle: Any) -> bool:
-    return not _has_unknown_categories(shuffle.frame._meta) or _stages(shuffle)[0] == 1
+def _depends_on_values(shuffle: Any, is_bare: bool) -> bool:
+    """Whether an output's types depend on the values of all the rows that it met on the way."""
+    from slackwater.exchange.columns import is_inferred
+
+    meta, keeps_index = shuffle.frame._meta, not (is_bare or _ignores_index(shuffle))
+    return _has_unknown_categories(meta) or (keeps_index and is_inferred(meta.index))
 
 
-def _parts_of_sources(frame: Any, users: dict[str, list[Any]], layer: Layer) -> list[list[Any]]:
-    """Dask joins files, and neighbours before a shuffle to fewer partitions, only to cut them up.
+def _is_direct(shuffle: Any, is_bare: bool) -> bool:
+    """Whether one exchange can stand for all of Dask's stages."""
+    return _stages(shuffle)[0] == 1 or not _depends_on_values(shuffle, is_bare)
+
+
+def _parts_of_sources(shuffle: Any, is_bare: bool) -> list[list[Any]]:
+    """Dask joins neighbours before a shuffle to fewer partitions, only to cut them up.
 
     They are cut as they come instead, so that they need neither be stored nor fit together.
-    `layer` gets the tasks that read the files.
     """
-    may_part = not _has_unknown_categories(frame._meta)
-    if may_part and type(frame).__name__ == "RepartitionToFewer":
-        parts, bounds = _parts_of_sources(frame.frame, users, layer), frame._partitions_boundaries
-        return [list(chain(*parts[start:end])) for start, end in pairwise(bounds)]
-    if may_part and len(users[frame._name]) == 1 and (files := read_apart(frame, users)):
-        layer.update((task.key, task) for task in chain(*files))
-        return [[task.key for task in each] for each in files]
-    return [[key] for key in frame.__dask_keys__()]
+    frame = shuffle.frame
+    if type(frame).__name__ != "RepartitionToFewer" or _depends_on_values(shuffle, is_bare):
+        return [[key] for key in frame.__dask_keys__()]
+    keys = frame.frame.__dask_keys__()
+    return [keys[start:end] for start, end in pairwise(frame._partitions_boundaries)]
 
 
 def _empty_source(shuffle: Any) -> Any:
@@ -155,36 +160,46 @@ def _ignores_index(shuffle: Any) -> bool:
     return bool(shuffle.ignore_index) and type(shuffle).__name__ != "DiskShuffle"
 
 
-def _direct(shuffle: Any, is_bare: bool, users: dict[str, list[Any]]) -> Layer:
-    from slackwater.exchange import frames
+def _direct(shuffle: Any, is_bare: bool) -> Layer:
+    from slackwater.exchange import frames, notes, surveys
 
     name = _NO_INDEX * is_bare + shuffle._name
     sources, count = shuffle.frame.npartitions, shuffle.npartitions_out
     meta, by = _empty_source(shuffle), shuffle.partitioning_index
     stages, splits = _stages(shuffle)
+    route = notes.Route(sources, count, stages, splits, _ignores_index(shuffle) and not is_bare)
     # Told to ignore the index, Dask numbers the rows of each piece of its last stage from 0.
     index, together = frames.KEPT, splits ** (stages - 1)
     if is_bare or _ignores_index(shuffle):
-        index = frames.DROPPED if is_bare or (stages > 1 and count != sources) else splits
+        index = frames.DROPPED if is_bare or route.is_cut_again else splits
     wanted = [int(each) for each in shuffle._partitions]
     only = wanted if len(set(wanted)) < count else None
     layer: Layer = {}
+    parts = _parts_of_sources(shuffle, is_bare)
+    bounds = list(accumulate(map(len, parts), initial=0))
+    is_one_step = stages == 1 and bounds[-1] == sources
+    noted = None if is_one_step else route
+    pieces = [(key, source // together) for source, keys in enumerate(parts) for key in keys]
     cuts = [
-        Task(None, frames.cut, TaskRef(key), by, meta, index, source // together, only)
-        for source, keys in enumerate(_parts_of_sources(shuffle.frame, users, layer))
-        for key in keys
+        Task(None, frames.cut, TaskRef(key), by, meta, index, piece, only, count * (not at), noted)
+        for at, (key, piece) in enumerate(pieces)
     ]
+    survey = None if is_one_step else TaskRef((f"survey-{name}", 0))
     joins: dict[int, tuple[Any, ...]] = {}
     for place, output in enumerate(wanted):
         if output in joins:
             layer[name, place] = Alias((name, place), joins[output][0])
         else:
-            joins[output] = (name, place), frames.join, by, meta, index, output
-    return declare(name, cuts, joins, count) | layer
+            joins[output] = (name, place), frames.join, by, meta, index, output, survey
+    if survey is not None:
+        joins[count] = survey.key, surveys.survey, route, bounds
+    return declare(name, cuts, joins, count + (survey is not None)) | layer
 
 
 def _staged(shuffle: Any) -> Layer:
     """Dask's own stages, each as small exchanges."""
+    from dask.dataframe.shuffle import shuffle_group_2, shuffle_group_get
+
     from slackwater.exchange import frames
 
     name, meta, by = shuffle._name, _empty_source(shuffle), shuffle.partitioning_index
@@ -209,11 +224,14 @@ def _staged(shuffle: Any) -> Layer:
                 group = slice(first, first + step * splits, step)
                 exchange(f"{stage}-{first}", keys[group], made[group], sources, step, splits)
         keys = made
-    if count != sources:
-        made = [(f"stage-{name}", stages, at) for at in range(count)]
-        for first in range(min(sources, count)):
-            exchange(str(first), [keys[first]], made[first::sources], count, sources, count)
-        keys = made
+    if count != sources:  # with Dask's own tasks, since each piece is a whole output
+        for at in range(sources):
+            key = f"group-{name}", at
+            options = by, _ignores_index(shuffle), count
+            layer[key] = Task(key, shuffle_group_2, TaskRef(keys[at]), *options)
+        keys = [(f"stage-{name}", stages, at) for at in range(count)]
+        for at, key in enumerate(keys):
+            layer[key] = Task(key, shuffle_group_get, TaskRef((f"group-{name}", at % sources)), at)
     for place, output in enumerate(shuffle._partitions):
         layer[name, place] = Alias((name, place), keys[output])
     return layer

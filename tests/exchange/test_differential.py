@@ -1,0 +1,195 @@
+"""Random types, shapes and operations give what Dask's "tasks" method gives on one machine.
+
+EXCHANGE_SEEDS=2000 runs that many seeds of each test, and EXCHANGE_SEEDS=100:200 those from 100.
+"""
+
+import contextlib
+import os
+import random
+import warnings
+from itertools import pairwise
+
+import dask
+import dask.array as da
+import dask.bag as db
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+from dask.base import collections_to_expr
+from dask.core import flatten
+from dask.graph_manipulation import bind, clone
+from dask.task_spec import Task, TaskRef
+
+import slackwater.graph  # noqa: F401
+from slackwater.dask_compat.exchanges import declaring
+from slackwater.exchange import steps
+from slackwater.exchange.declaring import Meeting
+
+from . import kinds
+
+SEEDS = range(*map(int, os.environ.get("EXCHANGE_SEEDS", "40").split(":")))
+TEAMS = 3
+
+
+def in_two_hops(count, *cut):
+    """`steps.meet`, by way of teams. It gives each output's section."""
+    made = [steps.divide(rows, at, count, TEAMS).tobytes() for at, rows in enumerate(cut)]
+    groups, within = [made[at : at + 4] for at in range(0, len(made), 4)], -(-count // TEAMS)
+    teams = [
+        [steps.regroup(steps.section(group, team), within).tobytes() for group in groups[::-1]]
+        for team in range(TEAMS)
+    ]
+    return [steps.section(teams[output % TEAMS], output // TEAMS) for output in range(count)]
+
+
+def parts(build, hops):
+    """With no hops, Dask's own."""
+    settings = {"dataframe.shuffle.method": "tasks", "dataframe.convert-string": False}
+    with (
+        dask.config.set(settings, scheduler="sync"),
+        declaring() if hops else contextlib.nullcontext(),
+        warnings.catch_warnings(action="ignore"),
+    ):
+        expr = collections_to_expr(build()).optimize()
+        graph = dict(expr.__dask_graph__())
+        for key, node in graph.items() if hops == 2 else ():
+            if type(node) is Meeting:
+                graph[key] = Task(key, in_two_hops, *node.args)
+            elif getattr(node, "func", None) is steps.section:
+                graph[key] = Task(key, list.__getitem__, TaskRef(node.args[0].key), node.args[1])
+        return dask.get(graph, list(flatten(expr.__dask_keys__())))
+
+
+def check(build, describe):
+    try:
+        expected = parts(build, 0)
+    except Exception as error:
+        pytest.skip(f"Dask can't do it: {error!r}")
+    for hops in (1, 2):
+        for got, wanted in zip(parts(build, hops), expected, strict=True):
+            assert describe(got) == describe(wanted)
+
+
+def describe_values(values):
+    """Unlike pandas' comparisons, this tells 1 from 1.0 and None from NaN."""
+    dtype = values.dtype
+    categories = describe_values(dtype.categories) if dtype.name == "category" else None
+    return repr(dtype), categories, list(map(repr, values.array))
+
+
+def describe_frame(frame):
+    index, table = frame.index, frame.to_frame() if frame.ndim == 1 else frame
+    return {
+        "kind": (type(frame), frame.attrs, describe_values(table.columns)),
+        "kind of index": (type(index), index.names, getattr(index, "freq", None)),
+        "levels": [describe_values(each) for each in getattr(index, "levels", ())],
+        "index": [describe_values(index.get_level_values(at)) for at in range(index.nlevels)],
+    } | {repr(name): describe_values(values) for name, values in table.items()}
+
+
+def random_frame(pick, count):
+    def choose(candidates):
+        """One kind for each partition."""
+        if pick.random() < 0.5:
+            return [pick.choice(candidates)] * count
+        family = pick.choice(kinds.FAMILIES)
+        return pick.choices(family, [pick.choice([1, 8]) for _ in family], k=count)
+
+    columns = {name: choose(list(kinds.KINDS)) for name in "xy"[: pick.randint(1, 2)]}
+    special = [pick.choice(list(kinds.SPECIAL_INDEXES))] * count
+    indexes = special if pick.random() < 0.7 else choose(list(kinds.KINDS))
+    most, keys = pick.choice([2, 6, 30, 100]), pick.choice([2, 10, 60])
+    is_sorted, attrs = pick.random() < 0.3, {"unit": "m"} if pick.random() < 0.1 else {}
+    frames, start, rng = [], 0, np.random.default_rng(pick.getrandbits(32))
+    for at in range(count):
+        n = rng.integers(0, 60, 0 if pick.random() < 0.15 else pick.randint(1, most))
+        key = start + np.arange(len(n)) if is_sorted else rng.integers(0, keys, len(n))
+        frame = pd.DataFrame({name: kinds.column(each[at], n) for name, each in columns.items()})
+        frames.append(frame.assign(k=key).set_axis(kinds.index(indexes[at], n, start)))
+        frames[-1].attrs, start = attrs, start + len(n)
+    meta = pick.choice(frames)[:0]
+    unknown = [name for name, each in columns.items() if "unknown" in each]
+    meta = dd.utils.clear_known_categories(meta, unknown, index="unknown" in indexes)
+    label = f"table-{pick.getrandbits(64)}"
+    return dd.from_map(
+        lambda at: frames[at].copy(), range(count), meta=meta, enforce_metadata=False, label=label
+    )
+
+
+def random_operation(pick):
+    count = pick.choice([34, 40]) if pick.random() < 0.1 else pick.randint(2, 11)
+    frame, other = random_frame(pick, count), random_frame(pick, pick.randint(2, 9))
+    options = {"max_branch": pick.choice([2, 3, None])} if count < 32 else {}
+    outputs = pick.choice([count, count, pick.randint(2, count + 5)])
+    how, flag = pick.choice(["inner", "left", "right", "outer"]), pick.random() < 0.5
+    shuffle = {"npartitions": outputs, **options}
+    operations = {
+        "shuffle": lambda: frame.shuffle("k", **shuffle),
+        "shuffle without the index": lambda: frame.shuffle("k", ignore_index=True, **shuffle),
+        "shuffle on a column": lambda: frame.shuffle("x", **shuffle),
+        "shuffle on the index": lambda: frame.x.shuffle(on_index=True, **shuffle),
+        "shuffle and reset": lambda: frame.shuffle("k", **shuffle).reset_index(drop=flag),
+        "some partitions": lambda: frame.shuffle("k", **shuffle).partitions[[1, 0]],
+        "merge": lambda: frame.merge(other, how, on="k", broadcast=False),
+        "merge of shuffled": lambda: frame.shuffle("k", **shuffle).merge(other, how, on="k"),
+        "merge on an index": lambda: frame.merge(
+            other.reset_index(drop=True), how, left_on="k", right_index=True, broadcast=False
+        ),
+        "set_index": lambda: frame.set_index("k", **shuffle),
+        "sort": lambda: frame.sort_values("k", ascending=flag, **shuffle),
+        "sort without the index": lambda: frame.sort_values("k", ignore_index=True, **options),
+        "drop_duplicates": lambda: frame.drop_duplicates(["k"], ignore_index=flag),
+        "group-by": lambda: frame.groupby("k").x.first(split_out=outputs),
+        "group-by of two": lambda: frame.groupby(["k", "x"], dropna=flag).size(split_out=outputs),
+        "more partitions": lambda: frame.repartition(npartitions=count + 4),
+    }
+    name = pick.choice([*operations, "shuffle", "shuffle", "sort"])
+    print(name, count, shuffle)
+    return operations[name]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_dataframes(seed):
+    check(random_operation(random.Random(seed)), describe_frame)
+
+
+def rebound(pick, collection, source):
+    how, blocker = pick.choice([None, "clone", "bind", "omit"]), dask.delayed(abs)(1)
+    if how in ("bind", "omit"):
+        return bind(collection, blocker, omit=source if how == "omit" else None)
+    return clone(collection) if how else collection
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_bags(seed):
+    def build():
+        pick = random.Random(seed)
+        keys = [1, 1.0, True, "a", ("a", 2), None, b"a", -0.0, *range(pick.choice([0, 40]))]
+        items = list(enumerate(pick.choices(keys, k=pick.randint(12, 90))))
+        bag = db.from_sequence(items, npartitions=pick.randint(1, 11)).filter(lambda v: v[0] % 9)
+        options = {"shuffle": "tasks", "max_branch": pick.choice([2, 3, None])}
+        return rebound(pick, bag.groupby(lambda item: item[1], **options), bag)
+
+    check(build, repr)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_arrays(seed):
+    pick = random.Random(seed)
+
+    def widths(length, count):  # some may be 0
+        ends = sorted(pick.choices(range(length + 1), k=count - 1))
+        return tuple(stop - start for start, stop in pairwise([0, *ends, length]))
+
+    dtypes = ["i8", "f4", "?", "c16", ">i2", "M8[s]", "m8[ns]", "U5", "S3", "O", "u1,f8"]
+    data = np.arange(600).reshape(20, 30).astype(pick.choice(dtypes))
+    data = pick.choice([np.asarray, np.asfortranarray, np.ma.masked_array])(data)
+    if pick.random() < 0.2:
+        data = np.ma.masked_less(np.arange(600).reshape(20, 30) % 5, 1)
+    old = widths(20, pick.randint(6, 12)), widths(30, pick.randint(1, 2))
+    new = widths(20, pick.randint(1, 2)), widths(30, pick.randint(6, 12))
+    check(
+        lambda: da.from_array(data, old, asarray=False).rechunk(new, method="tasks"),
+        lambda block: (type(block), block.dtype, block.shape, block.tolist()),
+    )
