@@ -77,6 +77,16 @@ class Done(Message):
     restarts: int = 0  # times that it was started again for want of memory
     meaning: int = 0  # see Serialized.meaning
     stays: bool = False  # the value is kept in the process that made it, and the bytes are a stub
+    drew: dict[int, str] | None = None  # the marks of task/draws.py, each with its step's name
+
+
+def same_numbers(step: str, earlier: str) -> str:
+    """What a user is told when two steps have one mark."""
+    return (
+        f"{step} drew the same random numbers as {earlier}, because they share a generator and "
+        "each task gets a copy of it. Give each its own, as from rng.spawn(n), or a seed. "
+        "If they should draw the same, use copy.deepcopy(rng) in the task"
+    )
 
 
 class Erred(Message):

@@ -16,6 +16,7 @@ import pickle
 from collections.abc import Callable
 from typing import Any
 
+from slackwater.serialization import generators
 from slackwater.serialization.locks import reduce_lock
 
 Reducer = Callable[[Any], Any]  # as `Pickler.reducer_override`
@@ -182,6 +183,8 @@ _STORED: dict[tuple[str, str], Reducer] = {
     ("numpy", "clongdouble"): _numpy_scalar,
     ("numpy", "void"): _numpy_scalar,
     ("numpy", "ndarray"): _array_subclass,
+    ("numpy", "BitGenerator"): generators.reduce,
+    ("random", "Random"): generators.reduce,
     ("pandas", "BaseMaskedArray"): _nullable_column,
     ("pyarrow", "Array"): _arrow_array,
     ("scipy", "cKDTree"): _kd_tree,

@@ -28,7 +28,7 @@ from slackwater.serialization import (
 )
 from slackwater.system.linux import trim_heap
 from slackwater.system.pages import LEAST_HUGE
-from slackwater.task import staying
+from slackwater.task import draws, staying
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.inputs import Inputs
@@ -71,6 +71,8 @@ class Execution:
         self._placed = dict(enumerate(order.inputs or ()))
         self._carried: Any = None
         self.stays = False  # the result is a stub, and its value is kept here
+        self.drew: dict[int, str] | None = None  # see Done.drew
+        self._given: dict[draws.Given, str] = {}  # with the name of the step that took each
         self._name = ""
         self._doing = ""  # what to say went wrong, unless it is the task's own code
 
@@ -81,10 +83,14 @@ class Execution:
         """
         try:
             result = self._compute()
+            if self._given:
+                self._doing = ""
+                self.drew = draws.marks(self._given)
         except BaseException as error:
             return self._describe(error)
         finally:
             self._carried = None
+            self._given.clear()
         return None if result is None else self._store(result)
 
     def _compute(self) -> Serialized | None:
@@ -116,7 +122,8 @@ class Execution:
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
         kit, placed = self._kit, self._placed
         self._doing = "an input can't be loaded on the worker"
-        values = {at: kit.inputs.load(placed[at], step.only_reads) for at in step.inputs}
+        given: list[draws.Given] = []
+        values = {at: kit.inputs.load(placed[at], step.only_reads, given) for at in step.inputs}
         self._doing = ""
         pinned = sum(each.size for each in placed.values() if not (each.hot or each.is_absent))
         if is_last and pinned >= WORTH_FREEING and not kit.inputs.arena.is_referred_to:
@@ -124,7 +131,11 @@ class Execution:
             kit.link.send(InputsCopied())
         kit.allowance.enter(Stage.RUNNING)
         kit.inputs.kept.doubt()
-        return step.run(self._carried, values)
+        with draws.Noting(given):
+            result = step.run(self._carried, values)
+        if given:
+            self._given |= dict.fromkeys(given, step.name)
+        return result
 
     def _lacks(self, position: int) -> bool:
         placed = self._placed[position]

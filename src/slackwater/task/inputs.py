@@ -9,6 +9,7 @@ from typing import Any
 from slackwater.config.limits import MIB
 from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, is_plain_data
+from slackwater.task.draws import Given, Noting
 from slackwater.task.live.kept import Kept
 from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
@@ -29,11 +30,16 @@ class Inputs:
                 if each.data is None and each.size < COSTLY_TO_CHECK:
                     self.arena.touch(each.offset, each.size)
 
-    def load(self, placed: Placed, only_read: bool = False) -> Any:
+    def load(self, placed: Placed, only_read: bool, given: list[Given]) -> Any:
+        """Adds the value's random generators to those `given`."""
+        if placed.data is None and (placed.keep or placed.is_absent) and self.kept.has(placed):
+            return self.kept.lend(placed, given)
+        with Noting(given, placed.key):
+            return self._load_afresh(placed, only_read)
+
+    def _load_afresh(self, placed: Placed, only_read: bool) -> Any:
         if placed.data is not None:
             return deserialize(memoryview(placed.data), copy=True)
-        if (placed.keep or placed.is_absent) and self.kept.has(placed):
-            return self.kept.lend(placed)
         if placed.on_disk:
             return self._spill_file.load(placed)
         stored = self.arena.read(placed.offset, placed.size)

@@ -49,16 +49,16 @@ class Seeds:
         self._kept, self._of_numpy = {}, _unseeded_of_numpy()
 
     def after_fork(self, in_child: bool) -> None:
-        kept, self._kept = self._kept, {}
         if not in_child:
+            self._kept = {}
             return
         for generator in list(_unseeded.values()):
             random.Random.seed(generator)
         if self._of_numpy:
             _reseed(self._of_numpy)
         for name in _GLOBAL.keys() & sys.modules.keys():
-            if name in kept:
-                getattr(sys.modules[name], _GLOBAL[name][1])(kept[name])
+            if name in self._kept:
+                getattr(sys.modules[name], _GLOBAL[name][1])(self._kept[name])
             else:
                 sys.modules[name].seed()
 

@@ -10,6 +10,7 @@ from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler.accounts import charged_for_copy
 from slackwater.core.scheduler.capacity import Capacity
 from slackwater.core.scheduler.claims import Claims
+from slackwater.core.scheduler.draws import Draws
 from slackwater.core.scheduler.exchanges import with_skew_named
 from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
@@ -57,6 +58,7 @@ class Outcomes:
         self._manager = manager
         self._gangs = gangs
         self._saving = saving
+        self._draws = Draws()
 
     def start(self, assignments: list[Assignment]) -> None:
         cluster, states = self._cluster, self._states
@@ -100,6 +102,9 @@ class Outcomes:
         if not made_from_current_inputs(task, done.basis):
             cluster.discard(worker, key, done.copy)
             return self._lifecycle.requeue(task)
+        if done.drew and (failure := self._draws.note(task, done.drew)):
+            cluster.discard(worker, key, done.copy)
+            return self._lifecycle.fail(task, failure)
         self._count(task, done)
         if not self._generations.accept(task, done.checksum, done.meaning):
             return cluster.discard(worker, key, done.copy)

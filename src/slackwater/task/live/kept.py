@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.slots import Placed
 from slackwater.task import staying
+from slackwater.task.draws import Given, Noting
 from slackwater.task.live import outside
 from slackwater.task.live.loading import CHEAP, load_if_costly
 from slackwater.task.mapping import ArenaMap
@@ -31,6 +32,7 @@ Name = tuple[int, int, tuple[str, ...]]  # a key, a checksum, and the uploaded c
 class _Value:
     value: Any
     watch: Watch
+    generators: list[Given]
     is_large: bool
     used_at: float
     uses: int = 0
@@ -72,11 +74,12 @@ class Kept:
     def owns(self, placed: Placed) -> bool:
         return self.has(placed) and not self._values[self._name(placed)].inherited
 
-    def lend(self, placed: Placed) -> Any:
+    def lend(self, placed: Placed, given: list[Given]) -> Any:
         """Something that it `has`."""
         kept = self._values[self._name(placed)]
         kept.is_lent, kept.used_at = True, time.monotonic()
         kept.uses += 1
+        given += kept.generators
         kept.watch.restore_classes()
         return kept.value
 
@@ -85,14 +88,16 @@ class Kept:
         from slackwater.task.live.watch import Watch  # few processes need it
 
         files = outside.files()
-        if placed.on_disk:
-            value = self._spill_file.load(placed, partial(load_if_costly, placed))
-        else:
-            stored = self._arena.read(placed.offset, placed.size)
-            value = load_if_costly(placed, self._descriptor, stored)
+        generators: list[Given] = []
+        with Noting(generators, placed.key):
+            if placed.on_disk:
+                value = self._spill_file.load(placed, partial(load_if_costly, placed))
+            else:
+                stored = self._arena.read(placed.offset, placed.size)
+                value = load_if_costly(placed, self._descriptor, stored)
         if value is CHEAP:
             return False
-        kept = _Value(value, Watch(value), placed.size >= LARGE_VALUE, time.monotonic())
+        kept = _Value(value, Watch(value), generators, placed.size >= LARGE_VALUE, time.monotonic())
         kept.watch.sees_all &= outside.files() <= files  # a descriptor looks like any number
         self._values[self._name(placed)] = kept
         return True
