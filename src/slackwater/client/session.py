@@ -25,8 +25,9 @@ from typing import Any, ClassVar, TypeVar
 
 import msgspec
 
-from slackwater.client.errors import ClusterError, LimitExceeded, as_exception
+from slackwater.client.errors import ClusterError, ClusterFull, LimitExceeded, as_exception
 from slackwater.client.holds import Hold, Holds, Lease
+from slackwater.client.refusals import Refusals
 from slackwater.config.limits import KIB, MAX_FRAME_BYTES, MIB
 from slackwater.protocol.base import COUNTER_BITS, SESSION_BITS, Failure, Message, Ping
 from slackwater.protocol.clients import (
@@ -129,6 +130,7 @@ class Session:
         self._unacknowledged: deque[Outgoing] = deque()
         self._requests: dict[int, Outgoing] = {}
         self._unsent: deque[Outgoing] = deque()
+        self._refusals = Refusals()
 
     # For any thread.
 
@@ -177,7 +179,7 @@ class Session:
         with self._room:
             while self._unacknowledged_bytes > WINDOW_BYTES and self.error is None:
                 if self._stall:
-                    raise ClusterError(self._stall)
+                    raise ClusterFull(self._stall)
                 self._room.wait()
             self._unacknowledged_bytes += size
         self._post(Outgoing(change, size, reply, uploads))
@@ -307,6 +309,8 @@ class Session:
         item.message, item.uploads = Release(change.seq, getattr(change, "release", [])), ()
         if isinstance(change, Submit):
             self._fail_batch(change, change.want, failure)
+            if isinstance(failure, Failure):
+                self._refusals.add(change, failure, (each.message for each in self._unacknowledged))
         if item.reply is not None:
             item.reply.set_exception(as_exception(failure))
             item.reply = None
@@ -319,7 +323,7 @@ class Session:
         elif isinstance(message, Collected):
             self._on_collected(message)
         elif isinstance(message, Failed):
-            self.holds.end(message.keys, message.failure)
+            self.holds.end(message.keys, self._refusals.explain(message.keys, message.failure))
         elif isinstance(message, Retried):
             self.holds.revive(message.keys)
         elif isinstance(message, JobFailed):
@@ -372,6 +376,7 @@ class Session:
             case Change() as change:
                 change.seq = self._seq = self._seq + 1
                 self._unacknowledged.append(item)
+                self._refusals.follow(change)
                 if isinstance(change, Settle):
                     self._requests.pop(change.receipt - receipt_number(self.number, 0), None)
             case Collect(request, []):
@@ -421,7 +426,7 @@ class Session:
         requests = [self._requests.pop(number, None) for number in stalled.requests]
         for item in [*self._unacknowledged, *requests]:
             if item is not None and item.reply is not None:
-                item.reply.set_exception(ClusterError(text))
+                item.reply.set_exception(ClusterFull(text))
                 item.reply = None
         with self._room:
             self._stall = text
@@ -435,6 +440,8 @@ class Session:
         if message.failure is not None or not message.more:
             del self._requests[message.request]
             message.values = item.values
+            if message.failure is not None and isinstance(item.message, Collect):
+                message.failure = self._refusals.explain(item.message.keys, message.failure)
             if message.failure is None and message.final:
                 self.holds.deliver(item.values)
             assert item.reply is not None
