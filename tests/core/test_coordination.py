@@ -113,6 +113,67 @@ def test_an_answer_for_a_broken_link_does_not_reach_the_next():
     assert do(ann, 1, steps.Take("queue", 1)) is None
 
 
+def start_over(desk, number, former, unsettled):
+    """As a client does that finds its session gone."""
+    heir = desk.client(number)
+    desk.handle(events.Closed(heir.link))
+    hello = ClientHello(number, "ann", [], None, [former], unsettled)
+    desk.handle(events.ClientSpoke(heir.link, [hello]))
+    return heir
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_holder_that_wakes_without_its_session_keeps_its_lock_until_it_closes(restarts):
+    desk = Desk(client_grace=1.0)
+    ann = desk.client(1)
+    acquire(ann, 1), acquire(ann, 2, ["released meanwhile"])
+    desk.handle(events.Closed(ann.link))
+    desk.wait(2)
+    desk = desk.restarted() if restarts else desk
+    desk.client(1)
+    ann, bob = start_over(desk, 3, 1, [receipt_number(1, 1)]), desk.client(2)
+    assert acquire(bob, 1) is None and acquire(bob, 2, ["released meanwhile"]).done
+    for _ in range(4):
+        ann.say(Ping()), bob.say(Ping())
+        desk.wait(SILENT_SECONDS / 3)
+    assert outcome(bob, 1) is None
+    ann.say(Goodbye())
+    assert outcome(bob, 1).done
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("keep_arrived", [False, True])
+def test_a_silent_getters_item_is_its_own_or_the_queues_and_it_learns_which(keep_arrived, restarts):
+    desk, keep = Desk(client_grace=1.0), steps.Keep(receipt_number(1, 1))
+    ann = desk.client(1)
+    do(ann, 1, steps.Take("queue", 1))
+    do(desk.client(2), 1, steps.Append("queue", Item(b"payment"), 0))
+    if keep_arrived:
+        do(ann, 2, keep)
+    desk.handle(events.Closed(ann.link))
+    desk = Desk(desk.journal, desk.now + 1, client_grace=1.0) if restarts else desk
+    desk.wait(3)
+    desk = desk.restarted() if restarts else desk
+    desk.client(1), desk.wait(2)
+    ann = start_over(desk, 3, 1, [keep.receipt])
+    assert do(ann, 1, keep).done == keep_arrived
+    assert do(ann, 2, steps.Count("queue")).count == (not keep_arrived)
+    ann.say(Goodbye())
+    assert 1 not in desk.machine.durable.shared.receipts
+
+
+def test_a_put_that_is_sent_again_after_its_session_has_ended_takes_effect_once():
+    desk, put = Desk(client_grace=1.0), steps.Append("queue", Item(b"payment"), 0)
+    ann = desk.client(1)
+    do(ann, 1, put)
+    desk.handle(events.Closed(ann.link))
+    desk.wait(2)
+    desk = desk.restarted()
+    ann = desk.client(1)
+    desk.wait(1)
+    assert do(ann, 1, put).done and do(ann, 2, steps.Count("queue")).count == 1
+
+
 def test_an_item_keeps_its_futures_until_the_taker_has_them():
     desk = Desk()
     ann = desk.client(1)

@@ -25,7 +25,7 @@ from slackwater.client.asynchronous import (
     when_returned,
 )
 from slackwater.client.datasets import describe, revive
-from slackwater.client.errors import ClusterError
+from slackwater.client.errors import ClusterError, SessionLost
 from slackwater.client.session import UNNUMBERED
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.clients import Settle
@@ -71,28 +71,43 @@ class _Shared:
     def __repr__(self) -> str:
         return f"<{type(self).__name__}: {self.name!r}>"
 
-    def _do(self, step: steps.Step, timeout: Timeout = None) -> _Result:
-        """If this raises, as at Ctrl-C, whatever the step leased, took or added is put back."""
+    def _do(self, step: steps.Step, timeout: Timeout = None, *, waits: bool = True) -> _Result:
+        """If this raises, as at Ctrl-C, whatever the step leased, took or added is put back.
+
+        Only a `timeout` limits the wait for a scheduler that is away, whether or not the step
+        `waits` for its turn.
+        """
         client, limit = self.client, seconds(timeout)
         session = client.session
-        request, reply = session.coordinate(step, limit)
+        request, reply = session.coordinate(step, limit if waits else 0)
         result = _Result(client, receipt_number(session.number, request))
         try:
-            answer = self._answer(reply, limit)
-            outcome = msgspec.convert(answer, Outcome)
+            outcome = msgspec.convert(self._answer(reply, limit), Outcome)
             result.done, result.count = outcome.done, outcome.count
             result.values = [revive(item.data, client) for item in outcome.items if item.data]
+            if isinstance(step, steps.Take) and outcome.items:
+                result.went_back = not self._keep(result.receipt)
         except BaseException:
-            client.link.session.settle(result.receipt, undo=True)
+            result.settle(undo=True)
             raise
+        if not outcome.has_receipt:
+            session.unsettled.discard(result.receipt)
         if outcome.silent_holder:
             raise HolderSilent(
                 f"{outcome.silent_holder}. It may still be running, so it keeps its lease. "
                 f"If you know that it has ended, call reset() on this {type(self).__name__}"
             )
         if outcome.has_receipt and not isinstance(step, steps.Acquire):
-            when_returned(lambda claimed: session.settle(result.receipt, undo=not claimed))
+            when_returned(lambda claimed: result.settle(undo=not claimed))
         return result
+
+    def _keep(self, receipt: int) -> bool:
+        """Has no time limit, as only the scheduler knows whose the values are."""
+        while True:
+            try:
+                return self._do(steps.Keep(receipt)).done
+            except SessionLost:
+                self.client.link.session.check()  # the next session can ask, unless there is none
 
     def _answer(self, reply: Reply[Any], limit: float | None) -> Any:
         with suppress(TimeoutError):
@@ -114,6 +129,17 @@ class _Result:
         self.client, self.receipt = client, receipt
         self.done, self.count = False, 0
         self.values: list[Any] = []
+        self.went_back = False  # to their queue, since the link broke as they were taken
+
+    def settle(self, undo: bool, wait: bool = False) -> None:
+        """If the session is lost first, the next one's greeting leaves the receipt out."""
+        link = self.client.link
+        link.session.unsettled.discard(self.receipt)
+        if not wait:
+            link.session.settle(self.receipt, undo)
+        elif self.client.status != "closed":
+            with suppress(SessionLost):
+                self.client.session.commit(Settle(UNNUMBERED, self.receipt, undo))
 
 
 _held: dict[_Result, int] = {}  # this process's leases, with the threads that acquired them
@@ -128,7 +154,7 @@ def release_abandoned() -> None:
 
 def _abandon(lease: _Result) -> None:
     del _held[lease]
-    lease.client.link.session.settle(lease.receipt, undo=True)
+    lease.settle(undo=True)
 
 
 class _Leased(_Shared):
@@ -146,9 +172,8 @@ class _Leased(_Shared):
         if not blocking and timeout is not None:
             raise ValueError("can't specify a timeout for a non-blocking call")
         process = this_process(self.client.link.host)
-        lease = self._do(
-            steps.Acquire(self._labels, needed, limit, process), timeout if blocking else 0
-        )
+        step = steps.Acquire(self._labels, needed, limit, process)
+        lease = self._do(step, timeout, waits=blocking)
         if lease.done:
             self._leases.append(lease)
             _held[lease] = threading.get_ident()
@@ -169,8 +194,8 @@ class _Leased(_Shared):
             raise _NotHeld(
                 f"released too often: {self!r} is not held through this object"
             ) from None
-        if _held.pop(lease, None) and lease.client.status != "closed":
-            lease.client.session.commit(Settle(UNNUMBERED, lease.receipt, undo=True))
+        if _held.pop(lease, None):
+            lease.settle(undo=True, wait=True)
         return True
 
     def reset(self) -> None:
@@ -345,14 +370,17 @@ class Queue(_Shared):
     @property
     def maxsize(self) -> int:
         """As given when this name was last opened with one, or 0 for no limit."""
+        return self._look_up_size(None)
+
+    def _look_up_size(self, timeout: Timeout) -> int:
         if self._maxsize is None:
-            self._maxsize = sum(self._do(steps.Read(self._size_label), 0).values)
+            self._maxsize = sum(self._do(steps.Read(self._size_label), timeout, waits=False).values)
         return self._maxsize
 
     def put(self, value: Any, timeout: Timeout = None) -> None:
         """Waits while the queue is full."""
         data, leases = describe(value, self.client)
-        step = steps.Append(self._label, Item(data, list(leases)), self.maxsize)
+        step = steps.Append(self._label, Item(data, list(leases)), self._look_up_size(timeout))
         if not self._do(step, timeout).done:
             raise TimeoutError(f"the {self._label} was still full after {timeout}")
 
@@ -361,7 +389,8 @@ class Queue(_Shared):
         count = 0 if batch is True else int(batch) or 1
         if count < 0:
             raise ValueError(f"can't get {count} values")
-        result = self._do(steps.Take(self._label, count), timeout)
+        while (result := self._do(steps.Take(self._label, count), timeout)).went_back:
+            pass
         if not result.done:
             raise TimeoutError(f"the {self._label} had too few values after {timeout}")
         return result.values if batch else result.values[0]

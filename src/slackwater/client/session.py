@@ -35,6 +35,7 @@ from slackwater.protocol.clients import (
     Answer,
     Ask,
     Change,
+    ClientHello,
     Collect,
     Collected,
     Confirmed,
@@ -51,7 +52,7 @@ from slackwater.protocol.clients import (
     Value,
     Want,
 )
-from slackwater.protocol.coordination import Coordinate, Step, receipt_number
+from slackwater.protocol.coordination import Coordinate, Process, Step, receipt_number
 from slackwater.protocol.parts import PART_BYTES, Part, in_parts
 from slackwater.serialization import Serialized
 
@@ -113,6 +114,8 @@ class Session:
         self.logs: dict[str, int] = {}  # see Options; replaced, never changed
         self.next_id = self.number << COUNTER_BITS
         self.last_id = self.next_id + (1 << COUNTER_BITS) - 1
+        self.unsettled: set[int] = set()  # receipts that are in use; shared with its successors
+        self._former: list[int] = []
         self._wake = wake
         self._posted: deque[Outgoing | Hold] = deque()
         self.lingering: deque[Hold] = deque()  # dropped, and not yet posted
@@ -229,6 +232,7 @@ class Session:
 
     def coordinate(self, step: Step, seconds: float | None) -> tuple[int, Reply[Any]]:
         request = Coordinate(next(self._numbers), step, seconds)
+        self.unsettled.add(receipt_number(self.number, request.request))
         reply: Reply[Any] = Reply()
         self._post(Outgoing(request, _size_of(request), reply))
         return request.request, reply
@@ -267,6 +271,16 @@ class Session:
             self._wake()
 
     # For the link's thread.
+
+    def hello(self, user: str, superseded: list[int], process: Process) -> ClientHello:
+        return ClientHello(self.number, user, superseded, process, self._former, [*self.unsettled])
+
+    def successor(self, was_known: bool) -> Session:
+        """Takes over its locks. Unless it `was_known`, its number is another client's."""
+        session = Session(self._wake)
+        if was_known:
+            session._former, session.unsettled = [*self._former, self.number], self.unsettled
+        return session
 
     def resume(self, seq: int) -> bool:
         """Starts on a new connection. False if the scheduler's record is not this session's."""

@@ -29,6 +29,8 @@ class ClientHello(Message):
     user: str  # a user's own token overrides this
     superseded: list[int] = []  # scheduler instances that this client has seen replaced
     process: Process | None = None  # its own
+    former: list[int] = []  # its earlier sessions, which it has given up
+    unsettled: list[int] = []  # the receipts that it still has a use for, such as its leases
 
 
 class ClientWelcome(Message):

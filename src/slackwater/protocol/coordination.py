@@ -66,10 +66,22 @@ class Read(Message):
 
 
 class Take(Message):
-    """Waits for this many items and removes them. 0 takes whatever there is."""
+    """Waits for this many items, or with 0 takes whatever there is, and sets them aside.
+
+    They go back to the list if the link breaks before a `Keep`.
+    """
 
     name: str
     count: Natural
+
+
+class Keep(Message):
+    """Makes a `Take` final, unless its items have gone back. Only then may they be used.
+
+    It can be asked again in a later session, so the client can always learn which it was.
+    """
+
+    receipt: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 
 
 class Count(Message):
@@ -86,7 +98,7 @@ class List(Message):
     pass
 
 
-Step = Acquire | Set | Append | Read | Take | Count | Clear | List
+Step = Acquire | Set | Append | Read | Take | Keep | Count | Clear | List
 
 
 class Coordinate(Message):

@@ -5,12 +5,14 @@ from __future__ import annotations
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
+from slackwater.core.scheduler import culprits
 from slackwater.core.scheduler.coordination import Coordination
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.intake import Intake, NoRoom
 from slackwater.core.scheduler.questions import Asker, Questions
 from slackwater.core.scheduler.quota import Quota
+from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import History
 from slackwater.core.state.records import Session
 from slackwater.core.state.stored import Shelf, StoredSession
@@ -61,6 +63,17 @@ class Clients:
         self._connections: dict[Session, _Connection] = {}
         self._in_tasks: dict[Session, Process] = {}
         self._failing_for = 0.0
+        self._culprits: set[str] = set()
+
+    def refuse(self, names: list[str]) -> None:
+        """Before recovery ends. These requests and jobs have made a scheduler fail twice."""
+        self._culprits = set(names)
+        for task in self._cluster.tasks.values() if names else ():
+            name = culprits.job_name(task.group.session, task.group.job.number)
+            if name in self._culprits and not (task.failure or task.result.literal):
+                failure = culprits.refusal(name)
+                failure.task = task.name
+                self._engine.facts.record(task.result, Fact.FAILED, failure)
 
     def accepts(self, ticket: int) -> bool:
         return not ticket or ticket in self._durable.tickets or self._parent(ticket) is not None
@@ -84,6 +97,10 @@ class Clients:
         self._connections[session] = _Connection(ticket, parent)
         if parent and hello.process:
             self._in_tasks[session] = hello.process
+        for former in filter(None, map(self._cluster.sessions.get, hello.former)):
+            if former.user == user and former is not session:
+                self.end(former)
+        self._coordination.inherit(session, hello.former, hello.unsettled)
         for refusal in stored.refusals:
             self._cluster.reply(session, refusal)
         self._engine.delivery.connected(session)
@@ -98,12 +115,12 @@ class Clients:
         self._questions.abandon(session)
         self._coordination.disconnected(session)
         if any(isinstance(message, link.Goodbye) for message in connection.inbox):
-            self.end(session, said_goodbye=True)
+            self.end(session, for_good=True)
 
-    def end(self, session: Session, said_goodbye: bool = False) -> None:
+    def end(self, session: Session, for_good: bool = False) -> None:
         self.leave(session)
         self._in_tasks.pop(session, None)
-        self._coordination.ended(session, said_goodbye)
+        self._coordination.ended(session, for_good)
         if session.number in self._durable.sessions:
             self._durable.commit(Shelf.SESSION, session.number, None)
 
@@ -131,7 +148,7 @@ class Clients:
         self._coordination.process_ended(process)
         self._engine.failures.process_ended(process)
         for session in [each for each, its in self._in_tasks.items() if its == process]:
-            self.end(session)
+            self.end(session, for_good=True)
 
     def revoked(self) -> list[Session]:
         """A task's client lasts while its parent or its parent's tasks do, or it holds a lock."""
@@ -139,7 +156,7 @@ class Clients:
             session
             for session, each in self._connections.items()
             if not (
-                self._is_in_use(each.parent) or session.number in self._durable.shared.receipts
+                self._is_in_use(each.parent) or self._coordination.has_receipts(session)
                 if each.parent
                 else self.accepts(each.ticket)
             )
@@ -189,6 +206,8 @@ class Clients:
                     connection.held_for = 0.0
 
     def _take(self, session: Session, connection: _Connection, message: link.FromClient) -> None:
+        if self._culprits and self._refuse_culprit(session, message):
+            return
         match message:
             case link.Change():
                 self._intake.take(session, message, connection.operator)
@@ -207,7 +226,24 @@ class Clients:
             case link.Confirmed():
                 self._intake.confirmed(session, message.seq)
             case link.Goodbye():
-                self.end(session, said_goodbye=True)
+                self.end(session, for_good=True)
+
+    def _refuse_culprit(self, session: Session, message: link.FromClient) -> bool:
+        if not isinstance(message, culprits.Request):
+            return False
+        names = {culprits.request_name(session, message)}
+        if isinstance(message, link.Submit):
+            names.add(culprits.job_name(session, message.job))
+        if self._culprits.isdisjoint(names):
+            return False
+        failure = culprits.refusal(min(names & self._culprits))
+        if isinstance(message, link.Collect):
+            self._cluster.reply(session, link.Collected(message.request, [], failure=failure))
+        elif not isinstance(message, link.Change):
+            self._cluster.reply(session, link.Answer(message.request, error=failure.text))
+        elif message.seq > session.seq:
+            self._intake.refuse(session, message, failure)
+        return True
 
     def _report_stall(self) -> None:
         requests = defaultdict[Session, set[int]](set)

@@ -2,6 +2,9 @@
 
 A lease ends only when its holder releases it or says goodbye, when its process is seen to have
 ended, or when a user clears it. Silence proves nothing, so it only fails those who wait.
+
+An item leaves its queue only when its getter says that it has it, and the getter uses it only once
+that is on disk. So silence neither loses an item nor hands it out twice.
 """
 
 from __future__ import annotations
@@ -10,8 +13,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
+from msgspec.structs import replace
+
 from slackwater.config.limits import MAX_ITEM_BYTES
 from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.names import Names
 from slackwater.core.scheduler.quota import Quota
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import History
@@ -62,7 +68,14 @@ class _Waiter:
 class Coordination:
     """Those who wait for a name are served in the order in which they came."""
 
-    def __init__(self, cluster: Cluster, history: History, durable: Durable, quota: Quota) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        history: History,
+        durable: Durable,
+        quota: Quota,
+        names: Names | None = None,
+    ) -> None:
         self._cluster = cluster
         self._history = history
         self._durable = durable
@@ -72,6 +85,9 @@ class Coordination:
         self._lines: dict[_Line, dict[_Waiter, None]] = {}
         self._changed: dict[str, None] = {}  # names whose waiters may now be served
         self._silence: dict[int, float] = {}  # in seconds, of sessions that have leases
+        self._heirs: dict[
+            int, int
+        ] = {}  # the present sessions of clients that have lost earlier ones
 
     def ask(self, session: Session, operator: bool, message: steps.Coordinate) -> None:
         deadline = inf if message.seconds is None else self._cluster.now + message.seconds
@@ -101,13 +117,36 @@ class Coordination:
         self._history.drop_answers(session)
         for number in [each for each in self._waiters if session_of(each) == session.number]:
             self._withdraw(number)
+        for number, receipt in self._receipts(session.number):
+            if receipt.tentative:
+                self._settle(number, undo=True)
         self._serve()
 
-    def ended(self, session: Session, said_goodbye: bool) -> None:
-        for number, receipt in list(self._shared.receipts.get(session.number, {}).items()):
-            if said_goodbye or not receipt.leased:
+    def ended(self, session: Session, for_good: bool) -> None:
+        """`for_good` if its client said goodbye or is known to have ended."""
+        former = [each for each, heir in self._heirs.items() if heir == session.number]
+        for each in former:
+            del self._heirs[each]
+        for number, receipt in self._receipts(session.number, *former):
+            if for_good or receipt.tentative:
+                self._settle(number, undo=receipt.tentative)
+            elif not receipt.leased:
                 self._settle(number, undo=False)
+                if receipt.read is None:  # its client may yet ask whether the step took effect
+                    self._durable.commit(Shelf.RECEIPT, number, StoredReceipt(receipt.user))
         self._serve()
+
+    def inherit(self, session: Session, former: list[int], unsettled: list[int]) -> None:
+        """A client keeps those receipts of its earlier sessions that it still has a use for."""
+        for number, receipt in self._receipts(*former):
+            if receipt.user == session.user and number in unsettled:
+                self._heirs[session_of(number)] = session.number
+            elif receipt.user == session.user:
+                self._settle(number, undo=receipt.tentative)
+        self._serve()
+
+    def has_receipts(self, session: Session) -> bool:
+        return session.number in self._shared.receipts or session.number in self._heirs.values()
 
     def suspects(self) -> list[Process]:
         """The holders that may have ended."""
@@ -115,7 +154,7 @@ class Coordination:
         found = (
             lease.process
             for number, lease in self._leases()
-            if not ((session := sessions.get(session_of(number))) and session.connected)
+            if not ((session := sessions.get(self._owner(number))) and session.connected)
             or self._silence.get(session.number, 0) > SUSPECT_SECONDS
         )
         return list(dict.fromkeys(filter(None, found)))
@@ -131,13 +170,20 @@ class Coordination:
         self._serve()
 
     def cycle(self, elapsed: float) -> None:
-        holders = {session_of(number) for number, _ in self._leases()}
+        holders = {self._owner(number) for number, _ in self._leases()}
         self._silence = {each: self._silence.get(each, 0) + elapsed for each in holders}
         if max(self._silence.values(), default=0) > SILENT_SECONDS:
             for waiter in list(self._waiters.values()):
                 if isinstance(waiter.step, steps.Acquire) and (who := self._obstacle(waiter.step)):
                     self._answer(waiter, Outcome(done=False, silent_holder=who))
             self._serve()
+
+    def _owner(self, receipt: int) -> int:
+        return self._heirs.get(session_of(receipt), session_of(receipt))
+
+    def _receipts(self, *sessions: int) -> list[tuple[int, StoredReceipt]]:
+        receipts = self._shared.receipts
+        return [each for session in sessions for each in receipts.get(session, {}).items()]
 
     def _leases(self) -> Iterator[tuple[int, StoredReceipt]]:
         for leases in self._shared.leases.values():
@@ -151,7 +197,7 @@ class Coordination:
             silent = [
                 lease
                 for number, lease in leases.items()
-                if self._silence.get(session_of(number), 0) > SILENT_SECONDS
+                if self._silence.get(self._owner(number), 0) > SILENT_SECONDS
             ]
             if len(silent) >= step.limit:
                 described.append(
@@ -199,6 +245,8 @@ class Coordination:
             return self._acquire(waiter, step)
         if isinstance(step, steps.List):
             return Outcome(listed=[*map(self._in_use, sorted({*shared.lists, *shared.leases}))])
+        if isinstance(step, steps.Keep):
+            return self._keep(step.receipt)
         rows = shared.lists.get(step.name, ())
         if waiter.lines and not self._is_first(waiter, step.name):
             return None
@@ -212,7 +260,7 @@ class Coordination:
                 return self._record(waiter, StoredReceipt(user, read=_item_of(stored)))
             case steps.Take(_, count) if len(rows) >= count:
                 taken = [rows[at] for at in range(count)] if count else list(rows)
-                return self._record(waiter, StoredReceipt(user, taken=taken))
+                return self._record(waiter, StoredReceipt(user, taken=taken, tentative=bool(taken)))
             case steps.Append(name, item, limit) if not limit or len(rows) < limit:
                 self._check_room(waiter, item)
                 return self._record(waiter, StoredReceipt(user, added=self._add(name, user, item)))
@@ -238,6 +286,12 @@ class Coordination:
             return None
         lease = StoredReceipt(waiter.session.user, free[: step.needed], step.limit, step.process)
         return self._record(waiter, lease)
+
+    def _keep(self, number: int) -> Outcome:
+        receipt = self._shared.receipt(number)
+        if receipt is not None and receipt.tentative:
+            self._durable.commit(Shelf.RECEIPT, number, replace(receipt, tentative=False))
+        return Outcome(done=receipt is not None)
 
     def _in_use(self, name: str) -> steps.InUse:
         holders = map(_holder_of, self._shared.leases.get(name, {}).values())

@@ -1,8 +1,8 @@
-"""What the scheduler writes down so that it can restart: format version 2.
+"""What the scheduler writes down so that it can restart: format version 3.
 
 A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and name. Values are
 stored as arrays, so a field may only be added at the end, with a default. That is all that
-format 2 did to format 1. Where results are is never written.
+formats 2 and 3 did to these records. Where results are is never written.
 """
 
 from __future__ import annotations
@@ -100,6 +100,7 @@ class StoredReceipt(Struct, array_like=True):
     taken: list[int] = []  # rows of items
     added: int = 0
     read: Item | None = None
+    tentative: bool = False  # the items that were taken are not yet known to have arrived
 
 
 class StoredFolder(Struct, array_like=True):
