@@ -18,6 +18,7 @@ TIMEOUT_SECONDS = 1.0
 class Etcd:
     def __init__(self, network: Network) -> None:
         self.mark: Head | None = None
+        self.latest: Head | None = None  # the mark, had etcd never gone back
         self.terms = 0  # numbers each lease
         self._network = network
         self._clock = network.clock
@@ -40,6 +41,11 @@ class Etcd:
 
         self._clock.at(self._clock.now + network.delay(), None, arrive)
 
+    def restore(self, mark: Head) -> None:
+        """Goes back to a backup, whose lease has run out."""
+        self.mark, self._expires = mark, 0.0
+        self._revision += 1
+
     def look(self) -> Seen:
         return Seen(self._leader if self.holds(self.terms) else "", self.mark, self._revision)
 
@@ -60,6 +66,6 @@ class Etcd:
 
     def move_mark(self, term: int, head: Head) -> bool:
         if self.holds(term) and (self.mark is None or self.mark < head):
-            self.mark = head
+            self.mark = self.latest = head
             self._revision += 1
         return self.holds(term)

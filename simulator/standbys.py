@@ -4,24 +4,28 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 from functools import partial
+from random import Random
 from typing import TYPE_CHECKING, Any
 
 from msgspec.msgpack import Decoder
+from msgspec.structs import replace
 
 from simulator.clock import Process, Violation
 from simulator.network import Socket
 from simulator.scheduler import Journal, Scheduler, replayed
 from slackwater.core.scheduler import events, succession
+from slackwater.core.scheduler.ancestry import ACKNOWLEDGED, Ancestry, replacing
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.succession import BEAT_SECONDS, Seen, Step, Term
-from slackwater.core.state.stored import Head, Row, Shelf, decode
+from slackwater.core.state.stored import Head, Row, Shelf
 from slackwater.protocol.base import Ping
-from slackwater.protocol.standby import Commit, FromStandby, Rows, Stored, ToStandby
+from slackwater.protocol.standby import Commit, FromStandby, Marked, Rows, Stored, ToStandby
 
 if TYPE_CHECKING:
     from simulator.takeovers import ReplicatedWorld
 
 CLUSTER = 7
+ROOM = 1 << 30
 _FROM_STANDBY = Decoder(list[FromStandby])
 _TO_STANDBY = Decoder(list[ToStandby])
 
@@ -33,11 +37,15 @@ class Node:
     name: str
     journal: Journal
     process: Standby | Leader | None = None
+    room: int = ROOM  # on its disk, for literals
+
+    @property
+    def folder(self) -> Ancestry:
+        return Ancestry.of(row for row in self.journal.load() if row[0] == Shelf.HEAD)
 
     @property
     def head(self) -> Head:
-        rows = self.journal.shelves.get((Shelf.HEAD, 0))
-        return decode(Shelf.HEAD, 0, rows[0][1]).value if rows else Head()
+        return self.folder.head
 
 
 class Standby(Process):
@@ -47,7 +55,7 @@ class Standby(Process):
         self._machine: SchedulerMachine | None = None
         self._socket: Socket | None = None
         self._rows: list[Row] = []
-        self._unsynced: list[tuple[list[Row], Commit, Socket]] = []
+        self._unsynced: list[tuple[list[Row], Commit | Marked, Socket]] = []
         self._stored = 0
         self._vacant_since = self.clock.now
         self.after(0.0, self._look)
@@ -68,7 +76,7 @@ class Standby(Process):
             if self._socket is not None and self._socket.peer.owner.name != seen.leader:
                 self._ended(self._socket)
             vacant_for, warm = self.clock.now - self._vacant_since, self._machine is not None
-            step = succession.next_step(self.node.head, False, warm, seen, vacant_for)
+            step = succession.next_step(self.node.folder, False, warm, seen, vacant_for)
         if seen is not None and step is Step.CAMPAIGN and not self._unsynced:
             won = partial(self._campaigned, self.clock.now)
             etcd.call(self, partial(etcd.campaign, self.name, seen), won)
@@ -90,9 +98,11 @@ class Standby(Process):
     def _follow(self, leader: Process | None) -> None:
         network = self.world.network
         if isinstance(leader, Leader) and leader.listening and network.can_talk(self, leader):
+            if leader.term.folder.lacks(self.node.folder.acknowledged):
+                raise Violation(f"{self.name} has acknowledged writes that {leader.name} lacks")
             self._machine, self._stored, self._rows = None, 0, []
             self._socket = Socket(network, self, _TO_STANDBY, self._receive, self._ended)
-            leader.accept_standby(self._socket)
+            leader.accept_standby(self._socket, self.node.head)
 
     def _ended(self, socket: Socket) -> None:
         socket.close()
@@ -102,6 +112,9 @@ class Standby(Process):
         for message in messages:
             if isinstance(message, Rows):
                 self._rows += message.rows
+            elif isinstance(message, Marked):
+                self._unsynced.append(([], message, socket))
+                self.after(self.node.journal.sync_seconds, self._synced)
             elif isinstance(message, Commit):
                 rows, self._rows = self._rows, []
                 if self._machine is None:
@@ -109,16 +122,19 @@ class Standby(Process):
                 self._machine.handle(events.Replay(rows), self.clock.now)
                 self._unsynced.append((rows, message, socket))
                 self.after(self.node.journal.sync_seconds, self._synced)
-        socket.send([Stored(self._stored)])
+        socket.send([Stored(self._stored, self.node.room)])
 
     def _synced(self) -> None:
         rows, commit, socket = self._unsynced.pop(0)
+        if isinstance(commit, Marked):
+            marked = replace(self.node.head, position=commit.number)
+            return self.node.journal.commit(replacing(ACKNOWLEDGED, marked))
         if commit.replaces_all:
             self.node.journal.shelves.clear()
         self.node.journal.commit(rows)
         if socket is self._socket:
             self._stored = commit.number
-            socket.send([Stored(self._stored)])
+            socket.send([Stored(self._stored, self.node.room)])
 
 
 class Leader(Scheduler):
@@ -133,7 +149,7 @@ class Leader(Scheduler):
         asked_at: float,
     ) -> None:
         self.node, node.process = node, self
-        self.term = Term(lease, CLUSTER, asked_at)
+        self.term = Term(node.folder, Random(lease).getrandbits(63), CLUSTER, asked_at)
         self.listening = False
         self._lease = lease
         self._confirmed = 0
@@ -146,11 +162,11 @@ class Leader(Scheduler):
         for socket in self._standbys:
             socket.close(flush=False, silently=silently)
 
-    def accept_standby(self, other: Socket) -> None:
+    def accept_standby(self, other: Socket, head: Head) -> None:
         socket = Socket(self.world.network, self, _FROM_STANDBY, self._hear, self._lose)
         socket.join(other)
         self._standbys.append(socket)
-        self.term.joined(socket, other.owner.name)
+        self.term.joined(socket, other.owner.name, head)
         socket.send([Rows([*self.journal.load()]), Commit(self.node.head.position, True)])
         for write in self._writes:
             socket.send([Rows(write.rows), Commit(write.number)])
@@ -174,7 +190,7 @@ class Leader(Scheduler):
         self._move_on()
 
     def _hear(self, socket: Socket, messages: list[Stored]) -> None:
-        self.term.heard(socket, messages[-1].number)
+        self.term.heard(socket, messages[-1].number, messages[-1].room)
         self._move_on()
 
     def _lose(self, socket: Socket) -> None:
@@ -197,12 +213,20 @@ class Leader(Scheduler):
             if moved is None:
                 self._mark(head)
             elif moved:
-                self.term.marked()
+                self.after(self.journal.sync_seconds, self._noted, head, self.term.marked())
+                for socket in self._standbys:
+                    socket.send([Marked(head.position)])
                 self._move_on()
             else:
                 self._step_down()
 
         self.world.etcd.call(self, partial(self.world.etcd.move_mark, self._lease, head), answered)
+
+    def _noted(self, head: Head, rows: list[Row]) -> None:
+        if head >= self.node.folder.acknowledged:  # the disk's speed may have changed meanwhile
+            self.journal.commit(rows)
+            self.term.noted(head.position)
+            self._move_on()
 
     def _keep_lease(self) -> None:
         asked_at, etcd = self.clock.now, self.world.etcd
@@ -216,7 +240,7 @@ class Leader(Scheduler):
                 self._step_down()
 
         etcd.call(self, partial(etcd.renew, self._lease), answered)
-        silent = self.term.beat(asked_at)
+        silent = self.term.beat(asked_at, wants=0 if self.node.room else 1)
         for socket in list(self._standbys):
             if socket in silent:
                 self._lose(socket)

@@ -1,4 +1,4 @@
-"""One seed's scenario with standbys: leaders die, freeze and are cut off, and disks go back."""
+"""One seed's scenario with standbys: leaders die, freeze and are cut off, and storage goes back."""
 
 from __future__ import annotations
 
@@ -9,10 +9,11 @@ from simulator import chaos, etcd
 from simulator.faults import Faults
 from simulator.graphs import RandomUser, between
 from simulator.scheduler import Journal
-from simulator.standbys import Node, Standby
+from simulator.standbys import ROOM, Node, Standby
 from simulator.world import Pace, World
+from slackwater.core.state.stored import Head
 
-FAULT_KINDS = 10
+FAULT_KINDS = 12
 
 
 class ReplicatedWorld(World):
@@ -30,8 +31,15 @@ class ReplicatedWorld(World):
     def restart(self, name: str) -> None:
         if name not in self.nodes:
             super().restart(name)
+        elif (mark := self.etcd.latest) != self.etcd.mark and mark and not self._has(name, mark):
+            self.after(
+                0.5, self.restart, name
+            )  # after a restore, the newest folder is started first
         elif not ((process := self.nodes[name].process) and process.alive):
             Standby(self, self.nodes[name])
+
+    def _has(self, name: str, write: Head) -> bool:
+        return self.nodes[name].folder.has(write)
 
     def destroy(self, name: str, seconds: float, disk: Journal | None, silently: bool) -> None:
         """Kills a scheduler, which comes back after `seconds`, with `disk` if one is given.
@@ -46,9 +54,10 @@ class ReplicatedWorld(World):
             self.after(min(seconds / 2, 0.5), self._swap_disk, node, disk)
 
     def _swap_disk(self, node: Node, disk: Journal) -> None:
-        others = [each.head for each in self.nodes.values() if each is not node]
+        others = [each.folder for each in self.nodes.values() if each is not node]
         running = node.process is not None and node.process.alive
-        if not running and max(others) >= max(node.head, self.etcd.mark or node.head):
+        needed = [node.head, self.etcd.latest or node.head]
+        if not running and any(all(map(other.has, needed)) for other in others):
             disk.sync_seconds, node.journal = node.journal.sync_seconds, disk
 
 
@@ -105,7 +114,9 @@ def _strike(
             faults.isolate(etcd.NAME, seconds)
         case 7:
             faults.crash(random.choice(list(world.workers)), seconds, silently)
-        case 8:
+        case 8 | 11:
+            if kind == 11 and (old := Node(name, backups[name]).folder.acknowledged).epoch:
+                world.etcd.restore(old)
             for each in names:
                 world.destroy(each, random.uniform(0.1, seconds), None, silently)
         case 9:
@@ -113,5 +124,8 @@ def _strike(
             if usual < 1:
                 world.after(1.0, lambda: setattr(node.journal, "sync_seconds", usual))
                 node.journal.sync_seconds = 2 * seconds + 1  # for writes that begin in this second
+        case 10:
+            world.nodes[name].room = 0
+            world.after(seconds, setattr, world.nodes[name], "room", ROOM)
     copied = random.choice(names)
     backups[copied] = deepcopy(world.nodes[copied].journal)

@@ -1,8 +1,11 @@
 """Who may lead, and when a leader may acknowledge."""
 
+from copy import deepcopy
+
 import pytest
 
 from slackwater.core.scheduler.accounts import keeping
+from slackwater.core.scheduler.ancestry import Ancestry
 from slackwater.core.scheduler.succession import (
     LEASE_SECONDS,
     SILENT_BEATS,
@@ -35,17 +38,17 @@ MARK = Head(epoch=5, position=40, cluster=7)
     ],
 )
 def test_only_a_journal_that_has_reached_the_mark_may_lead(head, has_data, seen, step):
-    assert next_step(head, has_data, False, seen, vacant_for=1.0) is step
+    assert next_step(Ancestry(head), has_data, False, seen, vacant_for=1.0) is step
 
 
 @pytest.fixture
 def term():
-    term = Term(epoch=5, cluster=7, now=0.0)
-    term.joined("link", "b:1")
+    term = Term(Ancestry(), chance=4, cluster=7, now=0.0)
+    term.joined("link", "b:1", Head())
     term.stored(1)
     term.heard("link", 1)
     assert term.next_mark() == Head(5, 1, 7)
-    term.marked()
+    term.marked(), term.noted(1)
     return term
 
 
@@ -54,7 +57,9 @@ def test_a_write_waits_for_this_disk_the_standby_and_the_mark(term):
     assert term.next_mark() is None
     term.heard("link", 3)
     assert term.next_mark() == Head(5, 2, 7) and term.confirmed(0.0) == 1
-    term.marked()
+    note = term.marked()
+    assert Ancestry.of(note).acknowledged == Head(5, 2, 7) and term.confirmed(0.0) == 1
+    term.noted(2)
     assert term.confirmed(0.0) == 2 and term.view().in_step == ["b:1"]
 
 
@@ -88,6 +93,44 @@ def test_a_leader_whose_disk_is_stuck_yields_only_to_a_standby_that_is_ahead(ter
             term.heard("link", stored)
             term.beat(now=0.5)
         assert term.is_outrun() is yields
+
+
+@pytest.mark.parametrize(
+    ("stored", "brought", "room", "yields"),
+    [(1, 0, 100, True), (1, 0, 99, False), (0, 0, 100, False), (0, 1, 100, True)],
+)
+def test_a_full_leader_yields_only_to_a_standby_with_room_and_the_mark(
+    term, stored, brought, room, yields
+):
+    term.joined("link", "b:1", Head(5, brought, 7))
+    for _ in range(STUCK_BEATS + 1):
+        term.heard("link", stored, room)
+        term.beat(now=0.5, wants=100)
+    assert term.is_outrun() is yields
+
+
+def led(folder, writes, chance):
+    """A copy of the folder after one more term."""
+    term = Term(deepcopy(folder), chance, cluster=7, now=0.0)
+    for number in range(1, writes + 1):
+        term.with_head(number, [])
+    return term.folder
+
+
+@pytest.mark.parametrize("chances", [(10, 20), (20, 10)])
+def test_folders_that_have_parted_lack_each_others_writes_whichever_head_is_greater(chances):
+    backup = led(Ancestry(), 5, chance=1)
+    one, other = (led(led(backup, 3, chance), 3, chance=100) for chance in chances)
+    assert one.has(backup.head) and not one.lacks(backup.head) and not one.lacks(Head())
+    assert one.lacks(other.head) and other.lacks(one.head)
+    assert one.lacks(led(Ancestry(), 6, chance=1).head)
+    assert next_step(one, True, True, Seen("", other.head), vacant_for=9.0) is Step.BEHIND
+
+
+def test_a_folder_that_is_newer_than_etcd_does_not_leave_the_vacancy_to_an_old_one():
+    newer = Head(5, 90, 7)
+    assert next_step(Ancestry(newer, newer), True, False, Seen("", MARK), 0.0) is Step.CAMPAIGN
+    assert next_step(Ancestry(MARK, MARK), True, False, Seen("", MARK), 0.0) is Step.WAIT
 
 
 def test_nothing_is_acknowledged_once_the_lease_may_have_run_out(term):

@@ -156,6 +156,7 @@ def test_one_users_clients_share_one_turn_to_submit(play, monkeypatch):
 def test_a_leader_that_may_have_been_replaced_refuses_no_one_for_good(play):
     async def story(running):
         doubtful = SimpleNamespace(is_certain=False, address="a:1", view=lambda: Standbys([], []))
+        doubtful.error = ""
         running.scheduler._leading = doubtful
         channel = await running.call(clients.ClientHello(1, "ann"), user_token(TOKEN, 5))
         assert not (await expect(channel, Rejected)).final
@@ -169,6 +170,7 @@ def test_a_leader_that_stops_marks_nothing_after_its_standbys_links_close(tmp_pa
     monkeypatch.setattr(Listener, "close", lambda self: (order.append("close"), close(self)))
     leading = SimpleNamespace(address="a:1", view=lambda: Standbys([], []))
     leading.write = lambda number, _: asyncio.get_running_loop().call_soon(leading.confirm, number)
+    leading.error, leading.standby_joined = "", asyncio.Event()
     leading.stop_marking = lambda: order.append("stop marking")
 
     async def main(journal):

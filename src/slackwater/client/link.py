@@ -30,10 +30,11 @@ from slackwater.net.links import (
 )
 from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import find_token
-from slackwater.protocol.base import Output, Ping, Rejected, superseded
+from slackwater.protocol.base import Cause, Failure, Output, Ping, Rejected, superseded
 from slackwater.protocol.clients import ClientHello, ClientWelcome, Goodbye, ToClient
 from slackwater.protocol.compatibility import python_mismatch
 from slackwater.protocol.parts import Joiner, Part
+from slackwater.protocol.transfers import PutDone
 from slackwater.system.liveness import this_process
 
 TICK_SECONDS = 1.0
@@ -42,6 +43,8 @@ LINGER_SECONDS = 0.02  # for which tiny results that were dropped wait for more
 RECONNECT_SECONDS = 600.0
 LONGEST_RETRY_SECONDS = 0.2
 UPLOAD_SECONDS = 60.0  # of failed tries while the control link works, before a call gives up
+FULL_SECONDS = 10.0  # for which uploads wait for room in the state folder, as other changes do
+FULL_RETRY_SECONDS = 1.0
 TOKEN_FILE_SECONDS = 2.0  # a scheduler may listen a moment before it writes its token file
 
 T = TypeVar("T")
@@ -74,6 +77,7 @@ class Link:
         self._sidecar: Channel | None = None
         self._sidecar_in_use = asyncio.Lock()
         self._uploading: dict[int, asyncio.Task[None]] = {}  # by the id of their Outgoing
+        self._full_until = 0.0  # shared, or each of many uploads would wait in its turn
         self._woken = self._spoke = self._lingering = False
         self._connected: Reply[None] = Reply()
         self._loop = uvloop.new_event_loop()
@@ -239,6 +243,7 @@ class Link:
         finally:
             self._channel = None
             watching.cancel()
+            self._full_until = 0.0
             while self._uploading:
                 self._uploading.popitem()[1].cancel()
         channel.abort()
@@ -306,7 +311,7 @@ class Link:
         deadline = None
         while not item.uploaded:
             try:
-                refusal = await self.transfers.put(item.uploads)
+                done = await self.transfers.put(item.uploads)
             except OSError as error:
                 if self._uploading.get(id(item)) is not asyncio.current_task():
                     return  # it was cancelled, and `gather` gave a put's error in place of that
@@ -314,11 +319,18 @@ class Link:
                 if self._loop.time() < deadline:
                     await asyncio.sleep(LONGEST_RETRY_SECONDS)
                     continue
-                refusal = f"no upload worked for {UPLOAD_SECONDS:g} s ({error})"
-            if refusal:
-                self.session.refuse(
-                    item, ClusterError(f"the scheduler refused the data: {refusal}")
-                )
+                done = PutDone(f"no upload worked for {UPLOAD_SECONDS:g} s ({error})")
+            if done.full:
+                self._full_until = self._full_until or self._loop.time() + FULL_SECONDS
+                if self._loop.time() < self._full_until:
+                    await asyncio.sleep(FULL_RETRY_SECONDS)
+                    continue
+                self.session.refuse(item, Failure(Cause.NO_ROOM, done.error))
+            elif done.error:
+                error_text = f"the scheduler refused the data: {done.error}"
+                self.session.refuse(item, ClusterError(error_text))
             item.uploaded = True
         del self._uploading[id(item)]
         self._flush()
+        if not self._uploading:
+            self._full_until = 0.0

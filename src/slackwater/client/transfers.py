@@ -7,6 +7,7 @@ import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ AVOID_SECONDS = 10.0  # a worker that could not be reached is relayed to for thi
 Fetched = dict[tuple[int, int], memoryview]  # by key and checksum
 
 _PUT_DONE = msgspec.msgpack.Decoder(PutDone)
+_ERROR = attrgetter("error")
 
 
 def _runs(uploads: Uploads) -> Iterator[Uploads]:
@@ -54,22 +56,22 @@ class Transfers:
     def close(self) -> None:
         self._pool.close()
 
-    async def put(self, uploads: Uploads) -> str:
-        """Returns the scheduler's reason if it refuses one."""
+    async def put(self, uploads: Uploads) -> PutDone:
+        """Returns the scheduler's refusal if it refuses one."""
         puts = [asyncio.ensure_future(self._put(run)) for run in _runs(uploads)]
         try:
-            return max(await asyncio.gather(*puts))
+            return max(await asyncio.gather(*puts), key=_ERROR)
         finally:
             for put in puts:
                 put.cancel()
 
-    async def _put(self, run: Uploads) -> str:
+    async def _put(self, run: Uploads) -> PutDone:
         async with self._putting, self._pool.channel(self._scheduler) as channel:
             for key, value in run:
                 channel.send(Put(key, value.size, value.checksum()))
                 for part in value.parts:
                     await channel.send_bytes(part)
-            return max([(await channel.receive(_PUT_DONE)).error for _ in run])
+            return max([await channel.receive(_PUT_DONE) for _ in run], key=_ERROR)
 
     async def fetch(self, values: list[Value], fetched: Fetched) -> None:
         """Adds to `fetched` each value that can be had now and passes its checksum."""

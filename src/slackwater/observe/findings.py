@@ -74,8 +74,13 @@ def _standbys(status: Status) -> list[str]:
         found.append(f"The cluster is unprotected against losing its scheduler: {why}.")
     if standbys and standbys.etcd_down:
         found.append(
-            f"etcd does not answer at {', '.join(standbys.etcd_down)}. "
+            f"etcd does not answer at {', '.join(standbys.etcd_down)}, or another etcd does. "
             "The cluster stops if half of its members are down."
+        )
+    if standbys and standbys.parted:
+        found.append(
+            f"This scheduler lacks acknowledged work that {', '.join(standbys.parted)} has, as "
+            "after etcd was restored from a backup. That scheduler's log says what to do."
         )
     return found
 

@@ -2,6 +2,7 @@
 
 The leader sends a snapshot's Rows, then the literals that the standby lacks, then a Commit that
 replaces all. After that it sends each literal and each write as they happen, in order.
+Literals are compared by their checksums, and either side repairs its own from the other's.
 """
 
 from __future__ import annotations
@@ -11,21 +12,49 @@ from slackwater.protocol.transfers import Put
 
 
 class Has(Message):
-    """A page of the literals that the standby has already."""
+    """A page of the checksums of the standby's literals, by key. 0 is for one that is lost.
 
-    keys: list[int]
+    After Follow, it names those that have been damaged since.
+    """
+
+    checksums: dict[int, int]
 
 
 class Follow(Message):
-    """Comes after the last Has."""
+    """Comes after the first Has pages. Each head is an epoch, a position and a cluster."""
 
     address: str
+    head: tuple[int, int, int] = (0, 0, 0)
+    acknowledged: tuple[int, int, int] = (0, 0, 0)
+
+
+class Parted(Message):
+    """The answer to a Follow whose acknowledged write the leader lacks."""
 
 
 class Stored(Message):
     """The latest write on the standby's disk. Repeated for as long as it is keeping up."""
 
     number: int
+    room: int = 0  # bytes that its disk could take now
+
+
+class Marked(Message):
+    """etcd has this write's mark, so it may have been acknowledged."""
+
+    number: int
+
+
+class Fetch(Message):
+    """Asks for part of a literal, and is answered by a Piece."""
+
+    key: int
+    start: int
+    size: int
+
+
+class Piece(Message):
+    data: bytes  # short, if the file is
 
 
 class Rows(Message):
@@ -43,5 +72,5 @@ class Delete(Message):
     literals: list[int]
 
 
-FromStandby = Has | Follow | Stored
-ToStandby = Rows | Commit | Put | Delete | Ping
+FromStandby = Has | Follow | Stored | Piece
+ToStandby = Rows | Commit | Put | Delete | Marked | Fetch | Parted | Ping

@@ -25,6 +25,7 @@ class Put(Message):
 
 class PutDone(Message):
     error: str = ""
+    full: bool = False  # the state folder is full or failing, so a later try may work
 
 
 ABSENT = -1

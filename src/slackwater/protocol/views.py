@@ -128,7 +128,8 @@ class Storage(Struct):
 class Standbys(Struct):
     in_step: list[str]  # the addresses of those that could take over now
     behind: list[str]
-    etcd_down: list[str] = []  # members that don't answer
+    etcd_down: list[str] = []  # members that don't answer, or are another etcd's
+    parted: list[str] = []  # schedulers that have acknowledged writes that the leader lacks
 
 
 class Status(Struct):

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import http.client
 import json
+import secrets
 from base64 import b64decode, b64encode
 from collections import deque
 from typing import Any
@@ -13,10 +15,15 @@ from urllib.parse import urlsplit
 from slackwater.config.settings import SettingError
 from slackwater.core.scheduler.succession import LEASE_SECONDS, Seen
 from slackwater.core.state.stored import Head
+from slackwater.runtime import StartError
 
 REQUEST_SECONDS = 1.0  # then the next member is tried
 CLIENT_PORT = 2379
 _NO_MARK = "-"  # sorts before any mark
+_NO_SPACE = (
+    "it is out of space (NOSPACE); compact and defragment it, and then run `etcdctl alarm disarm`"
+)
+_Member = http.client.HTTPConnection
 
 
 def _text(text: str) -> str:
@@ -42,17 +49,63 @@ class Etcd:
     """For one thread at a time. A call that raises OSError may or may not have taken effect."""
 
     def __init__(self, urls: str, cluster_name: str) -> None:
-        self._members = deque(map(_connection, urls.replace(",", " ").split() or [urls]))
+        listed = map(_connection, urls.replace(",", " ").split() or [urls])
+        self._listed = list({_name(member): member for member in listed}.values())
+        self._members = deque(self._listed)  # that are used; the first answered last
+        self._cluster_id = ""  # etcd's own, once it has been surveyed
+        self._probe = f"/slackwater/{cluster_name}/probe/"
         self._leader = _text(f"/slackwater/{cluster_name}/leader")
         self._mark = _text(f"/slackwater/{cluster_name}/mark")
 
     def copy(self) -> Etcd:
         """For another thread. It begins with the member that last answered."""
         other = copy.copy(self)
-        other._members = deque(
-            type(each)(each.host, each.port, timeout=REQUEST_SECONDS) for each in self._members
-        )
+        twins = {
+            each: type(each)(each.host, each.port, timeout=REQUEST_SECONDS) for each in self._listed
+        }
+        other._listed = list(twins.values())
+        other._members = deque(twins[each] for each in self._members)
         return other
+
+    def survey(self) -> None:
+        """Keeps to the servers that prove to be one cluster, since two would elect two leaders.
+
+        Their ids prove nothing: those follow from the settings, and so are alike on like machines.
+        """
+        self._cluster_id, apart, failure = "", "", ""
+        for member in self._listed:
+            try:
+                roster = self._request(member, "cluster/member/list", {})
+                joined, strangers = self._joined_to(member)
+            except OSError as error:
+                failure = str(error)
+                continue
+            all_may_be = not strangers and len(roster["members"]) >= len(self._listed)
+            if all_may_be or 2 * len(joined) > len(self._listed):
+                self._members, self._cluster_id = deque(joined), roster["header"]["cluster_id"]
+                return
+            failure = f"etcd at {_name(member)} has fewer members than the setting lists"
+            if strangers:
+                apart = f"{_name(member)} and {_name(strangers[0])}"
+        if apart:
+            raise StartError(
+                f"etcd at {apart} are not members of one cluster, and would each elect a leader. "
+                "etcd ignores --initial-cluster once it has data, so empty their data folders"
+            )
+        raise ConnectionError(failure)
+
+    def _joined_to(self, member: _Member) -> tuple[list[_Member], list[_Member]]:
+        """Those that see a key that is written there, and those that don't. Not the silent ones."""
+        joined, strangers = [member], list[_Member]()
+        if others := [each for each in self._listed if each is not member]:
+            probe = {"key": _text(self._probe + secrets.token_hex(16))}
+            self._request(member, "kv/put", probe)
+            for other in others:
+                with contextlib.suppress(OSError):
+                    found = self._request(other, "kv/range", probe).get("kvs")
+                    (joined if found else strangers).append(other)
+            self._request(member, "kv/deleterange", probe)
+        return joined, strangers
 
     def look(self) -> Seen:
         ranges = [{"request_range": {"key": key}} for key in (self._leader, self._mark)]
@@ -107,37 +160,45 @@ class Etcd:
 
     def unhealthy(self) -> list[str]:
         found = []
-        for member in self._members:
+        for member in self._listed:
             try:
-                _request(member, "kv/range", {"key": self._leader})
+                self._request(member, "kv/range", {"key": self._leader})
             except OSError:
-                found.append(f"{member.host}:{member.port}")
+                found.append(_name(member))
         return sorted(found)
 
     def close(self) -> None:
-        for member in self._members:
+        for member in self._listed:
             member.close()
 
     def _call(self, method: str, **body: Any) -> Any:
         for _ in range(len(self._members) - 1):
             try:
-                return _request(self._members[0], method, body)
+                return self._request(self._members[0], method, body)
             except OSError:
                 self._members.rotate(-1)
-        return _request(self._members[0], method, body)
+        return self._request(self._members[0], method, body)
+
+    def _request(self, member: _Member, method: str, body: dict[str, Any]) -> Any:
+        try:
+            member.request("POST", f"/v3/{method}", json.dumps(body).encode())
+            response = member.getresponse()
+            text = response.read()
+            if b"database space exceeded" in text:
+                raise ValueError(_NO_SPACE)
+            if response.status != 200 or "error" in (answer := json.loads(text)):
+                raise ValueError(text[:200].decode(errors="replace").strip())
+            header = answer.get("result", answer).get("header", {})
+            if self._cluster_id not in ("", header.get("cluster_id", self._cluster_id)):
+                raise ValueError("it now belongs to another cluster")
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            member.close()
+            raise ConnectionError(f"etcd at {_name(member)}: {error}") from None
+        return answer
 
 
-def _request(member: http.client.HTTPConnection, method: str, body: dict[str, Any]) -> Any:
-    try:
-        member.request("POST", f"/v3/{method}", json.dumps(body).encode())
-        response = member.getresponse()
-        text = response.read()
-        if response.status != 200 or "error" in (answer := json.loads(text)):
-            raise ValueError(text[:200].decode(errors="replace").strip())
-    except (OSError, ValueError, http.client.HTTPException) as error:
-        member.close()
-        raise ConnectionError(f"etcd at {member.host}:{member.port}: {error}") from None
-    return answer
+def _name(member: _Member) -> str:
+    return f"{member.host}:{member.port}"
 
 
 def _found(response: dict[str, Any]) -> dict[str, str]:

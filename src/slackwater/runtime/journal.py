@@ -8,7 +8,6 @@ import fcntl
 import logging
 import os
 import queue
-import shutil
 import sqlite3
 import struct
 import threading
@@ -23,16 +22,18 @@ import xxhash
 from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
+from slackwater.runtime.disk import Disk
 from slackwater.runtime.literals import Literals, sync_folder
 
 log = logging.getLogger(__name__)
 
 Entry = tuple[int, int, bytes | None]
 
-FORMAT_VERSION = 2  # only adds to format 1, whose rows are read as they are
+FORMAT_VERSION = 3  # only adds to formats 1 and 2, whose rows are read as they are
 RETRY_SECONDS = 0.5
 _PAGE_BYTES = 4 * KIB
-_STATEMENT_ROWS = 4_000  # SQLite takes 32,766 values in a statement
+_STATEMENT_ROWS = 4_000  # or as many as this build of SQLite takes
+_OLDEST_SQLITE = (3, 8, 8)  # which lifted the limit of 500 rows in VALUES
 _WAL_BYTES = 4 * MIB  # what the log shrinks back to after a burst
 _BALLAST_BYTES = 4 * MIB  # given up when the disk is full, since deleting rows takes room too
 _VACUUM_PAGES = 256  # moved in one step, which must fit in the ballast's room
@@ -62,10 +63,9 @@ class Journal:
     """
 
     def __init__(self, folder: str | os.PathLike[str]) -> None:
-        self.error = ""  # why writes are stuck, while they are
-        self.free = 0  # bytes that the disk had left a moment ago
         self._measured = 0.0
         self._folder = Path(folder).expanduser().absolute()
+        self.disk = Disk(self._folder)
         self._path = self._folder / "journal.sqlite"
         self._ballast = self._folder / "ballast"
         self._calls: queue.SimpleQueue[_Call] = queue.SimpleQueue()
@@ -80,7 +80,7 @@ class Journal:
             self._written = os.open(self._folder / "written", os.O_RDWR | os.O_CREAT, 0o600)
             resources.callback(os.close, self._written)
             self._commits = self._commits_synced = self._count_commits()
-            self.literals = Literals(self._folder / "blobs")
+            self.literals = Literals(self._folder / "blobs", self.disk)
             sync_folder(self._folder)
             with contextlib.suppress(PermissionError):  # a parent need not be readable
                 sync_folder(self._folder.parent)
@@ -88,6 +88,15 @@ class Journal:
         self._tidy()
         self._writer = threading.Thread(target=self._write_calls, name="journal", daemon=True)
         self._writer.start()
+
+    @property
+    def error(self) -> str:
+        """Why writes are stuck, while they are."""
+        return self.disk.error
+
+    @property
+    def free(self) -> int:
+        return self.disk.free
 
     @contextlib.contextmanager
     def _refusing(self) -> Iterator[None]:
@@ -112,6 +121,8 @@ class Journal:
         )
 
     def _prepare_database(self) -> None:
+        if sqlite3.sqlite_version_info < _OLDEST_SQLITE:
+            raise self._refusal(f"needs SQLite 3.8.8 or later, not {sqlite3.sqlite_version}")
         execute = self._database.execute
         (version,) = execute("PRAGMA user_version").fetchone()
         if version > FORMAT_VERSION:
@@ -178,6 +189,11 @@ class Journal:
 
         self._calls.put(_Call(list(entries), report, replaces_all))
 
+    async def flush(self, entries: Iterable[Entry] = ()) -> None:
+        """Returns once these entries, and all before, are durable."""
+        self.write(entries, (flushed := asyncio.Event()).set)
+        await flushed.wait()
+
     def delete_literals(self, keys: Iterable[int]) -> None:
         """Hides them at once, and removes their files when earlier writes are durable."""
         self._calls.put(_Call(done=self.literals.hide(keys)))
@@ -214,12 +230,13 @@ class Journal:
 
     def _try_commit(self, calls: list[_Call]) -> bool:
         try:
-            self._commit(calls)
+            with self.disk.writing():
+                self._commit(calls)
         except Exception as error:
             text = f"can't write to the state folder {self._folder}: {error}"
             if text != self.error:
                 log.error("%s; trying again until it works", text)
-            self.error = text
+            self.disk.error = text
             with contextlib.suppress(OSError, sqlite3.Error):
                 self._ballast.unlink(missing_ok=True)
                 self._database.execute("PRAGMA wal_checkpoint(RESTART)")
@@ -227,7 +244,7 @@ class Journal:
             return False
         if self.error:
             log.warning("the state folder %s can be written again", self._folder)
-            self.error = ""
+            self.disk.error = ""
         return True
 
     def _commit(self, calls: list[_Call]) -> None:
@@ -238,22 +255,24 @@ class Journal:
         count = _pack_count(self._commits + 1)
         deleted, appended = _net_effect([*entries, (_COMMITS, 0, None), (_COMMITS, 0, count)])
         # Not `executemany`: it gives up the GIL for each row, and a busy loop keeps it for 5 ms.
+        values = self._database.getlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER)  # 999 before 3.32
+        most = min(_STATEMENT_ROWS, values // 4)
         with self._database:
             execute = self._database.execute
             execute("BEGIN IMMEDIATE")
             if fresh:
                 execute("DELETE FROM entries")
             places = [(shelf, name) for shelf, names in deleted.items() for name in sorted(names)]
-            for start in range(0, len(places), _STATEMENT_ROWS):
-                some = places[start : start + _STATEMENT_ROWS]
+            for start in range(0, len(places), most):
+                some = places[start : start + most]
                 execute(
                     "DELETE FROM entries WHERE position IN (SELECT position FROM (VALUES "
                     + ",".join(["(?,?)"] * len(some))
                     + ") CROSS JOIN entries ON shelf = column1 AND name = column2)",
                     [value for place in some for value in place],
                 )
-            for start in range(0, len(appended), _STATEMENT_ROWS):
-                rows = appended[start : start + _STATEMENT_ROWS]
+            for start in range(0, len(appended), most):
+                rows = appended[start : start + most]
                 marks = ",".join(["(?,?,?,?)"] * len(rows))
                 execute(
                     f"INSERT INTO entries (shelf, name, checksum, blob) VALUES {marks}",
@@ -269,12 +288,14 @@ class Journal:
             # While writes keep coming they reuse free pages, which is cheaper.
             if (idle or self.free < _AMPLE_BYTES) and self._unused_bytes() > _WAL_BYTES:
                 while self._unused_bytes() and self._calls.empty():
-                    self._database.executescript(f"""
-                        PRAGMA incremental_vacuum({_VACUUM_PAGES});
-                        PRAGMA wal_checkpoint(PASSIVE);
-                    """)
+                    with self.disk.writing():
+                        self._database.executescript(f"""
+                            PRAGMA incremental_vacuum({_VACUUM_PAGES});
+                            PRAGMA wal_checkpoint(PASSIVE);
+                        """)
             if idle and self._commits_synced != self._commits:
-                os.fdatasync(self._written)
+                with self.disk.writing():
+                    os.fdatasync(self._written)
                 self._commits_synced = self._commits
             if idle and self.free > 4 * _BALLAST_BYTES and not self._ballast.exists():
                 with open(self._ballast, "wb") as file:
@@ -287,8 +308,7 @@ class Journal:
 
     def _measure(self) -> None:
         self._measured = time.monotonic()
-        with contextlib.suppress(OSError):
-            self.free = shutil.disk_usage(self._folder).free
+        self.disk.measure()
 
 
 def _pack_count(count: int) -> bytes:

@@ -1,50 +1,39 @@
-"""A leader's duties: keeping its lease, and shipping its state folder to standbys."""
+"""A leader's duties: keeping its lease, marking its writes, and serving its standbys."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
 import logging
-import os
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
 from msgspec.msgpack import Decoder
 
-from slackwater.config.limits import MIB
 from slackwater.core.scheduler.succession import BEAT_SECONDS, Term
-from slackwater.core.state.stored import Head, Row, Shelf, decode
+from slackwater.core.state.stored import Head, Row
 from slackwater.net.channel import Channel
-from slackwater.protocol.base import Ping
-from slackwater.protocol.standby import Commit, Delete, Follow, FromStandby, Has, Rows, Stored
-from slackwater.protocol.transfers import Put
+from slackwater.protocol.standby import Follow, FromStandby, Has, Marked, Parted, Piece, Stored
 from slackwater.protocol.views import Standbys
 from slackwater.runtime.etcd import Etcd
 from slackwater.runtime.journal import Journal
+from slackwater.runtime.shipping import Shipping
 
 log = logging.getLogger(__name__)
 
-PAGE_BYTES = MIB
-PAGE_ROWS = 1_000
-PAGE_KEYS = 20_000
-MOST_QUEUED_BYTES = 1024 * MIB  # for one standby, which otherwise starts again from a snapshot
 HUNG_SECONDS = 60.0  # without a turn of the loop, after which the lease is left to run out
 HEALTH_SECONDS = 2.0
+UNMARKED_SECONDS = 3.0  # of failed marks, before the log, `status` and clients are told
 COMPACT_SECONDS = 600.0  # etcd keeps every mark until it is told not to
 
 _FROM_STANDBY: Decoder[FromStandby] = Decoder(FromStandby)
-_Item = tuple[int, list[Row]] | int | Delete | Ping  # a write, or a literal's key
 
 
 class Deposed(Exception):
     """This scheduler must start again, as a standby."""
-
-
-class _Outbox(asyncio.Queue[_Item]):
-    size = 0  # bytes of rows
 
 
 class Leading:
@@ -62,13 +51,16 @@ class Leading:
     ) -> None:
         self.confirm: Callable[[int], None] = lambda number: None
         self.address = address
+        self.error = ""  # why etcd takes no marks, while it does not
+        self.standby_joined = asyncio.Event()
         self._etcd = etcd.copy().copy
         self._journal = journal
         self._term = term
         self._lease, self._began, self._revision = lease, began, began
         self._stop = stop
         self._loop = asyncio.get_running_loop()
-        self._outboxes: dict[Channel, _Outbox] = {}
+        self._standbys: dict[Channel, Shipping] = {}
+        self._parted: set[str] = set()
         self._moved = asyncio.Event()
         self._closed = threading.Event()
         self._confirmed = 0
@@ -104,98 +96,60 @@ class Leading:
 
     def view(self) -> Standbys:
         view = self._term.view()
-        view.etcd_down = self._unhealthy
+        view.etcd_down, view.parted = self._unhealthy, sorted(self._parted)
         return view
 
     def write(self, number: int, rows: list[Row]) -> None:
         rows = self._term.with_head(number, rows)
         self._journal.write(rows, partial(self._stored, number))
-        for channel, outbox in self._outboxes.items():
-            outbox.put_nowait((number, rows))
-            outbox.size += _size(rows)
-            if outbox.size > MOST_QUEUED_BYTES:
-                channel.abort()
+        for shipping in self._standbys.values():
+            shipping.write(number, rows)
 
-    async def serve(self, channel: Channel) -> None:
-        theirs: set[int] = set()
+    async def fetch(self, key: int, size: int, checksum: int) -> bool:
+        """Stores a literal from any standby that has it whole."""
+        for shipping in list(self._standbys.values()):
+            if await shipping.fetch(key, size, checksum):
+                return True
+        return False
+
+    async def serve(self, channel: Channel, expected: Callable[[], dict[int, int]]) -> None:
+        """`expected` gives the checksum of each literal that must have a file."""
+        theirs: dict[int, int] = {}
         while isinstance(hello := await channel.receive(_FROM_STANDBY), Has):
-            theirs.update(hello.keys)
+            theirs |= hello.checksums
         if not isinstance(hello, Follow):
             return
+        if self._term.folder.lacks(Head(*hello.acknowledged)):
+            log.error("this scheduler lacks acknowledged work that %s has", hello.address)
+            self._parted.add(hello.address)
+            return channel.send(Parted())
 
         def hear(message: FromStandby) -> None:
-            if isinstance(message, Stored):
-                self._term.heard(channel, message.number)
-                self._moved.set()
+            match message:
+                case Stored(number, room):
+                    self._term.heard(channel, number, room)
+                    self._moved.set()
+                case Has(checksums):
+                    shipping.damaged(checksums)
+                case Piece(data):
+                    shipping.arrived(data)
 
-        self._term.joined(channel, hello.address)
-        outbox = self._outboxes[channel] = _Outbox()
-        shipping = asyncio.create_task(self._ship(channel, outbox, theirs))
+        self._parted.discard(hello.address)
+        self._term.joined(channel, hello.address, Head(*hello.head))
+        shipping = self._standbys[channel] = Shipping(channel, self._journal, theirs, expected)
+        self.standby_joined.set()
         try:
             await channel.pump(_FROM_STANDBY, hear)
         finally:
-            shipping.cancel()
-            del self._outboxes[channel]
+            self._standbys.pop(channel).close()
             self._term.left(channel)
             self._moved.set()
             if not self._closed.is_set():
                 log.warning("the standby at %s has left", hello.address)
 
-    async def _ship(self, channel: Channel, outbox: _Outbox, theirs: set[int]) -> None:
-        try:
-            included = await self._ship_snapshot(channel, theirs)
-            while True:
-                match await outbox.get():
-                    case int(key):
-                        await self._ship_literal(channel, key)
-                    case (number, rows):
-                        outbox.size -= _size(rows)
-                        if number > included:
-                            await _ship_rows(channel, rows)
-                            channel.send(Commit(number))
-                    case message:
-                        channel.send(message)
-        except OSError:
-            pass
-        finally:
-            channel.abort()
-
-    async def _ship_snapshot(self, channel: Channel, theirs: set[int]) -> int:
-        """Returns the number of the last write in it. The outbox has all from that one on."""
-        flushed, head = asyncio.Event(), Head()
-        self._journal.write([], flushed.set)
-        await flushed.wait()
-
-        def rows() -> Iterator[Row]:
-            nonlocal head
-            for row in self._journal.load():  # on the loop: a thread waits for the GIL at each row
-                if row[0] == Shelf.HEAD:
-                    head = decode(*row).value
-                yield row
-
-        await _ship_rows(channel, rows())
-        ours = self._journal.literals.stored()
-        for key in ours:
-            if key not in theirs:
-                await self._ship_literal(channel, key)
-        channel.send(Commit(head.position, replaces_all=True))
-        for page in pages(sorted(theirs.difference(ours))):
-            channel.send(Delete(page))
-        return head.position
-
-    async def _ship_literal(self, channel: Channel, key: int) -> None:
-        if file := self._journal.literals.open(key):  # or else its release is already marked
-            with file:
-                channel.send(Put(key, os.fstat(file.fileno()).st_size, 0))
-                while piece := await asyncio.to_thread(file.read, 4 * PAGE_BYTES):
-                    await channel.send_bytes(memoryview(piece))
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
     def _literals_changed(self, keys: list[int], stored: bool) -> None:
-        items: list[_Item] = [*keys] if stored else [*map(Delete, pages(keys))]
-        for outbox in self._outboxes.values():
-            for item in items:
-                outbox.put_nowait(item)
+        for shipping in self._standbys.values():
+            shipping.literals_changed(keys, stored)
 
     def _stored(self, number: int) -> None:
         self._term.stored(number)
@@ -208,19 +162,32 @@ class Leading:
                 if (head := self._term.next_mark()) is None:
                     await self._moved.wait()
                     continue
-                while (revision := await asyncio.to_thread(self._try_mark, etcd, head)) is None:
-                    await asyncio.sleep(BEAT_SECONDS)
-                if not revision:
+                if not (revision := await self._put_mark(etcd, head)):
                     return self._stop(Deposed("etcd has another leader, or none"))
                 self._revision = revision
-                self._term.marked()
-                self._confirm()
+                self._journal.write(self._term.marked(), partial(self._noted, head.position))
+                for shipping in self._standbys.values():
+                    shipping.send(Marked(head.position))
 
-    def _try_mark(self, etcd: Etcd, head: Head) -> int | None:
-        try:
-            return etcd.mark(self._began, head)
-        except OSError:
-            return None
+    async def _put_mark(self, etcd: Etcd, head: Head) -> int:
+        began = time.monotonic()
+        while True:
+            try:
+                revision = await asyncio.to_thread(etcd.mark, self._began, head)
+            except OSError as error:
+                if not self.error and time.monotonic() - began > UNMARKED_SECONDS:
+                    self.error = f"can't record its writes in {error}"
+                    log.error("the scheduler %s", self.error)
+                await asyncio.sleep(BEAT_SECONDS)
+                continue
+            if self.error:
+                log.warning("etcd answers again")
+            self.error = ""
+            return revision
+
+    def _noted(self, number: int) -> None:
+        self._term.noted(number)
+        self._confirm()
 
     def _confirm(self) -> None:
         if (number := self._term.confirmed(time.monotonic())) > self._confirmed:
@@ -233,13 +200,13 @@ class Leading:
             if self._term.is_over(self._beaten):
                 return self._stop(Deposed("its lease could not be renewed in etcd"))
             if self._term.is_outrun():
-                return self._stop(Deposed("its disk is stuck, and a standby's is not"))
-            silent = self._term.beat(self._beaten)
-            for channel, outbox in self._outboxes.items():
+                return self._stop(Deposed("its disk is stuck or full, and a standby's is not"))
+            silent = self._term.beat(self._beaten, self._journal.disk.wants())
+            for channel, shipping in self._standbys.items():
                 if channel in silent:
                     channel.abort()
-                elif outbox.empty():
-                    outbox.put_nowait(Ping())
+                else:
+                    shipping.ping()
             self._moved.set()
             self._confirm()
             await asyncio.sleep(BEAT_SECONDS)
@@ -265,25 +232,3 @@ class Leading:
                     with contextlib.suppress(OSError):  # someone else may have done it
                         etcd.compact(old_revision)
                     old_revision, since = self._revision, time.monotonic()
-
-
-def pages(keys: list[int]) -> Iterator[list[int]]:
-    return (keys[at : at + PAGE_KEYS] for at in range(0, len(keys), PAGE_KEYS))
-
-
-def _size(rows: list[Row]) -> int:
-    return sum(len(blob or b"") for _, _, blob in rows)
-
-
-async def _ship_rows(channel: Channel, rows: Iterable[Row]) -> None:
-    page: list[Row] = []
-    size = 0
-    for row in rows:
-        page.append(row)
-        size += len(row[2] or b"")
-        if size >= PAGE_BYTES or len(page) >= PAGE_ROWS:
-            channel.send(Rows(page))
-            page, size = [], 0
-            await channel.drain()
-            await asyncio.sleep(0)
-    channel.send(Rows(page))

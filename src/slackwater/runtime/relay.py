@@ -25,9 +25,14 @@ from slackwater.protocol.base import as_checksum
 from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone
 from slackwater.runtime.journal import Journal
+from slackwater.runtime.leading import Leading
+from slackwater.runtime.literals import MISMATCH
+from slackwater.runtime.mending import Mending, keep_checking
+from slackwater.runtime.serving import Errands
 from slackwater.runtime.uploads import Uploads
 
 PIECE_BYTES = MIB
+STANDBY_SECONDS = 8.0  # for which a damaged literal waits for a standby that has it to join
 T = TypeVar("T")
 _REQUEST: Decoder[Get | GetSections | Put] = Decoder(Get | GetSections | Put)
 
@@ -37,11 +42,16 @@ class Handle(Protocol):
 
 
 class Relay:
-    def __init__(self, handle: Handle, journal: Journal, token: str) -> None:
+    def __init__(
+        self, handle: Handle, journal: Journal, token: str, leading: Leading | None = None
+    ) -> None:
         self._handle = handle
         self._journal = journal
         self._uploads = Uploads(journal)
         self._pool = Pool(token, 0)
+        self._leading = leading
+        self._mending = Mending(journal.literals, self)
+        self._errands = Errands()
 
     async def serve(self, channel: Channel) -> None:
         """Reads on while small literals are being written, and answers in the order asked."""
@@ -50,7 +60,7 @@ class Relay:
 
         def answer(_: object = None) -> None:
             while unanswered and unanswered[0].done():
-                channel.send(PutDone(unanswered.popleft().result()))
+                channel.send(_done(unanswered.popleft().result()))
 
         while True:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
@@ -73,7 +83,7 @@ class Relay:
             else:
                 key, size, checksum = request.key, request.size, request.checksum
                 error = await self._journal.literals.receive(key, size, checksum, channel)
-                channel.send(PutDone(error))
+                channel.send(_done(error))
 
     async def save(self, key: int, checksum: int) -> None:
         """Copies a result into the state folder, as a literal's file."""
@@ -84,12 +94,37 @@ class Relay:
             with contextlib.suppress(OSError):
                 whole = not any(await asyncio.to_thread(literals.store, [blob]))
         elif source is not None and source.holders:
-            with contextlib.suppress(OSError):
-                async with self._reading(random.choice(source.holders), [key]) as holder:
-                    holder.send(Get([(key, checksum)]))
-                    if await is_coming(holder, source.size):
-                        whole = not await literals.receive(key, source.size, checksum, holder)
+            whole = await self._copy(random.choice(source.holders), key, source.size, checksum)
         self._handle(events.Copied(key, whole))
+
+    async def keep_literals_whole(self) -> None:
+        due = self._leading.standby_joined if self._leading else asyncio.Event()
+        await keep_checking(self._mending.check, due)
+
+    def expected(self) -> dict[int, int]:
+        return self._handle(events.FindLiterals())
+
+    async def restore(self, key: int, checksum: int) -> bool:
+        if (source := self._handle(events.FindSource(key, checksum))) is None:
+            return False
+        if self._leading and await self._leading.fetch(key, source.size, checksum):
+            return True
+        for holder in source.holders:
+            if await self._copy(holder, key, source.size, checksum):
+                return True
+        return False
+
+    async def _copy(self, address: str, key: int, size: int, checksum: int) -> bool:
+        with contextlib.suppress(OSError):
+            async with self._reading(address, [key]) as holder:
+                holder.send(Get([(key, checksum)]))
+                if await is_coming(holder, size):
+                    return not await self._journal.literals.receive(key, size, checksum, holder)
+        return False
+
+    async def _mend(self, key: int, checksum: int) -> None:
+        if not await self._mending.mend(key, checksum, STANDBY_SECONDS if self._leading else 0):
+            self._handle(events.LiteralDamaged(key))
 
     def sweep(self) -> None:
         """Deletes uploads that no task refers to, and whose client has gone."""
@@ -126,7 +161,8 @@ class Relay:
                         yield piece
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         if as_checksum(digest.intdigest()) != checksum:
-            self._handle(events.LiteralDamaged(key))
+            self._journal.literals.distrust(key)
+            self._errands.start(self._mend(key, checksum))
             raise ConnectionError("a literal is damaged")
 
     async def _from_holder(
@@ -165,6 +201,10 @@ class Relay:
                 for key in keys:
                     self._handle(events.HolderUnreadable(address, key))
             raise
+
+
+def _done(error: str) -> PutDone:
+    return PutDone(error, full=error not in ("", MISMATCH))
 
 
 async def _pieces(channel: Channel, size: int) -> AsyncIterator[memoryview]:

@@ -80,8 +80,6 @@ class Scheduler:
         leading: Leading | None = None,
     ) -> None:
         self._leading = leading
-        if leading is not None:
-            leading.confirm = self._written
         self._settings = settings
         self._token = token
         self._journal = journal
@@ -90,7 +88,9 @@ class Scheduler:
         self._loop = asyncio.get_running_loop()
         self._listening: asyncio.Future[None] = self._loop.create_future()
         self._recent = Recent(settings.state_dir)
-        self._relay = Relay(self._handle, journal, token)
+        self._relay = Relay(self._handle, journal, token, leading)
+        if leading is not None:
+            leading.confirm = self._written
         self._errands = Errands()
         self._polling = Polling()
         self._workers: set[Channel] = set()
@@ -143,6 +143,7 @@ class Scheduler:
                     self._token,
                 )
             )
+            self._errands.start(self._relay.keep_literals_whole())
             gc.freeze()
             ready(listener.port, pages.port)
             await self._stopped
@@ -167,7 +168,7 @@ class Scheduler:
                 return
             if purpose is Purpose.STANDBY:
                 if self._leading and not channel.ticket:
-                    await self._leading.serve(channel)
+                    await self._leading.serve(channel, self._relay.expected)
                 return
             async with asyncio.timeout(HELLO_SECONDS):
                 (hello,) = await channel.receive(_HELLO)
@@ -297,6 +298,8 @@ class Scheduler:
             self._journal.write(ready.write.rows, partial(self._written, ready.write.number))
         for key, checksum in ready.to_save:
             self._errands.start(self._relay.save(key, checksum))
+        if ready.refused_bytes:
+            self._journal.disk.refused(ready.refused_bytes)
         if ready.dead_literals:
             self._journal.delete_literals(ready.dead_literals)
         for warning in ready.warnings:
@@ -307,15 +310,19 @@ class Scheduler:
             kind = Deposed if self._leading else StartError
             end(self._stopped, kind("another scheduler has taken over this cluster"))
 
+    def _report_storage(self) -> None:
+        error = self._journal.error or (self._leading.error if self._leading else "")
+        self._handle(events.DiskState(self._journal.free, error))
+
     def _written(self, number: int) -> None:
-        self._handle(events.DiskState(self._journal.free, self._journal.error))
+        self._report_storage()
         self._handle(events.Written(number))
 
     def _tick(self, due: float, number: int) -> None:
         if self._stopped.done():
             return
         try:
-            self._handle(events.DiskState(self._journal.free, self._journal.error))
+            self._report_storage()
             if self._leading:
                 self._announce(self._leading.address, self._leading.view())
             self._now = began = now()

@@ -13,20 +13,44 @@ from functools import partial
 from math import inf
 
 from msgspec.msgpack import Decoder
+from msgspec.structs import astuple, replace
 
 from slackwater.config.settings import SchedulerSettings
+from slackwater.core.scheduler.ancestry import ACKNOWLEDGED, Ancestry, replacing
 from slackwater.core.scheduler.events import Replay
 from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.core.scheduler.succession import BEAT_SECONDS, Seen, Step, Term, next_step
-from slackwater.core.state.stored import Head, Row, Shelf, decode
+from slackwater.core.scheduler.succession import (
+    BEAT_SECONDS,
+    UNRENEWED_SECONDS,
+    Seen,
+    Step,
+    Term,
+    next_step,
+)
+from slackwater.core.state.stored import Row, Shelf
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
-from slackwater.protocol.standby import Commit, Delete, Follow, Has, Rows, Stored, ToStandby
+from slackwater.protocol.standby import (
+    Commit,
+    Delete,
+    Fetch,
+    Follow,
+    Has,
+    Marked,
+    Parted,
+    Piece,
+    Rows,
+    Stored,
+    ToStandby,
+)
 from slackwater.protocol.transfers import Put
 from slackwater.runtime import StartError
 from slackwater.runtime.etcd import Etcd
 from slackwater.runtime.journal import Journal
-from slackwater.runtime.leading import Deposed, Leading, pages
+from slackwater.runtime.leading import Deposed, Leading
+from slackwater.runtime.literals import MISMATCH
+from slackwater.runtime.mending import keep_checking
+from slackwater.runtime.shipping import pages
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +60,8 @@ REPLAYED_ROWS = 20  # of a snapshot, at once
 REPLAY_SECONDS = 0.02  # in one turn of the loop
 SILENT_BEATS = 120  # from a leader that still holds the lease, before its link is given up
 _TO_STANDBY: Decoder[ToStandby] = Decoder(ToStandby)
-_DATA = (Shelf.BATCH, Shelf.DATASET, Shelf.FILE, Shelf.USER, Shelf.ITEM)
+_DATA = (Shelf.BATCH, Shelf.DATASET, Shelf.FILE, Shelf.USER, Shelf.ITEM, Shelf.RECEIPT)
+_NO_CHANGE = [(Shelf.HEAD, -1, None)]  # deletes no row, but takes a real write to the disk
 
 
 class _CannotStore(Exception):
@@ -62,7 +87,7 @@ class Standby:
         self._build = build
         self._now = now
         self._machine: SchedulerMachine | None = None
-        self._head = next((decode(*row).value for row in journal.load(Shelf.HEAD)), Head())
+        self._folder = Ancestry.of(journal.load(Shelf.HEAD))  # with the writes that are queued
         self._has_data = any(next(journal.load(shelf), None) for shelf in _DATA)
         self._stored = 0  # the number of the followed leader's latest write that is on disk
         self._writing: deque[float] = deque()  # since when
@@ -73,13 +98,16 @@ class Standby:
     async def win(self, stop: Callable[[Exception], None]) -> tuple[SchedulerMachine, Leading]:
         """Returns once this scheduler leads."""
         following: asyncio.Task[None] | None = None
-        followed, vacant_since = "", time.monotonic()
+        followed, vacant_since, answered_at = "", time.monotonic(), -inf
         with contextlib.closing(Etcd(self._settings.etcd, self._settings.cluster_name)) as etcd:
             while True:
                 if following and following.done():
                     following = following.result()
                 try:
+                    if time.monotonic() - answered_at > UNRENEWED_SECONDS:
+                        await asyncio.to_thread(etcd.survey)
                     seen = await asyncio.to_thread(etcd.look)
+                    answered_at = time.monotonic()
                     if seen.leader:
                         vacant_since = time.monotonic()
                     if following and seen.leader != followed:
@@ -98,7 +126,7 @@ class Standby:
                 await asyncio.sleep(BEAT_SECONDS)
 
     def _next_step(self, seen: Seen, vacant_for: float) -> Step:
-        step = next_step(self._head, self._has_data, bool(self._machine), seen, vacant_for)
+        step = next_step(self._folder, self._has_data, bool(self._machine), seen, vacant_for)
         folder, name = self._settings.state_dir, self._settings.cluster_name
         if step is Step.FOREIGN:
             raise StartError(
@@ -115,30 +143,33 @@ class Standby:
     async def _campaign(
         self, etcd: Etcd, seen: Seen, stop: Callable[[Exception], None]
     ) -> Leading | None:
+        await self._journal.flush(_NO_CHANGE)  # so that no one leads from a disk that is failing
         asked_at = time.monotonic()
         if (won := await asyncio.to_thread(etcd.campaign, self._address, seen)) is None:
             return None
         lease, began = won
         cluster = seen.mark.cluster if seen.mark else secrets.randbits(63) or 1
-        term = Term(max(began, self._head.epoch + 1), cluster, asked_at)
+        term = Term(self._folder, secrets.randbits(63), cluster, asked_at)
         log.log(logging.WARNING if seen.mark else logging.INFO, "this scheduler now leads")
         return Leading(self._address, etcd, self._journal, term, lease, began, stop)
 
     async def _follow(self, leader: str) -> None:
         try:
+            ours = await asyncio.to_thread(self._journal.literals.contents)
             channel = await connect(leader, self._token, Purpose.STANDBY)
         except (WrongToken, WrongVersion) as error:
             raise StartError(f"can't be a standby: {error}") from None
         except OSError:
             return  # it may be starting, or dead
-        reporting = asyncio.create_task(self._report(channel))
+        checking = keep_checking(partial(self._check_literals, channel), asyncio.Event())
+        duties = [asyncio.create_task(self._report(channel)), asyncio.create_task(checking)]
         try:
             if self._machine is not None:  # its records can't be freed, or brought up to date
                 raise Deposed(f"it must catch up anew with the leader at {leader}")
             self._stored = 0
-            for page in pages(self._journal.literals.stored()):
-                channel.send(Has(page))
-            channel.send(Follow(self._address))
+            _send_checksums(channel, ours)
+            folder = self._folder
+            channel.send(Follow(self._address, astuple(folder.head), astuple(folder.acknowledged)))
             await self._copy(channel)
         except _CannotStore as error:
             self._say(f"can't keep up with the leader: {error}")
@@ -147,7 +178,8 @@ class Standby:
         except OSError as error:
             self._say(f"lost the leader at {leader}: {error}")
         finally:
-            reporting.cancel()
+            for duty in duties:
+                duty.cancel()
             channel.abort()
 
     async def _copy(self, channel: Channel) -> None:
@@ -157,14 +189,28 @@ class Standby:
             match message := await channel.receive(_TO_STANDBY):
                 case Rows():
                     rows += message.rows
-                case Put(key, size):
-                    await self._copy_literal(channel, key, size)
+                case Put():
+                    await self._copy_literal(channel, message)
                 case Delete(keys):
                     journal.delete_literals(keys)
+                case Fetch():
+                    channel.send(Piece(await asyncio.to_thread(self._read, message)))
+                case Marked(number):
+                    note = replacing(ACKNOWLEDGED, replace(self._folder.head, position=number))
+                    self._folder.apply(note)
+                    journal.write(note, lambda: None)
+                case Parted():
+                    raise StartError(
+                        f"the state folder {self._settings.state_dir} has acknowledged work that "
+                        "the leader lacks, as after etcd was restored from a backup. To keep that "
+                        "work, stop the leader and start this scheduler under another "
+                        "cluster_name. To give it up, move this folder away"
+                    )
                 case Commit(number, replaces_all):
-                    head = next(decode(*r).value for r in rows if r[0] == Shelf.HEAD and r[2])
+                    self._folder = Ancestry() if replaces_all else self._folder
+                    self._folder.apply(rows)
                     self._writing.append(time.monotonic())
-                    journal.write(rows, partial(self._written, channel, head), replaces_all)
+                    journal.write(rows, partial(self._written, channel, number), replaces_all)
                     if replaces_all:
                         log.info("caught up with the leader, at its write %d", number)
                         self._machine = self._build([])
@@ -175,16 +221,32 @@ class Standby:
                     self._unapplied += [rows[at : at + step] for at in range(0, len(rows), step)]
                     rows = []
 
-    async def _copy_literal(self, channel: Channel, key: int, size: int) -> None:
+    async def _copy_literal(self, channel: Channel, put: Put) -> None:
         def progress() -> None:
             self._literal_moved = time.monotonic()
 
         progress()
         try:
-            if error := await self._journal.literals.receive(key, size, 0, channel, progress):
+            literals = self._journal.literals
+            if error := await literals.receive(put.key, put.size, put.checksum, channel, progress):
+                if error == MISMATCH:  # joining again has both sides compare their copies
+                    raise ConnectionError("it sent a damaged literal")
                 raise _CannotStore(error)
         finally:
             self._literal_moved = inf
+
+    def _read(self, fetch: Fetch) -> bytes:
+        with contextlib.suppress(OSError):
+            if file := self._journal.literals.open(fetch.key):
+                with file:
+                    file.seek(fetch.start)
+                    return file.read(fetch.size)
+        return b""
+
+    async def _check_literals(self, channel: Channel) -> None:
+        literals = self._journal.literals
+        faulty = await asyncio.to_thread(literals.faulty, literals.checksums.copy())
+        _send_checksums(channel, dict.fromkeys(faulty, 0))
 
     def _apply(self, seconds: float = REPLAY_SECONDS) -> None:
         """A little at a time, since a link that is not read is given up."""
@@ -195,10 +257,10 @@ class Standby:
                 asyncio.get_running_loop().call_soon(self._apply)
                 return
 
-    def _written(self, channel: Channel, head: Head) -> None:
+    def _written(self, channel: Channel, number: int) -> None:
         self._writing.popleft()
-        self._head, self._stored = head, head.position
-        channel.send(Stored(self._stored))
+        self._stored = number
+        channel.send(Stored(number, self._journal.disk.room()))
 
     async def _report(self, channel: Channel) -> None:
         heard, silent = channel.last_heard, 0
@@ -208,10 +270,15 @@ class Standby:
             heard = channel.last_heard
             waiting_since = min(self._literal_moved, next(iter(self._writing), inf))
             if not silent and time.monotonic() - waiting_since < SLOW_WRITE_SECONDS:
-                channel.send(Stored(self._stored))
+                channel.send(Stored(self._stored, self._journal.disk.room()))
         channel.abort()
 
     def _say(self, text: str) -> None:
         if text != self._said:
             self._said = text
             log.warning("%s", text)
+
+
+def _send_checksums(channel: Channel, checksums: dict[int, int]) -> None:
+    for page in pages(list(checksums)):
+        channel.send(Has({key: checksums[key] for key in page}))

@@ -111,6 +111,11 @@ class FindOrphans(Event[list[int]]):
 
 
 @dataclass(slots=True)
+class FindLiterals(Event[dict[int, int]]):
+    """The checksum of each literal that has a file in the state folder, by its key."""
+
+
+@dataclass(slots=True)
 class CountTasks(Event[int]):
     pass
 
@@ -185,6 +190,7 @@ class Ready:
     write: Write | None = None
     dead_literals: Sequence[int] = ()  # their files can go
     to_save: Sequence[tuple[int, int]] = ()  # keys and checksums to copy into the state folder
+    refused_bytes: int = 0  # that the state folder's disk had no room for
     warnings: Sequence[str] = ()  # for the log
     listening: bool = False  # peers may connect, now that the folder knows of this scheduler
     replaced: bool = False  # another scheduler has taken over, so stop

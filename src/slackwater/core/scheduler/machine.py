@@ -78,6 +78,7 @@ class SchedulerMachine:
             events.Lead: self._lead,
             events.FindSource: self._find_source,
             events.FindOrphans: self._find_orphans,
+            events.FindLiterals: self._find_literals,
             events.CountTasks: lambda _: len(cluster.tasks),
             events.IsWorker: lambda event: event.address in cluster.addresses,
             events.FindUser: lambda event: getattr(links.sessions.get(event.link), "user", ""),
@@ -117,6 +118,7 @@ class SchedulerMachine:
         self.links.collect_mail(ready)
         ready.write = self._next_write(now)
         ready.to_save = engine.saving.take_due()
+        ready.refused_bytes, self.quota.refused = self.quota.refused, 0
         if self._dead_literals:
             ready.dead_literals, self._dead_literals = self._dead_literals, []
         if self._warnings:
@@ -203,7 +205,7 @@ class SchedulerMachine:
         if not (result.ready or result.holders):
             return None
         data = result.data or (result.task.payload if result.literal else None)
-        holders = [] if data or result.literal else list(result.holders or ())
+        holders = [] if data else list(result.holders or ())
         reachable = [worker for worker in holders if not worker.unreachable] or holders
         addresses = [worker.address for worker in reachable]
         return events.Source(result.size, data or None, result.literal, addresses)
@@ -212,6 +214,10 @@ class SchedulerMachine:
         cluster = self.cluster
         unknown = (key for key in event.keys if cluster.result(key) is None)
         return [key for key in unknown if session_of(key) not in cluster.sessions]
+
+    def _find_literals(self, _: events.FindLiterals) -> dict[int, int]:
+        results = filter(None, map(self.cluster.result, self.quota.literals()))
+        return {result.key: result.checksum for result in results}
 
     def _find_suspects(self, _: events.FindSuspects) -> dict[Process, list[str]]:
         workers = self.cluster.workers.values()

@@ -22,6 +22,7 @@ class Quota:
     def __init__(self, history: History) -> None:
         self.free = 1 << 62
         self.error = ""  # why the journal can't be written, while it can't
+        self.refused = 0  # bytes that the disk had no room for, until the driver is told
         self._history = history
         self._charges: dict[tuple[int, int], tuple[User, int]] = {}
 
@@ -33,6 +34,10 @@ class Quota:
     def refund(self, shelf: int, name: int) -> None:
         if charge := self._charges.pop((shelf, name), None):
             charge[0].stored -= charge[1]
+
+    def literals(self) -> list[int]:
+        """The keys of those that have files of their own."""
+        return [name for shelf, name in self._charges if shelf == LITERAL]
 
     def is_short(self, user: User) -> bool:
         """Whether the disk is about to limit this user."""
@@ -49,6 +54,8 @@ class Quota:
             allowed = user.state_quota if left > 0 else min(user.state_quota, LEAST_QUOTA)
         if user.stored + size + uploaded <= allowed:
             return ""
+        if allowed != user.state_quota:
+            self.refused = max(self.refused, size + uploaded, 1)
         limit = (
             f"its quota is {allowed / MIB:,.1f} MiB"
             if allowed == user.state_quota

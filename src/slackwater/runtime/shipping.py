@@ -1,0 +1,191 @@
+"""The leader's end of one standby's link: a snapshot, and then each write and literal in order."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from typing import Any, TypeVar
+
+from slackwater.config.limits import MIB
+from slackwater.core.scheduler.ancestry import Ancestry
+from slackwater.core.scheduler.succession import BEAT_SECONDS
+from slackwater.core.state.stored import Row, Shelf
+from slackwater.net.channel import Channel
+from slackwater.protocol.base import Ping
+from slackwater.protocol.standby import Commit, Delete, Fetch, Marked, Rows
+from slackwater.protocol.transfers import Put
+from slackwater.runtime.journal import Journal
+
+PAGE_BYTES = MIB
+PAGE_ROWS = 1_000
+PAGE_KEYS = 20_000
+MOST_QUEUED_BYTES = 1024 * MIB  # past which the standby starts again from a snapshot
+
+T = TypeVar("T")
+_Item = tuple[int, list[Row]] | int | Delete | Fetch | Marked | Ping  # a write, or a literal's key
+
+
+class Shipping:
+    def __init__(
+        self,
+        channel: Channel,
+        journal: Journal,
+        theirs: dict[int, int],
+        expected: Callable[[], dict[int, int]],
+    ) -> None:
+        """`theirs` and `expected` give literals' checksums: the standby's, and the true ones."""
+        self._channel = channel
+        self._journal = journal
+        self._literals = journal.literals
+        self._theirs = theirs
+        self._expected = expected
+        self._outbox: asyncio.Queue[_Item] = asyncio.Queue()
+        self._queued_bytes = 0
+        self._fetching = asyncio.Lock()
+        self._fetched = Fetch(0, 0, 0)
+        self._pieces: asyncio.Queue[bytes] = asyncio.Queue()
+        self._task = asyncio.create_task(self._ship())
+
+    def close(self) -> None:
+        self._task.cancel()
+        self._theirs = {}
+        self.arrived(b"")
+
+    def send(self, message: Marked) -> None:
+        self._outbox.put_nowait(message)
+
+    def ping(self) -> None:
+        if self._outbox.empty():
+            self._outbox.put_nowait(Ping())
+
+    def write(self, number: int, rows: list[Row]) -> None:
+        self._outbox.put_nowait((number, rows))
+        self._queued_bytes += _size(rows)
+        if self._queued_bytes > MOST_QUEUED_BYTES:
+            self._channel.abort()
+
+    def literals_changed(self, keys: list[int], stored: bool) -> None:
+        items: list[_Item] = [*keys] if stored else [*map(Delete, pages(keys))]
+        for item in items:
+            self._outbox.put_nowait(item)
+
+    def damaged(self, checksums: dict[int, int]) -> None:
+        self._theirs |= checksums
+        self.literals_changed(list(checksums), stored=True)
+
+    async def fetch(self, key: int, size: int, checksum: int) -> bool:
+        """Stores the standby's copy of a literal in this folder, if it is whole."""
+        async with self._fetching:
+            if self._theirs.get(key) == checksum:
+                self._fetched = Fetch(key, 0, 0)
+                with contextlib.suppress(OSError):
+                    return not await self._literals.receive(key, size, checksum, self)
+        return False
+
+    async def receive_into(self, view: memoryview) -> None:
+        """Reads the next piece of the literal that is being fetched."""
+        last = self._fetched
+        self._fetched = Fetch(last.key, last.start + last.size, len(view))
+        self._outbox.put_nowait(self._fetched)
+        if len(data := await self._pieces.get()) != len(view):
+            raise ConnectionError("the standby has gone, or its copy is short")
+        view[:] = data
+
+    def arrived(self, piece: bytes) -> None:
+        self._pieces.put_nowait(piece)
+
+    async def _ship(self) -> None:
+        channel = self._channel
+        try:
+            included = await self._ship_snapshot()
+            while True:
+                match await self._outbox.get():
+                    case int(key):
+                        await self._ship_literal(key, self._literals.checksums.get(key, 0))
+                    case (number, rows):
+                        self._queued_bytes -= _size(rows)
+                        if number > included:
+                            await _ship_rows(channel, rows)
+                            channel.send(Commit(number))
+                    case Delete() as message:
+                        self._delete(message)
+                    case message:
+                        channel.send(message)
+        except OSError:
+            pass
+        finally:
+            channel.abort()
+
+    async def _ship_snapshot(self) -> int:
+        """Returns the number of the last write in it. The outbox has all from that one on."""
+        expected, folder = self._expected(), Ancestry()  # now, as later ones are in the outbox
+        await self._pinging(self._journal.flush())
+
+        def rows() -> Iterator[Row]:
+            for row in self._journal.load():  # on the loop: a thread waits for the GIL at each row
+                if row[0] == Shelf.HEAD:
+                    folder.apply([row])
+                yield row
+
+        await _ship_rows(self._channel, rows())
+        ours = self._literals.stored()
+        for key in ours:
+            if key not in expected or self._theirs.get(key) != expected[key]:
+                self._literals.distrust(key)
+                found = await self._pinging(asyncio.to_thread(self._literals.checksum, key))
+                if found == expected.get(key, found):  # or it is shipped once it is repaired
+                    await self._ship_literal(key, found)
+        self._channel.send(Commit(folder.head.position, replaces_all=True))
+        for page in pages(sorted(self._theirs.keys() - expected.keys() - {*ours})):
+            self._delete(Delete(page))
+        return folder.head.position
+
+    def _delete(self, message: Delete) -> None:
+        self._channel.send(message)
+        for key in message.literals:
+            self._theirs.pop(key, None)
+
+    async def _pinging(self, work: Coroutine[Any, Any, T]) -> T:
+        """While this disk is slow the standby must go on reporting, to be handed over to."""
+        task = asyncio.create_task(work)
+        try:
+            while not (await asyncio.wait([task], timeout=BEAT_SECONDS))[0]:
+                self._channel.send(Ping())
+            return task.result()
+        finally:
+            task.cancel()
+
+    async def _ship_literal(self, key: int, checksum: int) -> None:
+        if not checksum or self._theirs.get(key) == checksum:
+            return
+        if file := self._literals.open(key):  # or else its release is already marked
+            with file:
+                self._channel.send(Put(key, os.fstat(file.fileno()).st_size, checksum))
+                while piece := await asyncio.to_thread(file.read, 4 * PAGE_BYTES):
+                    await self._channel.send_bytes(memoryview(piece))
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            self._theirs[key] = checksum
+
+
+def pages(keys: list[int]) -> Iterator[list[int]]:
+    return (keys[at : at + PAGE_KEYS] for at in range(0, len(keys), PAGE_KEYS))
+
+
+def _size(rows: list[Row]) -> int:
+    return sum(len(blob or b"") for _, _, blob in rows)
+
+
+async def _ship_rows(channel: Channel, rows: Iterable[Row]) -> None:
+    page: list[Row] = []
+    size = 0
+    for row in rows:
+        page.append(row)
+        size += len(row[2] or b"")
+        if size >= PAGE_BYTES or len(page) >= PAGE_ROWS:
+            channel.send(Rows(page))
+            page, size = [], 0
+            await channel.drain()
+            await asyncio.sleep(0)
+    channel.send(Rows(page))
