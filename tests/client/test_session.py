@@ -193,7 +193,6 @@ def test_a_scheduler_that_lost_its_state_fails_the_work_but_not_the_client(
     while client.session._acknowledged < 2:
         time.sleep(0.01)
     scheduler.hang_up()
-    scheduler.expect(Goodbye)
     for call in (getting.result, future.result, lambda: client.submit(neg, future)):
         with pytest.raises(SessionLost, match="no longer has"):
             call()
@@ -201,6 +200,7 @@ def test_a_scheduler_that_lost_its_state_fails_the_work_but_not_the_client(
     assert scheduler.expect(Release).seq == 1  # of the task that was refused just above
     assert scheduler.expect(Submit).want == [again.id]
     assert again.id >> 32 == scheduler.hellos[-1].session != scheduler.hellos[0].session
+    assert scheduler.hellos[-1].former == [scheduler.hellos[0].session]
 
 
 def test_a_silent_link_is_replaced(scheduler, monkeypatch):

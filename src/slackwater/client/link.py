@@ -31,7 +31,7 @@ from slackwater.net.links import (
 from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import find_token
 from slackwater.protocol.base import Cause, Failure, Output, Ping, Rejected, superseded
-from slackwater.protocol.clients import ClientHello, ClientWelcome, Goodbye, ToClient
+from slackwater.protocol.clients import ClientWelcome, Goodbye, ToClient
 from slackwater.protocol.compatibility import python_mismatch
 from slackwater.protocol.parts import Joiner, Part
 from slackwater.protocol.transfers import PutDone
@@ -190,7 +190,7 @@ class Link:
         channel = await self._schedulers.connect(token)
         try:
             replaced, process = superseded(self._instances), this_process(channel.local_host)
-            channel.send([ClientHello(self.session.number, self._user, replaced, process)])
+            channel.send([self.session.hello(self._user, replaced, process)])
             async with asyncio.timeout(SILENT_TICKS * TICK_SECONDS):
                 frame: list[ToClient] = []
                 while not frame:
@@ -249,10 +249,8 @@ class Link:
         channel.abort()
 
     def _start_over(self, channel: Channel) -> None:
-        if self._connected.done():  # otherwise the number is another client's
-            channel.send([Goodbye()])
         channel.close()
-        lost, self.session = self.session, Session(self._wake)
+        lost, self.session = self.session, self.session.successor(self._connected.done())
         lost.end(
             SessionLost(
                 f"the scheduler at {self.address} no longer has this client's work: it restarted "

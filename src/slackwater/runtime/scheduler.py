@@ -32,6 +32,7 @@ from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output, Ping, Rejected
 from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
+from slackwater.runtime.crashes import noting_crashes
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.liveness import watch_for_ended
@@ -123,6 +124,7 @@ class Scheduler:
                     pages.port,
                     key,
                     bool(self._leading),
+                    stack.enter_context(noting_crashes(settings.state_dir)),
                 )
             )
             self._tick(now(), 0)

@@ -40,6 +40,7 @@ class Lead(Event[None]):
     dashboard_port: int = 0
     dashboard_key: str = ""
     replicated: bool = False  # it has, or may have, standbys
+    refused: list[str] = field(default_factory=list)  # see `culprits`
 
 
 @dataclass(slots=True)

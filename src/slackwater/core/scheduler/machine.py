@@ -63,7 +63,7 @@ class SchedulerMachine:
         self.reports = reports = Reports(engine, durable, quota)
         self.questions = questions = Questions(engine, history, durable, names, reports)
         intake = Intake(engine, history, durable, names, quota)
-        self.coordination = coordination = Coordination(cluster, history, durable, quota)
+        self.coordination = coordination = Coordination(cluster, history, durable, quota, names)
         self.clients = Clients(engine, history, durable, intake, questions, coordination, quota)
         self.links = links = Links(engine, durable, names, self.clients)
         self._handlers: dict[type, Callable[[Any], Any]] = {
@@ -157,6 +157,7 @@ class SchedulerMachine:
         cluster.started = self._cycled = cluster.now
         self.durable.end_replay()
         self.names.lead(event.instance)
+        self.clients.refuse(event.refused)
         self.history.urgent, self._first_write = True, self.history.taken + 1
         self.links.identity, self.questions.replicated = event, event.replicated
         recovery.await_workers(self.durable.roster)
