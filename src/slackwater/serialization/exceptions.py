@@ -16,6 +16,8 @@ from types import TracebackType
 from typing import Any
 
 from slackwater.config.limits import KIB, MIB
+from slackwater.serialization.canonical import Call
+from slackwater.serialization.fields import fields_of, restore
 from slackwater.serialization.values import deserialize, fingerprint, serialize
 
 BRIEF_BYTES = 32 * KIB  # for each exception in a chain
@@ -117,8 +119,10 @@ def _agree(one: str, other: str) -> bool:
 def _forms(error: BaseException) -> Iterator[Any]:
     yield error
     kind, message = type(error), _message(error)
-    state = {name: value for name, value in vars(error).items() if fingerprint(value) is not None}
+    state = vars(error) | fields_of(error)
+    state = {name: value for name, value in state.items() if fingerprint(value) is not None}
     yield kind, error.args, state
+    yield Call(kind, error.args, state, None, None, restore)  # `__init__` may set hidden fields
     yield kind, (message,), state
     short = {name: _shortened(value) for name, value in state.items()}
     if state:
@@ -145,7 +149,7 @@ def _unpack_alone(data: bytes) -> BaseException | None:
         kind, args, state = form  # its __init__ may want other arguments than it keeps
         error: BaseException = kind.__new__(kind, *args)
         BaseException.__setattr__(error, "args", args)
-        vars(error).update(state)
+        restore(error, state)
     except Exception:
         return None
     return error
