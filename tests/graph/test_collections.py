@@ -251,14 +251,18 @@ def test_a_layered_graph_keeps_its_annotations(machine):
     assert [task.options for task in machine.tasks] == [Options(retries=4)]
 
 
-@pytest.mark.parametrize("mode", ["r", "r+"])
-def test_a_mapped_file_is_sent_block_by_block(machine, tmp_path, mode):
+@pytest.mark.parametrize("on_disk", [0, 1 << 30])
+@pytest.mark.parametrize("mode", ["r", "r+", "c"])
+def test_a_mapped_file_is_copied_at_once_and_sent_block_by_block(
+    machine, tmp_path, monkeypatch, mode, on_disk
+):
+    monkeypatch.setattr("slackwater.dask_compat.mapped_files.LEAST_ON_DISK", on_disk)
     data = np.arange(40_000.0).reshape(40, -1)
     np.save(tmp_path / "x.npy", data)
     mapped = np.load(tmp_path / "x.npy", mmap_mode=mode)
     with declaring():
         x = da.from_array(mapped, chunks=(10, -1))
-    assert np.shares_memory(x.dask[x.name, 1, 0], mapped) == (mode == "r")
+    np.save(tmp_path / "x.npy", -data)
     assert np.array_equal(x.cumsum(axis=0).compute(), data.cumsum(axis=0))
     assert max(task.literal.size for task in machine.tasks if task.literal) < data.nbytes / 3
 
