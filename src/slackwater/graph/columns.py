@@ -20,7 +20,6 @@ from slackwater.dask_compat.private import (
     execute_subgraph,
     name_of_expression,
 )
-from slackwater.dask_compat.reads import filter_while_reading
 from slackwater.graph.nodes import modernise
 
 
@@ -30,7 +29,7 @@ def fuse_columns(expr: Any, graph: dict[Hashable, Any], wanted: Sequence[Hashabl
     if sum(isinstance(each, simple) for each, _ in ordered) < 2:
         return
     users = _users(graph, wanted)
-    for region in _regions(filter_while_reading(ordered, graph, users), simple, users):
+    for region in _regions(ordered, simple, users):
         for index in range(region[0].npartitions):
             keys = [(name_of_expression(member), index) for member in region]
             if all(type(graph.get(key)) is Task for key in keys):
