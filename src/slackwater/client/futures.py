@@ -25,6 +25,8 @@ from slackwater.client.holds import Lease
 from slackwater.client.results import collect
 from slackwater.client.session import UNNUMBERED, Session
 from slackwater.dask_compat.diverting import StandIn
+from slackwater.dask_compat.names import Remote, mark_for
+from slackwater.dask_compat.seeds import normal_form
 from slackwater.graph import Handle
 from slackwater.graph.batch import REDUCE_HANDLE
 from slackwater.protocol.clients import Release, Want
@@ -38,7 +40,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
-class Future(Handle, StandIn, Generic[T]):
+class Future(Handle, StandIn, Remote, Generic[T]):
     """A result on the cluster, which is kept for as long as a future refers to it."""
 
     __slots__ = ("__weakref__", "_lease", "client", "session")
@@ -140,8 +142,15 @@ class Future(Handle, StandIn, Generic[T]):
     def __await__(self) -> Generator[Any, None, T]:
         return self._awaited_result().__await__()
 
-    def __dask_tokenize__(self) -> tuple[str, int]:
-        return f"slackwater-{self.session.number}", self.id
+    def __dask_tokenize__(self) -> Any:
+        return repr(self.key), mark_for(f"{self.session.number}-{self.id}")
+
+    def normal_forms(self, values: list[Any]) -> list[str]:
+        client: Any = self.client
+        asked = client.map(normal_form, values)
+        await_ends(asked)
+        forms = collect(client.link, client.session, [*{each.id for each in asked}], None)
+        return [forms[each.id] for each in asked]
 
     def as_reference(self) -> Any:
         if worker.task is not None and REDUCE_HANDLE.get() is None:  # it may be in the result

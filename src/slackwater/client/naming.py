@@ -13,6 +13,7 @@ from typing import Any
 import cloudpickle
 import xxhash
 
+from slackwater.dask_compat.names import mark_for, token_for, unmarked
 from slackwater.graph import Handle
 from slackwater.serialization.values import goes_by_name
 
@@ -33,9 +34,14 @@ class _Digest:
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """A future's id differs from run to run, so it goes into the token's mark."""
+
+    ids: list[int]
+
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, Handle):
-            return Handle, (None, value.id)
+            self.ids.append(value.id)
+            return Handle, (unmarked(repr(value.key)), 0)
         return super().reducer_override(value)
 
 
@@ -45,21 +51,23 @@ def unique_token() -> str:
 
 def token_of(value: Any) -> str:
     digest = _Digest()
+    pickler = _Pickler(digest, protocol=5, buffer_callback=digest.add_buffer)
+    pickler.ids = []
     try:
-        _Pickler(digest, protocol=5, buffer_callback=digest.add_buffer).dump(value)
+        pickler.dump(value)
     except Exception:
         return unique_token()  # the compiler will explain what can't be pickled
-    return digest.hash.hexdigest()
+    return digest.hash.hexdigest() + (mark_for(str(pickler.ids)) if pickler.ids else "")
 
 
-def shared_token(function: Any, kwargs: dict[str, Any]) -> bytes:
+def shared_token(function: Any, kwargs: dict[str, Any]) -> str:
     if not kwargs and goes_by_name(function):
-        return f"{function.__module__}:{function.__qualname__}:".encode()
-    return token_of((function, sorted(kwargs.items()))).encode()
+        return f"{function.__module__}:{function.__qualname__}:"
+    return token_of((function, sorted(kwargs.items())))
 
 
-def call_token(shared: bytes, args: tuple[Any, ...]) -> str:
+def call_token(shared: str, args: tuple[Any, ...]) -> str:
     """`shared` stands for what the calls of one `map` have in common."""
     plain = _PLAIN.issuperset(map(type, args))
-    own = pickle.dumps(args) if plain else token_of(args).encode()
-    return xxhash.xxh3_128_hexdigest(shared + own)
+    own = xxhash.xxh3_128_hexdigest(pickle.dumps(args)) if plain else token_of(args)
+    return token_for(shared + own, xxhash.xxh3_128_hexdigest)

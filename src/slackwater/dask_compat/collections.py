@@ -14,6 +14,9 @@ from dask._expr import CompositeExpr, Expr, FinalizeCompute, HLGExpr, _ExprSeque
 from dask.base import collections_to_expr, get_name_from_key, replace_name_in_key
 from dask.core import flatten
 from dask.task_spec import Alias
+from dask.utils import key_split
+
+from slackwater.dask_compat.names import mark_for, unmarked
 
 Futures = Mapping[Any, Any]
 Builder = Callable[[Futures], Any]
@@ -35,17 +38,19 @@ class _Outputs:
     """
 
     sources: dict[Any, Any] = field(default_factory=dict)  # by key: the graph's own key
-    suffix: str = field(default_factory=lambda: secrets.token_hex(16))
+    run: str = field(default_factory=lambda: secrets.token_hex(16))
 
     def computed(self, keys: list[Any]) -> Builder:
         (key,) = keys
         self.sources[key] = key
         return lambda futures: futures[key]
 
-    def persisted(self, collection: Any, keys: list[Any]) -> Builder:
+    def persisted(self, collection: Any, keys: list[Any], label: str = "") -> Builder:
         rebuild, arguments = collection.__dask_postpersist__()
+        if label and arguments and type(arguments[-1]) is str:
+            arguments = *arguments[:-1], label
         try:
-            names = {name: f"{name}-{self.suffix}" for name in map(get_name_from_key, keys)}
+            names = {name: self._renamed(name) for name in map(get_name_from_key, keys)}
             renamed = [replace_name_in_key(key, names) for key in keys]
             if isinstance(getattr(collection, "expr", None), Expr):  # it is told its keys
                 arguments = [renamed if type(a) is list and a == keys else a for a in arguments]
@@ -56,6 +61,9 @@ class _Outputs:
             renamed = keys
         self.sources.update(zip(renamed, keys, strict=True))
         return lambda futures: rebuild({key: futures[key] for key in renamed}, *arguments)
+
+    def _renamed(self, name: str) -> str:
+        return f"{unmarked(name)}-{mark_for(name + self.run)}"
 
     def persisted_parts(self, collection: Any, expr: Any) -> Builder:
         parts = [
@@ -100,8 +108,9 @@ def plan(collections: list[Any], optimize_graph: bool, persist: bool) -> Plan:
                 builders[index] = outputs.persisted(collections[index], keys)
             elif isinstance(expr := part.operands[place], CompositeExpr):
                 builders[index] = outputs.persisted_parts(collections[index], expr)
-            else:  # optimising may have changed its partitions
-                builders[index] = outputs.persisted(new_collection(expr), keys)
+            else:  # optimising may have changed its partitions, but Dask keeps its old label
+                label = key_split(collections[index].expr._name)
+                builders[index] = outputs.persisted(new_collection(expr), keys, label)
     graph = _Union(*parts)  # type: ignore[no-untyped-call]
     vars(graph)["sources"] = outputs.sources  # as an operand, it would be hashed
     return Plan(graph, list(outputs.sources), [builders[index] for index in sorted(builders)])

@@ -1,0 +1,72 @@
+"""Slackwater's names don't move the divisions that Dask samples, and so the order of ties."""
+
+import pickle
+import subprocess
+import sys
+from pathlib import Path
+
+import dask
+import dask.array as da
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+from dask.optimization import default_fused_keys_renamer
+
+from slackwater import Client
+from tests.graph import sorting_jobs as jobs
+
+# One machine's seed depends on values that are gone, or on how they lie in memory.
+ONLY_STEADY = {"shuffled and persisted", "persisted again", "rechunked and persisted"}
+ONLY_STEADY |= {"through an array"}
+ONLY_STEADY |= {"rechunked", "rechunked in steps", "persisted and rechunked"}
+
+
+@pytest.fixture(scope="module")
+def path(tmp_path_factory):
+    path = tmp_path_factory.mktemp("seeds") / "numbers.npy"
+    np.save(path, jobs.numbers(-1).compute(scheduler="sync"))
+    return str(path)
+
+
+@pytest.fixture(scope="module")
+def plain_dask(path):
+    script = [sys.executable, "-c", f"import sorting_jobs; sorting_jobs.run_all({path!r})"]
+    return pickle.loads(subprocess.check_output(script, cwd=Path(__file__).parent))
+
+
+@pytest.mark.parametrize("name", jobs.JOBS)
+def test_ties_come_in_one_machines_order(client, plain_dask, path, name):
+    with client.as_current():
+        expected = jobs.run(name, path) if name in ONLY_STEADY else plain_dask[name]
+        assert jobs.run(name, path) == expected
+
+
+def test_futures_give_the_same_order_in_every_session(cluster):
+    def run():
+        with Client(cluster) as client:
+            parts = client.scatter([jobs.TABLE[:12_000], jobs.TABLE[12_000:]])
+            return jobs.outcome(dd.from_delayed(client.map(pd.DataFrame.copy, parts), jobs.TABLE))
+
+    assert run() == run()
+
+
+def test_a_published_frame_is_sorted_as_its_owners_is(client):
+    with client.as_current():
+        client.publish_dataset(sorted_later=(frame := jobs.table().persist()))
+        assert jobs.outcome(client.get_dataset("sorted_later")) == jobs.outcome(frame)
+        client.unpublish_dataset("sorted_later")
+
+
+def test_two_runs_of_a_graph_stay_apart_under_long_names(client):
+    draw = dask.delayed(lambda: np.random.default_rng().random(3), pure=True)
+    noise = da.from_delayed(draw(), (3,), float)
+    runs = [client.persist(noise).map_blocks(abs, token="long" * 40) for _ in range(2)]
+    assert len({default_fused_keys_renamer(["a", run.name])[-16:] for run in runs}) == 2
+    assert (runs[0] != runs[1]).all().compute(scheduler=client.get)
+
+
+def test_futures_with_one_key_stay_apart(client):
+    first, second = (client.scatter({"same": value})["same"] for value in (1, 2))
+    assert client.gather([client.submit(abs, first), client.submit(abs, second)]) == [1, 2]
+    assert (dask.delayed(first) - dask.delayed(second)).compute(scheduler=client.get) == -1
