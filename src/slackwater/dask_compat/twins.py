@@ -8,41 +8,39 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from copy import copy
+from functools import partial
+from types import NoneType
 from typing import Any, TypeVar
 
-from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+from dask.highlevelgraph import HighLevelGraph
 
 Collection = TypeVar("Collection", bound=Any)
 
+_BUILDER = "slackwater_twin"  # an attribute of a layer
 
-class _Replacing(MaterializedLayer):
-    build_twin: Callable[[], Any]
 
+class _Builder(partial[Any]):
     def __reduce__(self) -> Any:
-        return MaterializedLayer, (self.mapping, self.annotations, self.collection_annotations)
+        return NoneType, ()  # a pickled collection goes without its twin
 
 
 def stands_for(ours: Collection, build_twin: Callable[[], Any]) -> Collection:
     """`build_twin` gives Dask's own array or bag, which has the same name and values as `ours`."""
-    layer = ours.dask.layers[ours.name]
-    ours.dask.layers[ours.name] = noted = _Replacing(
-        layer.mapping, layer.annotations, layer.collection_annotations
-    )
-    noted.build_twin = build_twin
+    setattr(ours.dask.layers[ours.name], _BUILDER, _Builder(build_twin))
     return ours
 
 
 def has_twin(collection: Any) -> bool:
-    layers = getattr(collection.dask, "layers", {})
-    return any(type(layer) is _Replacing for layer in layers.values())
+    layers = getattr(getattr(collection, "dask", None), "layers", {})
+    return any(getattr(layer, _BUILDER, None) for layer in layers.values())
 
 
 def twin_of(collection: Any) -> Any:
     ours = collection.dask
     layers, needs = dict(ours.layers), dict(ours.dependencies)
     for name, layer in ours.layers.items():
-        if type(layer) is _Replacing:
-            theirs = layer.build_twin().dask
+        if build := getattr(layer, _BUILDER, None):
+            theirs = build().dask
             for each in [name, *theirs.layers.keys() - layers.keys()]:
                 layers[each], needs[each] = theirs.layers[each], theirs.dependencies[each]
     twin = copy(collection)

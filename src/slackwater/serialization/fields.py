@@ -44,8 +44,8 @@ def reduce_exception(error: BaseException) -> Any:
     is_own = any("__reduce__" in each or "__reduce_ex__" in each for each in own)
     if is_own or not (fields := fields_of(error)):
         return NotImplemented
-    rebuild, arguments, *rest = error.__reduce_ex__(5) if reducer is None else reducer(error)
-    state: Any = rest[0] if rest else None
+    usual: Any = error.__reduce_ex__(5) if reducer is None else reducer(error)
+    rebuild, arguments, state = (*usual, None)[:3]
     return rebuild, arguments, (state, fields), None, None, _set_state
 
 
