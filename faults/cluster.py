@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Coroutine, Iterator
+from collections.abc import Coroutine, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -74,7 +74,7 @@ class Cluster:
         self.processes[name] = process
         self.spawn(self._await_exit(process))
         self._audited[process.child.pid] = name
-        await self._peaks(process.child.pid)
+        await self._peaks([process.child.pid], self.nodes[name].memory_limit)
 
     async def kill(self, name: str) -> None:
         self.network.addresses.pop(name, None)
@@ -118,8 +118,8 @@ class Cluster:
                 if peak > self.nodes[name := self._audited[pid]].memory_limit:
                     self.record.passed_cap.setdefault(name, time.monotonic())
 
-    async def _peaks(self, *new_pids: int) -> dict[int, int]:
-        return (await asyncio.wrap_future(self._auditor.submit(self._audit.watch, new_pids))).peaks
+    async def _peaks(self, new: Iterable[int] = (), cap: int = 0) -> dict[int, int]:
+        return (await asyncio.wrap_future(self._auditor.submit(self._audit.watch, new, cap))).peaks
 
     async def _await_exit(self, process: Process) -> None:
         status = await process.child.wait()

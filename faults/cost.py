@@ -54,7 +54,7 @@ async def _time(workload: Nightly, case: str, at: float, folder: Path) -> tuple[
         ]
         nodes = [await launcher.worker(plan, scheduler.address) for plan in plans]
         with (
-            Audit(node.child.pid for node in nodes) as audit,
+            Audit([node.child.pid for node in nodes], CAP) as audit,
             Client(scheduler.address, token=launcher.token, set_as_default=False) as client,
         ):
             client.wait_for_workers(len(nodes), HANG_SECONDS)

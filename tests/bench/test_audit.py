@@ -1,11 +1,17 @@
 import contextlib
+import os
+import signal
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
-from slackwater.bench.audit import Audit, memory_of
+import pytest
+
+from slackwater.bench.audit import Audit, _Sampler, memory_of, process_tree
 from slackwater.config.limits import MIB
 from slackwater.deploy.scratch import scratch_folder
+from tests.cluster.rig import eventually
 
 # Carries out each line that it is sent, and answers.
 NODE = """
@@ -35,11 +41,49 @@ def growth_mib(audit, pid):
     return round((usage.peaks[pid] - usage.at_start[pid]) / (10 * MIB)) * 10
 
 
-def test_memory_that_moves_while_it_is_read_counts_once(monkeypatch):
-    # 100 in all move from a heap to the store, which each round reads 10 later.
-    rounds = iter([[80, 30], [60, 50]])
-    monkeypatch.setattr("slackwater.bench.audit._parts", lambda pids, exact: next(rounds))
-    assert memory_of([1]) <= 100
+def is_stopped(pid):
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] == "T"
+
+
+@contextlib.contextmanager
+def forked_node():
+    """Its two processes share 60 MiB, so a quick count always has it over its cap."""
+    with node() as (pid, do):
+        do("heap = bytearray(b'x') * 60 * MIB")
+        do("os.fork() or os.read(os.pipe()[0], 1)")
+        (child,) = process_tree(pid)[1:]
+        sampler = _Sampler(count_roots=True)
+        sampler.caps[pid] = memory_of([pid, child]) + 20 * MIB
+        try:
+            yield pid, child, do, sampler
+        finally:
+            os.kill(child, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("spike", ["more = b'x' * 30 * MIB", "heap[::4096] = bytes(60 * 256)"])
+def test_no_sample_is_skipped_while_a_node_could_be_over_its_cap(spike, monkeypatch):
+    monkeypatch.setattr("slackwater.bench.audit.EXACT_SHARE", 1e-9)  # it would rest for ever
+    with forked_node() as (pid, _, do, sampler):
+        sampler.sample(pid, asked=False)
+        assert not sampler.usage.nodes_over(sampler.caps[pid])
+        do(spike)
+        sampler.sample(pid, asked=False)
+        assert sampler.usage.nodes_over(sampler.caps[pid])
+
+
+def test_a_node_that_only_seems_over_its_cap_is_read_while_stopped(monkeypatch):
+    def counts_twice_while_running(pids, exact=True):
+        return memory_of(pids, exact) * (1 if all(map(is_stopped, pids)) else 2)
+
+    monkeypatch.setattr("slackwater.bench.audit.memory_of", counts_twice_while_running)
+    monkeypatch.setattr("slackwater.bench.audit.STOP_SECONDS", 60)
+    with forked_node() as (pid, child, do, sampler):
+        os.kill(child, signal.SIGSTOP)
+        eventually(lambda: is_stopped(child))
+        sampler.sample(pid, asked=False)
+        assert 60 * MIB < sampler.usage.peak < sampler.caps[pid]
+        do("pass")
+        assert is_stopped(child)  # as it was found
 
 
 def test_memory_is_anonymous_plus_shared_files_counted_once():

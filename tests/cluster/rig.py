@@ -34,7 +34,7 @@ class Rig:
         )
         self.client = self.connect()
         self.pids = {name: process.pid for name, process in self.cluster.workers.items()}
-        self._audit = self._stack.enter_context(Audit(self.pids.values()))
+        self._audit = self._stack.enter_context(Audit(self.pids.values(), cap))
         self._lock, self._closing = threading.Lock(), threading.Event()
         self._sampler = threading.Thread(target=self._sample, daemon=True)
         self._sampler.start()

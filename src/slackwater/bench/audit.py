@@ -2,6 +2,9 @@
 
 A node is a process and its descendants. Its memory is their anonymous memory plus their
 shared-memory files. Memory is sampled, so a spike shorter than the interval can be missed.
+
+No sample is skipped while a node could be over its cap. Pages that move between two reads, as from
+a task's heap to the store, count twice, so a node that seems over is stopped and read again.
 """
 
 from __future__ import annotations
@@ -9,10 +12,11 @@ from __future__ import annotations
 import contextlib
 import os
 import select
+import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -21,7 +25,10 @@ import msgspec
 from slackwater.config.limits import KIB
 
 INTERVAL_SECONDS = 0.05
-EXACT_SHARE = 0.1  # of the time, at most, in which a node's page tables are walked, which slows it
+# Walking a node's page tables slows it. This share of the time is spent on one that is surely under
+# its cap, to find its peak.
+EXACT_SHARE = 0.1
+STOP_SECONDS = 0.1  # for a process to stop; one that takes longer is in a system call, as for I/O
 _IO_FIELDS = {"write_bytes": "disk_written", "read_bytes": "disk_read", "rchar": "read_by_calls"}
 _SHARED_MEMORY_PREFIXES = ("/memfd:", "/dev/shm/")
 
@@ -47,22 +54,23 @@ class Usage(msgspec.Struct):
 class Audit:
     """Watches the nodes that start at `pids` until it is closed.
 
+    `cap` is the most that each may hold. With none, every new peak is read with the node stopped.
     With `count_roots=False` those processes are supervisors, and their own memory is left out.
     """
 
-    def __init__(self, pids: Iterable[int], *, count_roots: bool = True) -> None:
+    def __init__(self, pids: Iterable[int], cap: int = 0, *, count_roots: bool = True) -> None:
         self._sampler = subprocess.Popen(
             [sys.executable, "-m", __name__, str(int(count_roots))],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             start_new_session=True,  # out of Ctrl-C's way: it ends when its input does
         )
-        self.watch(pids)
+        self.watch(pids, cap)
 
-    def watch(self, pids: Iterable[int]) -> Usage:
+    def watch(self, pids: Iterable[int], cap: int = 0) -> Usage:
         """Adds nodes, such as restarted ones, and returns once they have been sampled."""
         assert self._sampler.stdin and self._sampler.stdout
-        self._sampler.stdin.write(msgspec.json.encode(list(pids)) + b"\n")
+        self._sampler.stdin.write(msgspec.json.encode(dict.fromkeys(pids, cap)) + b"\n")
         self._sampler.stdin.flush()
         return msgspec.json.decode(self._sampler.stdout.readline(), type=Usage)
 
@@ -90,34 +98,50 @@ def process_tree(root: int) -> list[int]:
     return tree
 
 
-def memory_of(pids: Sequence[int]) -> int:
-    """What these processes hold that the kernel can't reclaim, with each page counted once.
+def memory_of(pids: Sequence[int], exact: bool = True) -> int:
+    """What these processes hold that the kernel can't reclaim. A shared file counts once.
 
-    Pages may move between two reads, as from a task's heap to the store. So every part is read
-    twice, and its lesser size is what it held at least, at the moment between the two rounds.
+    So does a page that forks share, but only if `exact`, which is slower.
     """
-    return sum(map(min, _parts(pids, exact=True), _parts(pids, exact=True)))
-
-
-def _parts(pids: Sequence[int], exact: bool) -> list[int]:
-    """Each process's anonymous memory, and then the shared memory of them all.
-
-    Unless `exact`, which is slower, a page that forks share counts for each of them.
-    """
-    anonymous, most_mapped = [], 0
+    anonymous = most_mapped = 0
     files: dict[tuple[int, int], int] = {}
     for pid in pids:
         status = read_counters(f"/proc/{pid}/status", "RssAnon", "RssShmem")
         if exact:
-            anonymous.append(
-                read_counters(f"/proc/{pid}/smaps_rollup", "Pss_Anon")["Pss_Anon"] * KIB
-            )
+            anonymous += read_counters(f"/proc/{pid}/smaps_rollup", "Pss_Anon")["Pss_Anon"] * KIB
         else:
-            anonymous.append(status["RssAnon"] * KIB)
+            anonymous += status["RssAnon"] * KIB
         most_mapped = max(most_mapped, status["RssShmem"] * KIB)
         files |= _open_shared_files(pid)
     # Shared memory can also be mapped with no open file.
-    return [*anonymous, max(most_mapped, sum(files.values()))]
+    return anonymous + max(most_mapped, sum(files.values()))
+
+
+@contextlib.contextmanager
+def _stopped(root: int) -> Iterator[list[int]]:
+    """Gives a node's processes while none runs. One that someone else had stopped stays so."""
+    seen: list[int] = []
+    with contextlib.ExitStack() as stack:
+        while new := [pid for pid in process_tree(root) if pid not in seen]:
+            seen += new
+            running = [pid for pid in new if _is_running(pid)]
+            for pid in running:
+                _signal(pid, signal.SIGSTOP)
+                stack.callback(_signal, pid, signal.SIGCONT)
+            deadline = time.monotonic() + STOP_SECONDS
+            while any(map(_is_running, running)) and time.monotonic() < deadline:
+                time.sleep(0.0005)
+        yield seen
+
+
+def _is_running(pid: int) -> bool:
+    state = _read(f"/proc/{pid}/stat").rpartition(") ")[2][:1]
+    return state in ("R", "S", "D")
+
+
+def _signal(pid: int, number: signal.Signals) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, number)
 
 
 def loopback_bytes() -> int:
@@ -159,19 +183,29 @@ class _Sampler:
         self.count_roots = count_roots
         self.usage = Usage()
         self.loopback_at_start = loopback_bytes()
-        self.rested: dict[int, float] = {}  # when each node may next be measured exactly
+        self.caps: dict[int, int] = {}
+        self.rested: dict[int, float] = {}  # when each node's peak may next be looked for
         self.last_counts: dict[tuple[int, str], int] = {}
+
+    def measure(self, root: int, tree: list[int], asked: bool) -> None:
+        first = 0 if self.count_roots else 1
+        peak, cap = self.usage.peaks.get(root, -1), self.caps[root]
+        at_most = memory_of(tree[first:], exact=False)
+        is_rested = asked or time.monotonic() >= self.rested.get(root, 0)
+        if at_most <= peak or (at_most <= cap and not is_rested):
+            return
+        started = time.thread_time()
+        memory = memory_of(tree[first:])
+        self.rested[root] = time.monotonic() + (time.thread_time() - started) / EXACT_SHARE
+        if memory > max(cap, peak):
+            with _stopped(root) as still:
+                memory = memory_of(still[first:])
+        self.usage.at_start.setdefault(root, memory)
+        self.usage.peaks[root] = max(memory, peak)
 
     def sample(self, root: int, asked: bool) -> None:
         usage, tree = self.usage, process_tree(root)
-        counted, peak = tree if self.count_roots else tree[1:], usage.peaks.get(root, -1)
-        is_rested = asked or time.monotonic() >= self.rested.get(root, 0)
-        if is_rested and sum(_parts(counted, exact=False)) > peak:
-            started = time.thread_time()
-            memory = memory_of(counted)
-            usage.at_start.setdefault(root, memory)
-            usage.peaks[root] = max(memory, peak)
-            self.rested[root] = time.monotonic() + (time.thread_time() - started) / EXACT_SHARE
+        self.measure(root, tree, asked)
 
         # A parent inherits the counters of children that it reaps, so the living have them all.
         counters = [read_counters(f"/proc/{pid}/io", *_IO_FIELDS) for pid in tree]
@@ -182,12 +216,13 @@ class _Sampler:
             setattr(usage, field, getattr(usage, field) + growth)
 
     def serve(self) -> None:
-        """Answers each line of new nodes with the usage so far, until the input ends."""
+        """Answers each line of new nodes' caps with the usage so far, until the input ends."""
         while True:
             asked = select.select([sys.stdin], [], [], INTERVAL_SECONDS)[0]
-            if not (line := sys.stdin.readline() if asked else "[]"):
+            if not (line := sys.stdin.readline() if asked else "{}"):
                 return
-            for root in {*self.usage.peaks, *msgspec.json.decode(line, type=list[int])}:
+            self.caps |= msgspec.json.decode(line, type=dict[int, int])
+            for root in self.caps:
                 self.sample(root, bool(asked))
             if asked:
                 self.usage.loopback = loopback_bytes() - self.loopback_at_start

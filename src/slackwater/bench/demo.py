@@ -94,7 +94,10 @@ def _run(job: Nightly, spill_dir: Path, console: Console) -> tuple[str, float, U
             client = stack.enter_context(Client(cluster, set_as_default=False))
             job.warm_up(client, list(cluster.workers))
         pids = [process.pid for process in cluster.workers.values()]
-        with Audit(pids) as audit, _progress_bar(client, len(job.graph[0]), console):
+        with (
+            Audit(pids, job.memory_limit) as audit,
+            _progress_bar(client, len(job.graph[0]), console),
+        ):
             started = time.perf_counter()
             answer = job.run(client)
             seconds, usage = time.perf_counter() - started, audit.usage()

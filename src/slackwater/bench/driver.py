@@ -46,7 +46,9 @@ def measure(workload: Workload, order: Order) -> Result:
     workload.warm_up(client, list(workers))
     workload.prepare(partial(system.connect, order.address))
     before = system.counters(client)
-    with Audit(order.nodes.values(), count_roots=not system.has_nanny) as audit:
+    with Audit(
+        order.nodes.values(), workload.memory_limit, count_roots=not system.has_nanny
+    ) as audit:
         started = time.perf_counter()
         answer = workload.run(client)
         seconds = time.perf_counter() - started
