@@ -8,21 +8,19 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from faults.copies import check_copies
+from faults.excuses import UNREPEATABLE, excuses
 from faults.names import check_names
 from faults.observer import DEFAULTS, MARGIN_SECONDS
-from faults.plan import FORGETTING, RESTARTING, Fault, Plan
-from faults.record import Injected, Link, Outcome, Record, Violation
+from faults.plan import FORGETTING, MISTAKES, RESTARTING
+from faults.record import SECOND_START, Link, Outcome, Record, Violation
 from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
 from slackwater.protocol.base import session_of
 
 ONCE_ONLY = ("calm", "restart", "drain", "handover", "takeover")  # profiles that lose no result
-SILENT_SECONDS = 30.0  # from a lock's holder, after which those who wait are told
-CROWDED = "did not fit beside the tasks"  # in the warning of a second start
 PROBE_HEARTBEATS = 3  # that a paused worker may send before it has refused an offer
 # Jobs that are handed part of an unseeded result, and may rightly learn that it can't be remade.
 MAY_DIVERGE = ("seen_fit", "written", "use_original", "original")
-_UNREPEATABLE = {"ResultDiverged", "FileNotFoundError"}  # the second from `unseeded_once`
 
 
 def check(record: Record) -> None:
@@ -43,7 +41,7 @@ def judge(outcome: Outcome, allowed: set[str]) -> Violation | None:
         return Violation("wrong-answer", f"{name} gave {outcome.got}, not {outcome.expected}")
     cause = outcome.text.strip().rpartition("\n")[2]
     named = "unseeded_" in cause or "original-" in cause
-    if outcome.error in _UNREPEATABLE and not (outcome.kind in MAY_DIVERGE and named):
+    if outcome.error in UNREPEATABLE and not (outcome.kind in MAY_DIVERGE and named):
         return Violation("error", f"{name}: {cause}")
     if outcome.error and outcome.error not in allowed:
         check = "copies" if outcome.error == "TooFewCopies" else "error"
@@ -55,51 +53,17 @@ def _answers(record: Record) -> Iterator[Violation]:
     lost: Counter[str] = Counter()  # sessions, by client
     for outcome in record.outcomes:
         before = [each for each in record.injected if each.began < (outcome.ended or math.inf)]
-        allowed = _excuses(record, outcome, before)
+        allowed = excuses(record, outcome)
         client = outcome.job.partition("j")[0]
         kinds = [each.fault.kind for each in before]
-        starts = sum(kind in FORGETTING for kind in kinds) + kinds.count("mistake-state")
-        if lost[client] < starts and not outcome.copies:
+        starts = sum(kind in FORGETTING for kind in kinds) + sum(kind in MISTAKES for kind in kinds)
+        if lost[client] < starts and outcome.kind != "original":
             allowed.add("SessionLost")
         lost[client] += outcome.error == "SessionLost"
         record.exercised[outcome.error or "right answers"] += 1
         record.exercised[f"jobs: {outcome.kind}"] += 1
         if violation := judge(outcome, allowed):
             yield violation
-
-
-def _excuses(record: Record, outcome: Outcome, before: list[Injected]) -> set[str]:
-    """The errors that these faults may cause in this job, other than a lost session."""
-    allowed = {"ClusterFull"} if outcome.kind == "oversized" else set()
-    faults = [each.fault for each in before]
-    if outcome.copies:
-        if outcome.copies <= _copies_destroyed(record.plan, faults):
-            allowed |= _UNREPEATABLE
-    elif faults and record.plan.profile not in ONCE_ONLY:
-        allowed |= _UNREPEATABLE
-    emptying = ("restart-stale",) if outcome.copies else FORGETTING
-    emptied = any(fault.kind in emptying and fault.manner == "empty" for fault in faults)
-    forgot = any(fault.kind in FORGETTING for fault in faults)
-    if (emptied and "original" in outcome.kind) or (forgot and outcome.kind == "persisted"):
-        allowed.add("KeyError")  # its name is not in this state folder
-    if forgot and "older" in outcome.text and outcome.kind in ("read_published", "persisted"):
-        allowed.add("ClusterError")  # the name has changed since this state folder was written
-    if any(each.detail.startswith("blobs/") for each in before) and not outcome.copies:
-        allowed.add("DataLost")  # a value that no worker had fetched yet
-    if outcome.kind == "ranks" and faults:
-        allowed |= {"ClusterError", "DataLost", "KilledWorker"}  # they are never started again
-    if outcome.kind == "locked" and any(fault.seconds > SILENT_SECONDS for fault in faults):
-        allowed.add("HolderSilent")
-    return allowed
-
-
-def _copies_destroyed(plan: Plan, faults: list[Fault]) -> int:
-    """The most copies of one result that these faults can have taken."""
-    kinds = [fault.kind for fault in faults]
-    damaged = {fault.victim for fault in faults if fault.kind == "damage-spill"}
-    # A worker that drains while the others are away may have nobody to hand over to.
-    stranded = kinds.count("terminate") if plan.profile == "mixed" else 0
-    return kinds.count("kill") + kinds.count("abandon") + len(damaged) + stranded
 
 
 def _names(record: Record) -> Iterator[Violation]:
@@ -123,11 +87,11 @@ def _executions(record: Record) -> Iterator[Violation]:
         started = [place for event, place in events if event == "started"]
         finished = [place for event, place in events if event == "finished"]
         record.exercised["tasks redone"] += len(finished) > 1
-        if len(started) > 1 and _could_not_fit_together(record, task):
-            record.exercised["tasks started again for memory"] += 1
-        elif len(finished) > 1 and profile in ONCE_ONLY:
+        allowed = 1 + _announced(record, task)
+        record.exercised["tasks started again for memory"] += allowed > 1
+        if len(finished) > allowed and profile in ONCE_ONLY:
             yield Violation("redone", f"{task} ran on {' and '.join(finished)}")
-        elif len(started) > 1 and (profile == "calm" or "/rank-" in task):
+        elif len(started) > allowed and (profile == "calm" or "/rank-" in task):
             yield Violation("restarted", f"{task} started on {' and '.join(started)}")
         elif not finished and profile == "calm":
             # Only the harness's own sleepers are cancelled, and only `_fail` raises.
@@ -136,10 +100,13 @@ def _executions(record: Record) -> Iterator[Violation]:
                 yield Violation("cut-short", f"{task}: {events}")
 
 
-def _could_not_fit_together(record: Record, task: str) -> bool:
-    """Only tasks of 128 MiB parts, and those that wait for others, can crowd a worker so."""
+def _announced(record: Record, task: str) -> int:
+    """Its second starts that its user was warned of, if it is one that can crowd a worker.
+
+    Those are the tasks of 128 MiB parts, and those that wait for others.
+    """
     crowding = (record.plan.work == "wide" and task.startswith("c0j")) or "/_descend-" in task
-    return crowding and CROWDED in record.logs.get("clients", "")
+    return record.warned[record.keys.get(task, 0)] if crowding else 0
 
 
 def _logs(record: Record) -> Iterator[Violation]:
@@ -147,9 +114,10 @@ def _logs(record: Record) -> Iterator[Violation]:
         last = text.strip().rpartition("\n")[2]
         if "Traceback" in text:
             yield Violation("crash", f"{name} logged a traceback; its log ends: {last}")
-        elif record.plan.profile == "calm" and record.plan.work != "wide":
+        elif record.plan.profile == "calm":
             # `_executions` judges which task the warning was about.
-            for line in [line for line in text.splitlines() if CROWDED not in line][-1:]:
+            lines = text.splitlines()
+            for line in [x for x in lines if name != "clients" or SECOND_START not in x][-1:]:
                 yield Violation("noisy", f"{name} logged: {line}")
 
 

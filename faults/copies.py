@@ -10,6 +10,7 @@ from faults.plan import FORGETTING
 from faults.record import Link, Record, Said, Violation
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import session_of
+from slackwater.protocol.stamps import Stamps
 
 CROSSING_SECONDS = 1.0  # in which a report and an order may pass each other
 TURN_SECONDS = 0.05  # in which the orders that follow from one answer are all sent
@@ -53,7 +54,7 @@ class Needs:
                 wanted = min(made.get(key, math.inf), self._until[key])
                 self._until[dep] = max(self._until[dep], wanted)
         # What comes from a result with two generations is rightly thrown away and redone.
-        self.varying = set(_unverifiable(record))
+        self.varying = set[int]()
         for key in sorted(self.tasks):
             if len(checksums[key]) > 1 or self.varying.intersection(self.tasks[key].deps):
                 self.varying.add(key)
@@ -69,19 +70,70 @@ class Needs:
         return known and key not in self.varying and order.at < self._until[key]
 
 
-def _unverifiable(record: Record) -> Iterator[int]:
-    """What was made after a state folder was copied, from inputs that the copy may not know."""
-    copied = [
-        each.began
-        for each in record.injected
-        if each.fault.kind in FORGETTING and each.fault.manner != "empty"
-    ]
-    first_heard = {said.link.scheduler: said.at for said in reversed(record.said)}
-    for said in record.said:
-        if isinstance(run := said.message, workers.Run) and run.inputs:
-            began = first_heard[said.link.scheduler]
-            if any(began < moment < said.at + CROSSING_SECONDS for moment in copied):
-                yield run.key
+class OldFolders:
+    """The one kind of needed copy that a scheduler with an old state folder may free.
+
+    It was made after the folder was copied, from inputs whose generation the folder may lack. Once
+    any worker remembers a later change to a name, its holder must first be told to keep it.
+    """
+
+    def __init__(self, record: Record) -> None:
+        copied = [
+            each.copied
+            for each in record.injected
+            if each.fault.kind in FORGETTING and each.fault.manner != "empty"
+        ]
+        self._began = {said.link.scheduler: said.at for said in reversed(record.said)}
+        self._made: defaultdict[int, list[float]] = defaultdict(list)  # after these copies
+        self._run: dict[tuple[str, int], float] = {}  # when a scheduler first had it made
+        self._used: dict[tuple[str, int], float] = {}
+        self._keeping: set[Link] = set()
+        self._noticed: dict[str, float] = {}  # when a scheduler heard that its folder is old
+        announced: dict[int, Said] = {}  # each stamp, the first time
+        for said in record.said:
+            scheduler = said.link.scheduler
+            match message := said.message:
+                case workers.Run(key):
+                    self._run.setdefault((scheduler, key), said.at)
+                    for each in message.inputs:
+                        self._used.setdefault((scheduler, each.key), said.at)
+                    if message.inputs:
+                        self._made[key] += self._between(copied, said, CROSSING_SECONDS)
+                case clients.Collected():
+                    for value in message.values:
+                        self._used.setdefault((scheduler, value.key), said.at)
+                case workers.WorkerWelcome() if message.strangers:
+                    self._keeping.add(said.link)
+                case Stamps():
+                    for stamp in message.latest.values():
+                        announced.setdefault(stamp, said)
+                case workers.Register(stamps=Stamps(latest)) if said.passed < math.inf:
+                    if any(
+                        first.link.scheduler != scheduler and moment < self._began[scheduler]
+                        for first in filter(None, map(announced.get, latest.values()))
+                        for moment in self._between(copied, first, -CROSSING_SECONDS)
+                    ):
+                        self._noticed.setdefault(scheduler, said.passed)
+
+    def cannot_trace(self, key: int, report: Said, order: Said) -> bool:
+        """Whether this reported copy is of that kind, for the scheduler that gives the order."""
+        scheduler = order.link.scheduler
+        return (
+            any(moment < self._began[scheduler] for moment in self._made[key])
+            and report.at < self._run.get((scheduler, key), math.inf)
+            and order.at <= self._used.get((scheduler, key), math.inf)
+        )
+
+    def may_free(self, key: int, report: Said, order: Said) -> bool:
+        must_keep = self._noticed.get(order.link.scheduler, math.inf) < order.at - TURN_SECONDS
+        return self.cannot_trace(key, report, order) and (
+            order.link in self._keeping or not must_keep
+        )
+
+    def _between(self, moments: list[float], said: Said, margin: float) -> list[float]:
+        """Those at which its scheduler was already running, and had not yet said this."""
+        began = self._began[said.link.scheduler]
+        return [moment for moment in moments if began < moment < said.at + margin]
 
 
 def _reported(message: object) -> list[workers.Held] | list[workers.Done | workers.Fetched]:
@@ -91,7 +143,7 @@ def _reported(message: object) -> list[workers.Held] | list[workers.Done | worke
 
 
 def check_copies(record: Record) -> Iterator[Violation]:
-    needs = Needs(record)
+    needs, old_folders = Needs(record), OldFolders(record)
     copies: defaultdict[int, dict[Link, tuple[int, Said]]] = defaultdict(dict)
     asked: dict[tuple[Link, int], float] = {}
     vouchers: defaultdict[int, list[tuple[Said, float]]] = defaultdict(list)
@@ -133,12 +185,18 @@ def check_copies(record: Record) -> Iterator[Violation]:
                 for key, number in message.copies:
                     if copies[key].get(link, (0,))[0] == number:
                         _, report = copies[key].pop(link)
-                        if needs.is_needed(key, said):
+                        if not needs.is_needed(key, said):
+                            continue
+                        if old_folders.may_free(key, report, said):
+                            record.exercised["copies that an old folder can't trace"] += 1
+                        else:
                             yield from judge_drop(key, said, report.at)
             case workers.Run(key) if key in needs.tasks and key not in needs.varying:
                 for holder, (_, report) in copies[key].items():
                     heard = said.at - report.passed - record.stalled(report.passed, said.at)
                     connected = holder.ended > said.at + CROSSING_SECONDS
                     same = holder.scheduler == link.scheduler
+                    if old_folders.cannot_trace(key, report, said):
+                        continue
                     if same and connected and heard > CROSSING_SECONDS:
                         yield Violation("needless-run", f"{describe(key, said)}: {holder} has it")

@@ -17,12 +17,14 @@ from random import Random
 import msgspec
 
 from faults.cluster import Cluster
+from faults.damage import damage_spill_folder, damage_state_folder
+from faults.disks import DiskFaults
 from faults.network import Way
-from faults.plan import CLIENTS, FAULT_SECONDS, RESTARTING, SCHEDULER, TAKEOVERS, Fault
+from faults.plan import CLIENTS, FAULT_SECONDS, OF_STANDBYS, RESTARTING, SCHEDULER, Fault
 from faults.processes import Process
 from faults.record import Injected, Link, Load
-from faults.standbys import StandbyCluster, Takeovers
-from slackwater.config.limits import KIB, MIB
+from faults.standbys import StandbyCluster
+from slackwater.config.limits import MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.net.links import parse_address
 from slackwater.protocol import workers
@@ -32,7 +34,7 @@ EXIT_SECONDS = 30.0
 RETIRE_SECONDS = 120.0  # which outlasts dropped packets
 IDLE_CONNECTIONS = 150
 # These take turns on one victim. All others overlap freely.
-_EXCLUSIVE = ("kill", "freeze", "terminate", "retire", "stall", "twin", *RESTARTING, *TAKEOVERS)
+_EXCLUSIVE = ("kill", "freeze", "terminate", "retire", "stall", "twin", *RESTARTING, *OF_STANDBYS)
 
 
 class Injector:
@@ -43,7 +45,7 @@ class Injector:
         self._record = cluster.record
         self._random = Random(cluster.record.plan.seed)
         self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._takeovers = Takeovers(cluster) if isinstance(cluster, StandbyCluster) else None
+        self._takeovers = DiskFaults(cluster) if isinstance(cluster, StandbyCluster) else None
 
     async def inject_all(self) -> None:
         plan = self._record.plan
@@ -56,7 +58,7 @@ class Injector:
     async def inject(self, fault: Fault) -> None:
         await asyncio.sleep(fault.at)
         async with self._turns[fault.victim] if fault.kind in _EXCLUSIVE else asyncio.Lock():
-            doer = self._takeovers if fault.kind in TAKEOVERS else self
+            doer = self._takeovers if fault.kind in OF_STANDBYS else self
             self._record.injected.append(injected := Injected(fault, time.monotonic()))
             await getattr(doer, fault.kind.replace("-", "_"))(fault)
             injected.ended = time.monotonic()
@@ -68,7 +70,7 @@ class Injector:
         if fault.manner == "empty":
             await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
         elif fault.manner == "damaged":
-            await asyncio.to_thread(_damage, folder, "overwrite", self._random)
+            await asyncio.to_thread(damage_spill_folder, folder, "overwrite", self._random)
         await self._cluster.start_worker(fault.victim)
 
     async def freeze(self, fault: Fault) -> None:
@@ -130,7 +132,7 @@ class Injector:
     async def damage_spill(self, fault: Fault) -> None:
         folder = self._cluster.launcher.spill_dir(fault.victim)
         for _ in range(2):
-            await asyncio.to_thread(_damage, folder, fault.manner, self._random)
+            await asyncio.to_thread(damage_spill_folder, folder, fault.manner, self._random)
             await asyncio.sleep(fault.seconds)
 
     async def fail_disk(self, fault: Fault) -> None:
@@ -206,8 +208,8 @@ class Injector:
         cluster, backup = self._cluster, self._new_state()
         await cluster.kill(SCHEDULER)
         await self._copy_state(backup)
-        injected = next(each for each in self._record.injected if each.fault is fault)
-        injected.detail = _damage_one_file(cluster.state, fault.manner, self._random)
+        injected = self._record.injection(fault)
+        injected.detail = damage_state_folder(cluster.state, fault.manner, self._random)
         if await cluster.try_scheduler():
             return
         self._record.exercised["damaged state folders refused"] += 1
@@ -309,29 +311,3 @@ def _limit_files(pids: list[int], size: int) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
-
-
-def _damage_one_file(folder: Path, manner: str, random: Random) -> str:
-    files = [path for path in sorted(folder.rglob("*")) if path.is_file() and path.stat().st_size]
-    path = random.choice([each for each in files if each.parent == folder] * 8 + files)
-    data = bytearray(path.read_bytes())
-    if manner == "flip":
-        data[random.randrange(len(data))] ^= 1 << random.randrange(8)
-    elif manner == "overwrite":
-        start = random.randrange(0, len(data), 512)
-        data[start : start + 512] = random.randbytes(len(data[start : start + 512]))
-    elif manner == "truncate":
-        del data[random.randrange(len(data)) :]
-    path.unlink() if manner == "remove" else path.write_bytes(data)
-    return str(path.relative_to(folder))
-
-
-def _damage(folder: Path, manner: str, random: Random) -> None:
-    for path in folder.glob("*"):
-        with contextlib.suppress(FileNotFoundError, IsADirectoryError), open(path, "r+b") as file:
-            size = os.fstat(file.fileno()).st_size
-            if manner == "truncate":
-                file.truncate(random.randint(0, size))
-            for _ in range(20 if manner == "overwrite" and size > KIB else 0):
-                os.pwrite(file.fileno(), random.randbytes(8), random.randrange(size - 8))
-            os.fsync(file.fileno())

@@ -55,6 +55,7 @@ class Job:
         self.random = Random(self.seed)
         self.user = self.name.partition("j")[0]
         self.calls: list[Call] = []
+        self.copies = 0  # of the original that it uses
         self._submitted = 0
 
     @contextlib.contextmanager

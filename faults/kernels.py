@@ -12,6 +12,7 @@ from xxhash import xxh3_64_intdigest
 
 from slackwater.bench import kernels
 from slackwater.bench.kernels import Words
+from slackwater.task import worker
 
 T = TypeVar("T")
 
@@ -31,8 +32,9 @@ def traced(name: str, pace: float, function: Callable[..., T], *arguments: Any) 
 
 def _note(name: str, event: str) -> None:
     if path := os.environ.get(TRACE_VARIABLE):
+        key = worker.task._link.task if worker.task else 0
         with open(path, "ab", buffering=0) as trace:
-            trace.write(f"{name} {event} {time.monotonic():.3f}\n".encode())
+            trace.write(f"{name} {key} {event} {time.monotonic():.3f}\n".encode())
 
 
 def mix(part: Words, other: Words) -> Words:

@@ -24,12 +24,13 @@ from msgspec.structs import replace
 
 from faults import jobs, mixes, saved, tables
 from faults.jobs import Answer, Job, Kind
-from faults.record import Load, Original, Outcome
+from faults.record import SECOND_START, Load, Original, Outcome
 from slackwater import Client, Future
 from slackwater.bench.kernels import noise, scramble
 from slackwater.bench.workload import digest
 from slackwater.config.limits import MIB
 from slackwater.net.links import parse_address
+from slackwater.protocol.base import Output
 
 RESTORE_SECONDS = 30.0
 
@@ -91,7 +92,17 @@ class Loader:
 
     def _connect(self, index: int) -> Client:
         address = self._load.addresses[index]
-        return Client(address, set_as_default=index == 0, name=f"user{index}", timeout=120)
+        client = Client(address, set_as_default=index == 0, name=f"user{index}", timeout=120)
+        if self._load.warnings:
+            printer = client.link.printer
+            printer.show = partial(self._note_warning, printer.show)  # type: ignore[method-assign]
+        return client
+
+    def _note_warning(self, show: Callable[[Output], None], output: Output) -> None:
+        if output.stream == "warning" and SECOND_START in output.text:
+            with open(self._load.warnings, "a") as file:
+                print(output.key, file=file)
+        show(output)
 
     def _job(self, client: Client, name: str, seed: int) -> Job:
         load = self._load
@@ -132,6 +143,7 @@ class Loader:
             got, reference = kind(job)
         except Exception as error:
             name, text = type(error).__name__, traceback.format_exc()
+            outcome = replace(outcome, copies=copies or job.copies)
             self._tell(replace(outcome, ended=time.monotonic(), error=name, text=text))
         else:
             outcome = replace(outcome, ended=time.monotonic(), got=got, expected=None)

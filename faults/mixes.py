@@ -18,11 +18,11 @@ HABITS: list[Kind] = [
 ]
 TOGETHER: list[Kind] = [
     *(together.locked, together.queued, together.variable, together.nested) * 2,
-    *(together.iterated, together.set_up, together.guest, together.ranks),
+    *(together.iterated, together.set_up, together.guest, together.ranks, together.serialised),
 ]
 _MOVES: list[Kind] = [tables.join, tables.shuffle, tables.group_by, tables.rechunk]
 # These need a folder that clients and workers share.
-NEED_FOLDER = (behaviour.written, behaviour.fired, together.locked)
+NEED_FOLDER = (behaviour.written, behaviour.fired, together.locked, together.serialised)
 
 MIXES: dict[str, list[list[Kind]]] = {
     "graphs": [HEAVY, LIGHT * 3 + HABITS, HABITS],
@@ -33,6 +33,7 @@ MIXES: dict[str, list[list[Kind]]] = {
         LIGHT + HABITS,
     ],
     "together": [[*TOGETHER, jobs.nightly, jobs.nightly], TOGETHER, TOGETHER + HABITS],
+    "kept": [[saved.use_original], [jobs.scattered, jobs.seen_fit, jobs.nightly], HABITS],
     "crowded": [
         [tables.spilling_exchange],
         [behaviour.large_hot_object, behaviour.hot_object, tables.join],

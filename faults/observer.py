@@ -29,6 +29,10 @@ M = TypeVar("M")
 _FRAMES = Decoder(list[clients.ToClient])
 
 
+class NotStored(Exception):
+    """The scheduler refused a change."""
+
+
 class Observer:
     """A session on one connection. Its methods raise OSError once that has ended."""
 
@@ -49,6 +53,14 @@ class Observer:
         question = clients.Ask(next(self._requests), verb, arguments)
         return (await self._call(question, clients.Answer)).value
 
+    async def read(self, name: str) -> bytes | None:
+        """A name's description: empty if there is no such name, and None if it is out of date."""
+        question = clients.Ask(next(self._requests), "dataset", {"name": name})
+        answer = await self._call(question, clients.Answer)
+        if "out of date" in answer.error:
+            return None
+        return bytes(answer.value[1]) if answer.value else b""
+
     async def publish(self, name: str, description: bytes) -> None:
         change = clients.Publish(next(self._changes), name, [], description)
         await self._call(change, clients.Ack, lambda ack: ack.seq >= change.seq)
@@ -59,7 +71,7 @@ class Observer:
             while True:
                 for reply in await self._channel.receive(_FRAMES):
                     if isinstance(reply, clients.Refused):
-                        raise RuntimeError(f"{message} was refused: {reply}")
+                        raise NotStored(f"{message} was refused: {reply}")
                     if isinstance(reply, kind) and ends(reply):
                         return reply
 

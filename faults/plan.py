@@ -16,6 +16,7 @@ FAULT_SECONDS = {
     **dict.fromkeys(("graphs", "oversized", "large"), 6),
     **dict.fromkeys(("tables", "crowded"), 15),
     "together": 10,
+    "kept": 6,
     "wide": 30,
 }
 MOST_TASK_KILLS = 2  # a third crash of one task may be blamed on it
@@ -24,6 +25,7 @@ FIRST_WIDE_SEED = 2_000_000  # from here on, workers have 8 to 32 slots, and par
 FIRST_STANDBY_SEED = 3_000_000  # from here on, nodes are small again, and there are standbys
 FIRST_TOGETHER_SEED = 4_000_000  # from here on, jobs use locks, queues, plugins and tasks of tasks
 FIRST_CROWDED_SEED = 5_000_000  # from here on, exchanges spill, on workers of a few slots
+FIRST_KEEPING_SEED = 6_000_000  # from here on, faults aim at what must be kept
 LARGE_CAPS = (1024, 1280, 1536)
 
 # Some promises show only when their fault comes alone. Other seeds are "mixed".
@@ -48,7 +50,10 @@ TOGETHER_PROFILES = (
     *("calm", "remembering", "restart", "remembering", "takeover"),
     *("harmless", "remembering", "split", "routed", "succession"),
 )
-ROUTED = ("outage", "routed", *STANDBY_PROFILES)  # a network namespace a machine, and no proxies
+DISK_PROFILES = ("literals", "etcd-backup", "full-disks")  # these have standbys too
+KEEPING_PROFILES = ("absence", *DISK_PROFILES)
+# A network namespace a machine, and no proxies.
+ROUTED = ("outage", "routed", *STANDBY_PROFILES, *DISK_PROFILES)
 MIXED = {
     "kill": 6,
     "freeze": 4,
@@ -73,7 +78,8 @@ MIXED = {
 # These destroy no copy, so even a result that has only one and can't be made again must survive.
 _HARMLESS = ("freeze", "cut-worker", "isolate", "cut-peers", "cut-client", "restart", "stall")
 _WITHOUT_PROXIES = ("kill", "kill", "freeze", "retire", "kill-task", "damage-spill", "restart")
-FORGETTING = ("restart-stale", "mistake-state", "supersede")  # may lose acknowledged work
+MISTAKES = ("mistake-state", "mistake-etcd")  # wrong starts, which are then put right
+FORGETTING = ("restart-stale", "supersede", *MISTAKES)  # may lose acknowledged work
 RESTARTING = ("restart", "damage-state", *FORGETTING)
 TAKEOVERS = {
     "kill-leader": ("same", "old", "empty"),
@@ -84,9 +90,16 @@ TAKEOVERS = {
     "lose-all": ("old", "empty"),
     "freeze-etcd": ("minority", "majority"),
 }
+DISK_FAULTS = {
+    "damage-literal": ("leader", "standby"),
+    "fill-disk": ("leader", "standbys", "all"),
+    "restore-etcd": ("",),
+    "mistake-etcd": ("old",),
+}
+OF_STANDBYS = TAKEOVERS | DISK_FAULTS
 _CUTS = ("both", "out", "in", "reset")
 _MANNERS = {
-    **TAKEOVERS,
+    **OF_STANDBYS,
     "kill": ("old", "empty", "damaged"),
     "damage-spill": ("overwrite", "truncate"),
     "damage-state": ("flip", "flip", "overwrite", "truncate", "remove"),
@@ -95,8 +108,10 @@ _MANNERS = {
     "drop-packets": ("both", "out", "in", "peers", "port", "port"),
     **dict.fromkeys(("cut-worker", "isolate", "cut-peers", "cut-client"), _CUTS),
 }
-_SILENCES = ("freeze", "stall", "cut-worker", "isolate", "cut-peers", "cut-client", "fail-disk")
-_OF_SCHEDULER = (*RESTARTING, *TAKEOVERS, "stall", "twin")
+_AWAY = ("freeze", "cut-worker", "isolate")
+SILENCES = (*_AWAY, "drop-packets")  # which keep a worker from the scheduler
+_DELAYS = (*_AWAY, "stall", "cut-peers", "cut-client", "fail-disk")
+_OF_SCHEDULER = (*RESTARTING, *OF_STANDBYS, "stall", "twin")
 
 
 @dataclass(frozen=True)
@@ -152,11 +167,16 @@ def make_plan(seed: int) -> Plan:
         first, second = random.sample(nodes, 2)
         faults[0] = replace(faults[0], victim=first.name)
         faults[1] = replace(faults[1], victim=second.name, at=faults[0].at + 0.5)
-    standbys = random.randint(1, 2) if profile in STANDBY_PROFILES else 0
+    if profile == "absence":  # for less than its results are waited for; a restart comes meanwhile
+        faults[0] = away = replace(faults[0], seconds=random.uniform(12, 24))
+        faults[1:] = [replace(each, at=away.at + random.uniform(0, 7)) for each in faults[1:]]
+    standbys = random.randint(1, 2) if profile in (*STANDBY_PROFILES, *DISK_PROFILES) else 0
     return Plan(seed, profile, nodes, sorted(faults, key=lambda fault: fault.at), work, standbys)
 
 
 def _profile(seed: int) -> str:
+    if seed >= FIRST_KEEPING_SEED:
+        return KEEPING_PROFILES[seed % len(KEEPING_PROFILES)]
     if FIRST_TOGETHER_SEED <= seed < FIRST_CROWDED_SEED:
         return TOGETHER_PROFILES[seed % len(TOGETHER_PROFILES)]
     if FIRST_STANDBY_SEED <= seed < FIRST_TOGETHER_SEED:
@@ -167,6 +187,8 @@ def _profile(seed: int) -> str:
 def _work(seed: int, profile: str) -> str:
     if profile == "full":
         return "oversized"
+    if seed >= FIRST_KEEPING_SEED:
+        return "kept"
     if seed >= FIRST_TOGETHER_SEED:
         return "crowded" if seed >= FIRST_CROWDED_SEED else "together"
     if FIRST_LARGE_SEED <= seed < FIRST_STANDBY_SEED:
@@ -190,6 +212,13 @@ def _kinds(random: Random, profile: str) -> list[str]:
         "damaged-copy": ["damage-spill", random.choice(("terminate", "retire"))],
         "routed": [*random.choices(_WITHOUT_PROXIES, k=3), "drop-packets"],
     }.get(profile, [])
+    if profile in KEEPING_PROFILES:
+        kinds = {
+            "absence": [random.choice(_AWAY), *["restart"] * random.randint(0, 1)],
+            "literals": ["damage-literal", "damage-literal", "kill-leader"],
+            "etcd-backup": [random.choice(("restore-etcd", "mistake-etcd"))],
+            "full-disks": ["fill-disk"],
+        }[profile]
     if profile == "remembering":  # no lock can keep its promise once its state folder is lost
         remembering = [kind for kind in MIXED if kind not in FORGETTING]
         kinds = random.choices(remembering, [MIXED[kind] for kind in remembering], k=8)
@@ -242,7 +271,7 @@ def _fault(random: Random, kind: str, nodes: list[NodePlan], work: str) -> Fault
     elif kind == "cut-client":
         victim = random.choice(CLIENTS)
     # Silences fall on both sides of the 4 s after which a worker or a transfer is given up.
-    if kind == "mistake-state" or (kind in _SILENCES and random.random() < 0.5):
+    if kind == "mistake-state" or (kind in _DELAYS and random.random() < 0.5):
         seconds = random.uniform(4, 10)
     if kind in ("freeze-leader", "freeze-etcd", "cut-leader"):  # on both sides of the 3 s lease
         seconds = random.uniform(1, 10)

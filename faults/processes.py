@@ -78,8 +78,8 @@ class Launcher:
         process.address = line.decode().partition("tcp://")[2].strip()
         return process
 
-    async def standby(self, name: str, state: Path, etcd: str) -> Process:
-        return await self._scheduler(name, state, f"--etcd={etcd}")
+    async def standby(self, name: str, state: Path, etcd: str, cluster: str) -> Process:
+        return await self._scheduler(name, state, f"--etcd={etcd}", f"--cluster-name={cluster}")
 
     async def _scheduler(self, name: str, state: Path, *flags: str) -> Process:
         arguments = ["scheduler", *self._place(name, "127.0.0.1"), f"--state-dir={state}"]

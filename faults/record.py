@@ -13,6 +13,8 @@ import msgspec
 from faults.plan import Fault, Plan
 from slackwater.protocol.base import Message
 
+SECOND_START = "start again"  # in the warning that a user gets of one
+
 
 class Violation(NamedTuple):
     check: str
@@ -50,6 +52,13 @@ class Injected:
     began: float
     ended: float = math.inf
     detail: str = ""  # what chance chose, such as the damaged file
+    copied: float = 0.0  # the moment that an old state folder is from; by default, `began`
+
+    def __post_init__(self) -> None:
+        self.copied = self.copied or self.began
+
+    def overlaps(self, began: float, ended: float | None) -> bool:
+        return began < self.ended and self.began < (ended or math.inf)
 
 
 class Load(msgspec.Struct):
@@ -60,6 +69,7 @@ class Load(msgspec.Struct):
     nodes: int
     work: str = "graphs"  # a key of `faults.mixes.MIXES`
     folder: str = ""  # one that clients and workers share, if there is any
+    warnings: str = ""  # a file, for the key of each task whose second start a client hears of
     spilling: bool = False  # the originals don't fit in memory
     two_hops: bool = False  # exchanges are planned as for many workers
     doomed: bool = False  # it will be killed, so it publishes nothing
@@ -111,6 +121,8 @@ class Record:
     stalls: list[tuple[float, float]] = field(default_factory=list)  # of the scheduler
     outcomes: list[Outcome] = field(default_factory=list)
     executions: dict[str, list[tuple[str, str]]] = field(default_factory=dict)  # event and place
+    keys: dict[str, int] = field(default_factory=dict)  # of the task that each is a step of
+    warned: Counter[int] = field(default_factory=Counter)  # of second starts, by key
     peaks: list[tuple[str, int, int]] = field(default_factory=list)  # node, peak and cap
     passed_cap: dict[str, float] = field(default_factory=dict)  # by when
     logs: dict[str, str] = field(default_factory=dict)
@@ -123,6 +135,9 @@ class Record:
 
     def violate(self, check: str, text: str) -> None:
         self.violations.append(Violation(check, text))
+
+    def injection(self, fault: Fault) -> Injected:
+        return next(each for each in self.injected if each.fault is fault)
 
     def stalled(self, start: float, end: float) -> float:
         return sum(max(0.0, min(end, until) - max(start, since)) for since, until in self.stalls)

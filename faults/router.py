@@ -15,7 +15,7 @@ from pathlib import Path
 
 from faults.plan import CLIENTS, ETCD, STANDBYS, Plan
 
-ISOLATED = ("unshare", "--map-root-user", "--net")
+ISOLATED = ("unshare", "--map-root-user", "--net", "--mount")
 SCHEDULER_PORT = 8786
 ETCD_PORT, ETCD_PEER_PORT = 2379, 2380
 FIRST_WORKER_PORT = 9000

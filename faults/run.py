@@ -23,9 +23,10 @@ import uvloop
 
 from faults.checks import check
 from faults.cluster import Cluster
+from faults.excuses import DIAL_SECONDS, long_absences
 from faults.inject import Injector
 from faults.observer import DEFAULTS
-from faults.plan import CLIENTS, ETCD, FORGETTING, RESTARTING, TAKEOVERS, Plan, make_plan
+from faults.plan import CLIENTS, ETCD, FORGETTING, OF_STANDBYS, RESTARTING, Plan, make_plan
 from faults.processes import ROOT, Process
 from faults.record import Load, Outcome, Record, Violation
 from faults.router import ISOLATED
@@ -87,7 +88,7 @@ def _judge_seed(seed: int, parent: Path, skipped: list[str]) -> Verdict:
     began, folder = time.monotonic(), parent / f"seed-{seed}"
     record = record_run(make_plan(seed), folder, skipped)
     check(record)
-    for bulky in ("spill", *(f"state-{member}" for member in ETCD)):
+    for bulky in ("spill", *(f"disk-{member}" for member in ETCD)):
         shutil.rmtree(folder / bulky, ignore_errors=True)
     record.write(folder) if record.violations else shutil.rmtree(folder)
     return Verdict(
@@ -114,9 +115,12 @@ def record_run(plan: Plan, folder: Path, skipped: list[str]) -> Record:
     record.exercised["faults"] = len(record.injected)
     for trace in (folder / "trace").iterdir():
         for line in trace.read_text().splitlines():
-            task, event, when = line.split()
+            task, key, event, when = line.split()
+            record.keys[task] = int(key)
             place = f"{trace.name} at {record.when(float(when))}"
             record.executions.setdefault(task, []).append((event, place))
+    if (warnings := folder / "warnings").exists():
+        record.warned.update(map(int, warnings.read_text().split()))
     return record
 
 
@@ -149,6 +153,7 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
         len(plan.nodes),
         plan.work,
         str(cluster.launcher.folder / "effects"),
+        str(cluster.launcher.folder / "warnings"),
         spilling=plan.profile == "damaged-copy",
         two_hops=Random(plan.seed).random() < 0.5,
         skipped=skipped,
@@ -162,7 +167,7 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
     record.began, injector = time.monotonic(), Injector(cluster)
     with injector.lasting:
         await injector.inject_all()
-        if plan.routed:
+        if long_absences(record.injected):
             await _await_return(cluster)
         assert clients.child.stdin
         clients.child.stdin.close()
@@ -180,7 +185,7 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
 
 async def _await_return(cluster: Cluster) -> None:
     """A result that was given up is back only with its holder, which may be in mid-dial."""
-    deadline = time.monotonic() + TIDY_SECONDS
+    deadline = time.monotonic() + DIAL_SECONDS
     while len((await cluster.observer.ask("status"))["workers"]) < len(cluster.nodes):
         if time.monotonic() > deadline:
             return cluster.record.violate("hang", "a worker did not return after the faults")
@@ -209,7 +214,7 @@ async def _await_tidy(cluster: Cluster) -> None:
         "crowded",
     ):  # tasks' clients may have died
         deadline += DEFAULTS.client_grace
-    if kinds.intersection((*RESTARTING, *TAKEOVERS, "kill-client")):
+    if kinds.intersection((*RESTARTING, *OF_STANDBYS, "kill-client")):
         deadline += SWEEP_SECONDS
     if kinds.intersection(("drop-packets", "part-peers")):
         deadline += SHUNNED_SECONDS

@@ -59,6 +59,7 @@ def read_every_copy(job: Job, original: Original) -> Answer:
 def use_original(job: Job) -> Answer:
     """Makes the cluster want a result that it can't make again, while its holder may be away."""
     original = job.random.choice(job.originals)
+    job.copies = original.copies
     read = job.submit(kernels.checksum, job.client.get_dataset(original.name))
     return digest_of_words(read.result()), lambda: original.checksum
 

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -14,7 +15,9 @@ from faults.plan import ETCD, SCHEDULER, Fault
 from faults.record import Record
 from faults.router import ETCD_PEER_PORT, Router
 from faults.witness import Witness
+from slackwater.config.limits import MIB
 
+SMALL_DISK_BYTES = 256 * MIB  # of a state disk that is to be filled
 TAKEOVER_SECONDS = 15.0  # from the loss of a protected leader to the next acknowledgement
 CATCH_UP_SECONDS = 60.0
 ALONE_SECONDS = 6.0  # longer than a lease and an election: an old disk would have led by then
@@ -27,10 +30,18 @@ class StandbyCluster(Cluster):
 
     def __init__(self, record: Record, folder: Path) -> None:
         super().__init__(record, folder)
+        self._mounts = contextlib.ExitStack()
+        self.name = "first"  # in etcd
         self.leader = ""
         self.acknowledged = 0.0  # when the latest acknowledged write was sent
 
     async def start(self) -> None:
+        if any(fault.kind == "fill-disk" for fault in self.record.plan.faults):
+            for name in self.record.plan.schedulers:
+                (disk := self.state_of(name).parent).mkdir()
+                mount = "mount", "-t", "tmpfs", "-o", f"size={SMALL_DISK_BYTES}", "none", disk
+                subprocess.run(mount, check=True)
+                self._mounts.callback(subprocess.check_call, ("umount", "--lazy", str(disk)))
         for name in (*ETCD, *self.record.plan.schedulers):
             await self.start_server(name)
         for name in self.record.plan.schedulers:
@@ -39,11 +50,15 @@ class StandbyCluster(Cluster):
             self.spawn(witness.read())
         await asyncio.gather(*map(self.start_worker, self.nodes))
 
+    async def close(self) -> None:
+        with self._mounts:
+            await super().close()
+
     async def gate(self, name: str) -> str:
         return ",".join(map(self.router.address, self.record.plan.schedulers))
 
     def state_of(self, name: str) -> Path:
-        return self.launcher.folder / f"state-{name}"
+        return self.launcher.folder / f"disk-{name}" / "state"
 
     def uploads(self) -> int:
         folders = [self.state_of(name) / "blobs" for name in self.record.plan.schedulers]
@@ -56,7 +71,7 @@ class StandbyCluster(Cluster):
             process = await self.launcher.etcd(name, state, f"http://{router.address(name)}", peers)
         else:
             members = ",".join(f"http://{router.address(each)}" for each in ETCD)
-            process = await self.launcher.standby(name, state, members)
+            process = await self.launcher.standby(name, state, members, self.name)
         self.processes[name] = process
         self.spawn(self._await_exit(process))
 
@@ -83,7 +98,7 @@ class Takeovers:
         await self._replaced(leader)
         await asyncio.sleep(fault.seconds)
         if fault.manner != "same" and cluster.leader != leader:
-            _swap_disk(state)
+            swap_disk(state)
         await asyncio.gather(cluster.start_server(leader), cluster.start_server(member))
 
     async def stop_leader(self, fault: Fault) -> None:
@@ -137,7 +152,7 @@ class Takeovers:
         if fault.manner == "old":
             await self._back_up(leader)
         await asyncio.gather(*map(cluster.kill, [*self._record.plan.schedulers, *ETCD]))
-        _swap_disk(state)
+        swap_disk(state)
         for name in (*ETCD, leader):
             await cluster.start_server(name)
         await self._stay_leaderless(f"an {fault.manner} disk")
@@ -182,7 +197,7 @@ class Takeovers:
         process, state = self._cluster.processes[leader], self._cluster.state_of(leader)
         process.freeze()
         await asyncio.sleep(0.05)  # for a write that was under way
-        await asyncio.to_thread(shutil.copytree, state, _backup(state))
+        await asyncio.to_thread(shutil.copytree, state, backup_of(state))
         process.thaw()
         await asyncio.sleep(1)
         await self._protected()
@@ -214,12 +229,12 @@ class Takeovers:
         return ETCD[self._record.plan.schedulers.index(scheduler)]
 
 
-def _backup(state: Path) -> Path:
+def backup_of(state: Path) -> Path:
     return state.with_name(f"{state.name}-backup")
 
 
-def _swap_disk(state: Path) -> None:
+def swap_disk(state: Path) -> None:
     """For its backup, or for an empty one if it has none."""
     shutil.rmtree(state)
-    if _backup(state).exists():
-        _backup(state).rename(state)
+    if backup_of(state).exists():
+        backup_of(state).rename(state)

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 import cloudpickle
+from dask.utils import SerializableLock
 
 from faults import kernels
 from faults.jobs import Answer, Job, digest_of, digest_of_words
@@ -60,6 +61,14 @@ def locked(job: Job) -> Answer:
     for _ in range(3):
         _hold(lock, seats, witness)
     job.client.gather(holders)
+    return "", lambda: "held twice" if witness.exists() else ""
+
+
+def serialised(job: Job) -> Answer:
+    """Calls of one `map` take turns at Dask's own lock."""
+    seat, witness = (Path(job.folder, f"{job.name}-{name}") for name in ("seat", "held-twice"))
+    locks = [SerializableLock()] * (4 * job.nodes)
+    job.client.gather(job.client.map(_hold, locks, seats=[seat], witness=witness, pure=False))
     return "", lambda: "held twice" if witness.exists() else ""
 
 

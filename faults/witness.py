@@ -9,10 +9,11 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from itertools import count
 
-from faults.observer import Observer
+from faults.observer import NotStored, Observer
+from faults.plan import FORGETTING
 from faults.record import Call, Record
 
 PACE_SECONDS = 0.1
@@ -35,7 +36,12 @@ class Witness:
                 while True:
                     call = Call("publish", _name(self.name), next(versions), time.monotonic())
                     record.witnessed.append(call)
-                    await observer.publish(call.name, b"%d" % call.version)
+                    try:
+                        await observer.publish(call.name, b"%d" % call.version)
+                    except NotStored:
+                        if not self._has_met(("fill-disk",)):
+                            raise
+                        break
                     call.ended = time.monotonic()
                     began = record.terms[observer.instance]
                     if any(began < other < call.began for other in record.terms.values()):
@@ -51,12 +57,15 @@ class Witness:
                 observer = await self._connect()
                 while True:
                     for name in map(_name, self._record.plan.schedulers):
-                        began, found = time.monotonic(), await observer.ask("dataset", name=name)
-                        version = int(found[1]) if found else 0
-                        call = Call("read", name, version, began, time.monotonic())
-                        self._record.witnessed.append(call)
+                        began, found = time.monotonic(), await observer.read(name)
+                        if found is not None or not self._has_met(FORGETTING):
+                            call = Call("read", name, int(found or 0), began, time.monotonic())
+                            self._record.witnessed.append(call)
                     await asyncio.sleep(2 * PACE_SECONDS)
             await asyncio.sleep(PACE_SECONDS)
+
+    def _has_met(self, kinds: Container[str]) -> bool:
+        return any(each.fault.kind in kinds for each in self._record.injected)
 
     async def _connect(self) -> Observer:
         observer = await Observer.of(self._address, self._token)

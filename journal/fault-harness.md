@@ -29,6 +29,28 @@ held in a process and not on a wire, and a request for an exchange's sections na
 | 4,000,046 | A process was used again after its task had been stopped in mid-import |
 | 129 | `retire` succeeded for a worker that had been lost before it was drained |
 
+## Checks that had become weaker than their promises
+
+Each had been widened to pass a run that was in fact right. The exception now has the narrowest form
+that the record can prove, and `tests/faults/test_checks.py` plants a fault on either side of it.
+
+| Check | It excused | It now needs |
+|---|---|---|
+| A missing name | Any name, after any old folder | That a read at the moment of the copy could have found nothing |
+| The last copy | Everything made after the copy, and all made from that, for the whole run | A copy from before the restart, not yet used or made again, whose holder was told to keep it if a name has changed |
+| A second start | All of them, after one warning anywhere | A warning for each, with that task's key |
+| A result that can't be made again | Its loss after any fault; it was read only once all workers were back | As many kills as copies, or 30 s of absence |
+
+The memory audit rested for ten times as long as each exact reading took, even when the quick count,
+in which forks' shared pages count many times, was over the cap. It now rests only under the cap,
+and stops a node that seems over. The spikes seen, of 50 that `benchmarks/audit_spikes.py` plants:
+
+| The audit | Held for 30 ms | For 100 ms |
+|---|---|---|
+| Rests, and reads once | 9 | 32 |
+| Rests, and reads twice | 5 | 8 |
+| Rests only under the cap, and stops the node | 30 | 50 |
+
 ## Wrong guesses
 
 - The missing takeovers were first blamed on etcd's elections without pre-vote. With it, 9 of the
@@ -40,4 +62,6 @@ held in a process and not on a wire, and a request for an exchange's sections na
 - On slow machines 6 of 24 large seeds seemed 3% to 11% over their cap. The audit read each heap
   and then the store, so a result that moved between the two reads counted twice. A sampler with
   quicker reads, every 3 ms, saw no excess in 16 such seeds there. It did see one when told a cap
-  10% lower, and a frozen node then held at most 98% of the real cap. Every part is now read twice.
+  10% lower, and a frozen node then held at most 98% of the real cap.
+- Reading every part twice was the wrong cure. It doubled the cost of a reading, and so the rest
+  that followed each one, in which no sample was taken.

@@ -1,5 +1,7 @@
 """Each check must fire on a record that breaks its promise, and only then."""
 
+from dataclasses import replace
+
 import pytest
 
 from faults.checks import check
@@ -7,6 +9,7 @@ from faults.copies import check_copies
 from faults.plan import Fault, Plan
 from faults.record import Call, Injected, Link, Outcome, Record, Said
 from slackwater.protocol import clients, workers
+from slackwater.protocol.stamps import Stamps
 
 SOURCE, ANSWER = (1 << 32) + 1, (1 << 32) + 2
 
@@ -221,10 +224,126 @@ def test_a_name_gives_its_latest_version(second, read, expected):
     assert story.broken() == expected
 
 
-@pytest.mark.parametrize(("published", "expected"), [(1, []), (4, ["stale-name"])])
-def test_an_old_state_folder_may_lack_a_name_until_it_is_published_again(published, expected):
-    story = Story()
-    story.record.injected.append(Injected(Fault(0, "restart-stale", "s", "old", 1), 2, 3))
-    calls = [Call("publish", "n", 1, published, published + 0.5), Call("read", "n", 0, 5, 6)]
+@pytest.mark.parametrize(
+    ("kind", "folder", "changes", "read", "lost"),
+    [
+        # The folder is copied at 10, and its scheduler runs from 12 (until 14, by mistake).
+        ("restart-stale", "old", "publish@1", 20, True),
+        ("supersede", "", "publish@1", 20, True),
+        ("mistake-state", "old", "publish@1", 13, True),
+        ("mistake-state", "empty", "publish@1", 20, True),
+        ("restart-stale", "old", "publish@1 publish@11", 20, True),
+        ("restart-stale", "old", "publish@15", 20, True),
+        ("restart-stale", "empty", "publish@15", 20, True),
+        ("restart-stale", "old", "publish@11", 20, False),
+        ("restart-stale", "old", "publish@1 unpublish@2 publish@11", 20, False),
+        ("restart-stale", "empty", "publish@1", 20, False),
+        ("mistake-state", "empty", "publish@1", 13, False),
+    ],
+)
+def test_a_name_may_vanish_only_with_a_folder_that_lacks_it(kind, folder, changes, read, lost):
+    story, calls = Story(), [Call("read", "n", 0, read, read + 0.5)]
+    story.record.injected.append(Injected(Fault(0, kind, "s", folder, 1), 10, 14))
+    for version, (verb, at) in enumerate((each.split("@") for each in changes.split()), 1):
+        calls.append(Call(verb, "n", version, int(at), int(at) + 0.5))
     story.record.outcomes.append(Outcome("j", "publish", 0, 0, 9, calls=calls))
+    assert story.broken() == ["stale-name"] * lost
+
+
+@pytest.mark.parametrize(
+    ("twist", "expected"),
+    [
+        ("", []),
+        ("a name changed, and it is told to keep", []),
+        ("a name changed", ["last-copy"]),
+        ("made before the copy", ["last-copy"]),
+        ("used", ["last-copy"]),
+        ("made again", ["last-copy"]),
+    ],
+)
+def test_an_old_folder_may_free_only_what_it_cannot_trace(twist, expected):
+    story, successor, client = Story(), Link(3, "a", "t"), Link(4, "c0", "t")
+    run = workers.Run(ANSWER, 0, b"", [workers.Input(SOURCE, 10, 77)], 1, 0, 0, False, 0)
+    story.tell(story.a, run)
+    copied = story.now + (2 if twist == "made before the copy" else -0.1)
+    story.record.injected.append(Injected(Fault(0, "restart-stale", "s", "old", 1), copied, 9))
+    story.now += 4
+    stamps = Stamps({1: 5} if "name" in twist else {})
+    story.tell(story.a, stamps)
+    story.a.ended = story.now
+    story.say(client, clients.ClientHello(1, "user"))
+    story.tell(client, clients.ClientWelcome(2, 1, []))
+    held = [workers.Held(ANSWER, 2, 10, 78, 77, False)]
+    hello = workers.Register("a", "", 1, 1, 1, {}, [], held, [], workers.Health(), stamps=stamps)
+    story.say(successor, hello)
+    story.tell(successor, workers.WorkerWelcome(2, b"", [1] * ("keep" in twist)))
+    answer = clients.Collected(1, [clients.Value(ANSWER, 10, 78, None, "a")])
+    if twist == "used":
+        story.tell(client, answer)
+    if twist == "made again":
+        story.tell(successor, run)
+        story.say(successor, workers.Done(ANSWER, 2, 10, 78, 77, 0.1))
+    story.tell(successor, workers.Free([(ANSWER, 2)]))
+    story.tell(client, answer)
+    assert [violation.check for violation in check_copies(story.record)] == expected
+
+
+@pytest.mark.parametrize(
+    ("task", "starts", "warned", "expected"),
+    [
+        ("j/_descend-1", 2, [SOURCE], []),
+        ("j/_descend-1", 2, [ANSWER], ["restarted"]),
+        ("j/_descend-1", 3, [SOURCE], ["restarted"]),
+        ("j/mix-1", 2, [SOURCE], ["restarted"]),
+    ],
+)
+def test_each_second_start_needs_a_warning_of_its_own(task, starts, warned, expected):
+    story = Story("calm")
+    story.record.executions[task] = [("started", "a")] * starts + [("finished", "a")]
+    story.record.keys[task] = SOURCE
+    story.record.warned.update(warned)
+    story.record.logs["clients"] = "RuntimeWarning: a task was stopped and will start again"
+    assert story.broken() == expected
+
+
+def test_logs_are_quiet_in_a_calm_run_of_large_tasks_too():
+    story = Story("calm")
+    story.record.plan = replace(story.record.plan, work="wide")
+    story.record.logs["a"] = "something happened"
+    assert story.broken() == ["noisy"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "away", "began", "ended", "expected"),
+    [
+        ("use_original", 10, 1, 6, ["lost-original"]),
+        ("use_original", 35, 1, 20, ["lost-original"]),
+        ("use_original", 35, 1, 34, []),
+        ("use_original", 35, 60, 61, ["lost-original"]),
+        ("original", 35, 36, 37, ["lost-original"]),
+        ("seen_fit", 10, 1, 6, ["error"]),
+        ("seen_fit", 35, 1, 34, []),
+    ],
+)
+def test_an_absent_holder_is_waited_for_30_s(kind, away, began, ended, expected):
+    story = Story()
+    story.record.injected.append(Injected(Fault(0, "freeze", "a", "", away), 0, away))
+    lost = {"error": "ResultDiverged", "text": "unseeded_fit", "copies": int("original" in kind)}
+    story.record.outcomes.append(Outcome("j", kind, 0, began, ended, **lost))
+    assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("disks", "error", "began", "expected"),
+    [
+        ("all", "ClusterFull", 1, []),
+        ("all", "DataLost", 1, ["error"]),
+        ("all", "ClusterFull", 21, ["error"]),
+        ("standbys", "ClusterFull", 1, ["error"]),
+    ],
+)
+def test_only_the_leader_s_full_disk_may_refuse_a_job(disks, error, began, expected):
+    story = Story()
+    story.record.injected.append(Injected(Fault(0, "fill-disk", "s", disks, 1), 0, 20))
+    story.record.outcomes.append(Outcome("j", "scattered", 0, began, 30, error=error))
     assert story.broken() == expected

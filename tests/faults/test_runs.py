@@ -7,7 +7,7 @@ from faults import jobs
 from faults.checks import judge
 from faults.load import Loader
 from faults.mixes import MIXES
-from faults.plan import FIRST_STANDBY_SEED, MIXED, TAKEOVERS, make_plan
+from faults.plan import FIRST_KEEPING_SEED, FIRST_STANDBY_SEED, MIXED, OF_STANDBYS, make_plan
 from faults.processes import ROOT
 from faults.record import Load
 from faults.run import run_seed
@@ -52,8 +52,9 @@ def test_seeds_repeat_and_cover_every_fault():
 
 def test_standby_seeds_cover_every_takeover_in_every_manner():
     plans = [make_plan(FIRST_STANDBY_SEED + seed) for seed in range(80)]
+    plans += [make_plan(FIRST_KEEPING_SEED + seed) for seed in range(40)]
     met = {(fault.kind, fault.manner) for plan in plans for fault in plan.faults}
-    assert met >= {(kind, manner) for kind, manners in TAKEOVERS.items() for manner in manners}
+    assert met >= {(kind, manner) for kind, manners in OF_STANDBYS.items() for manner in manners}
 
 
 @pytest.mark.parametrize("kind", [jobs.crowd, jobs.collection])

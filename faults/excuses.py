@@ -1,0 +1,76 @@
+"""The errors that a job may end with, given the faults that it met. All others are violations."""
+
+from __future__ import annotations
+
+import math
+
+from faults.plan import CLIENTS, FORGETTING, SILENCES, Fault, Plan
+from faults.record import Injected, Outcome, Record
+
+SILENT_SECONDS = 30.0  # from a lock's holder, after which those who wait are told
+RETURN_SECONDS = 30.0  # for which a result that can't be made again is waited for
+DIAL_SECONDS = 15.0  # from the end of an outage until every worker must be back
+REDIAL_SECONDS = 4.0  # of that, which count towards a worker's absence
+UNREPEATABLE = {"ResultDiverged", "FileNotFoundError"}  # the second from `unseeded_once`
+_LOCKING = ("locked", "serialised")
+
+
+def excuses(record: Record, outcome: Outcome) -> set[str]:
+    """A lost session is left out: each client may have one for each wrong start."""
+    allowed = {"ClusterFull"} if outcome.kind == "oversized" else set()
+    before = [each for each in record.injected if each.began < (outcome.ended or math.inf)]
+    faults = [each.fault for each in before]
+    met = [each.fault for each in before if each.ended > outcome.began]
+    forgot = any(fault.kind in FORGETTING for fault in faults)
+    if (outcome.copies or 1) <= _copies_destroyed(record.plan, faults):
+        allowed |= UNREPEATABLE
+    if forgot and not outcome.copies:  # the folder may lack the first result's checksum
+        allowed |= UNREPEATABLE
+    if outcome.kind != "original" and any(
+        began + RETURN_SECONDS < (outcome.ended or 0) and outcome.began < ended + DIAL_SECONDS
+        for began, ended in long_absences(before)
+    ):
+        allowed |= UNREPEATABLE
+    # Its name is not in this state folder. Originals were published before any copy was made.
+    emptied = [f for f in faults if f.kind == "restart-stale"] + met
+    if "original" in outcome.kind and any(_empties(fault) for fault in emptied):
+        allowed.add("KeyError")
+    if outcome.kind == "persisted" and any(fault.kind in FORGETTING for fault in met):
+        allowed.add("KeyError")
+    if forgot and "older" in outcome.text and outcome.kind in ("read_published", "persisted"):
+        allowed.add("ClusterError")  # the name has changed since this state folder was written
+    if any(each.detail.startswith("blobs/") for each in before) and not outcome.copies:
+        allowed.add("DataLost")  # a value that no worker had fetched yet
+    if any(fault.kind == "fill-disk" and fault.manner != "standbys" for fault in met):
+        allowed.add("ClusterFull")
+    if outcome.kind == "ranks" and faults:
+        allowed |= {"ClusterError", "DataLost", "KilledWorker"}  # they are never started again
+    if outcome.kind in _LOCKING and any(fault.seconds > SILENT_SECONDS for fault in faults):
+        allowed.add("HolderSilent")
+    return allowed
+
+
+def long_absences(injected: list[Injected]) -> list[tuple[float, float]]:
+    """The times for which a worker may have been away so long that its results were given up."""
+    spans: list[tuple[float, float]] = []
+    for each in sorted(injected, key=lambda each: each.began):
+        kind, victim, manner = each.fault.kind, each.fault.victim, each.fault.manner
+        if kind in SILENCES and victim not in CLIENTS and manner not in ("peers", "port"):
+            if spans and each.began < spans[-1][1] + REDIAL_SECONDS:
+                spans[-1] = spans[-1][0], max(spans[-1][1], each.ended)
+            else:
+                spans.append((each.began, each.ended))
+    return [span for span in spans if span[1] + REDIAL_SECONDS - span[0] > RETURN_SECONDS]
+
+
+def _empties(fault: Fault) -> bool:
+    return fault.kind in FORGETTING and fault.manner == "empty"
+
+
+def _copies_destroyed(plan: Plan, faults: list[Fault]) -> int:
+    """The most copies of one result that these faults can have taken."""
+    kinds = [fault.kind for fault in faults]
+    damaged = {fault.victim for fault in faults if fault.kind == "damage-spill"}
+    # A worker that drains while the others are away may have nobody to hand over to.
+    stranded = kinds.count("terminate") if plan.profile == "mixed" else 0
+    return kinds.count("kill") + kinds.count("abandon") + len(damaged) + stranded
