@@ -35,6 +35,24 @@ stops at 80%. With about 700 MiB of capacity and a second user connected:
 What remains: a user who filled the cluster while alone keeps it, and a later job that needs more
 than the 5% fails, naming that user.
 
+## Tasks of unknown size
+
+A group's size is 0 until one of its tasks has finished, and such tasks were always admitted. So each
+restart, and each new function name, let more past a quota, without end.
+
+| Option | Why not |
+|---|---|
+| Journal the groups' sizes | It does nothing for new names, and inventories have the sizes anyway |
+| Run the task, and discard a result that passes the quota | It runs users' code twice |
+| Hold every such task once its user is at the quota | That user could not even sum what they keep |
+| Guess the user's largest kept result; if that doesn't fit, run one at a time | Chosen |
+
+One at a time goes on while the user is within the quota, not counting the task's own inputs. A guess
+lapses after `full_timeout`, since its task may be waiting for one that it holds back. Under a quota
+of 100 MB, 60 results of 10 MB now stop at 90 MB through four restarts, and at 100 MB with a new name
+for each (one run each). Results that are much larger than any before them can still pass a quota, by
+the tasks that were already sent.
+
 ## Wrong guesses
 
 - "Idle" first meant no work for `full_timeout`. The 600 MiB job then got its loan after 14.3 s, and

@@ -89,6 +89,7 @@ time, and both orders must agree. A wrong clock can then fail to fence, but can'
 | A count protects the copies that a user asked for | New copies on the named workers were dropped as they came, for ever (seeds 32068, 35493) | Nothing is dropped while the order runs |
 | Whoever asks for a retirement will give it up | The order had ended, and the only worker stayed closed (seed 37700) | The scheduler gives it up itself |
 | A request for a task that is no longer assigned needs no answer | Its outline stayed at the head of the worker's queue for ever (seeds 112335, 115452) | Every `Describe` is answered |
+| A worker whose link closes is dead, and so is one that misses a restart | A one-way cut closes a link too. A frozen holder's model failed with `ResultDiverged` as recovery ended | Both are waited for, for 30 s, unless the process is seen to be gone, as for [locks](locks.md). Journalling who was away was left out: it misses a worker that had just joined |
 | Calling an unreadable copy lost is enough | It was made again on the same worker. With one of two workers unreadable, a job of 8 chains had not ended after 600 s | That worker gets no work for a while, and the job takes 52 s |
 | A full worker should give back its whole queue | Fetching a task's input was what filled it, so it paused, dropped the input and resumed, for ever (seed 31859) | One task is seen through |
 

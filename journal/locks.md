@@ -31,6 +31,39 @@ A wrong first version let "timed out" wait for the disk while the client reconne
 again. The old answer then ended the new request, whose lease nobody would release. Answers now die
 with their connection.
 
+## When a client loses its session
+
+A client that found its session gone said goodbye in it, to free its work at once. After a restart
+that reached the scheduler, and ended the leases of a holder that was still inside its block. Now the
+next greeting names the lost sessions and the receipts still in use. The new session answers for
+those, so its heartbeats and its goodbye count for them, and the rest are settled.
+
+A value that was handed to a silent getter was deleted with that getter's session. The scheduler
+can't tell whether it arrived.
+
+| Option | Fails when |
+|---|---|
+| Delete it | It never arrived: it is lost |
+| Put it back | It did arrive: it is handed out twice |
+| Set it aside until the getter is heard from, like a lease | The getter's machine is gone: it never comes back |
+| **The getter confirms, and uses it only once that is on disk** | Chosen. It costs a second write for each `get` |
+
+An unconfirmed value goes back as soon as the link closes. A getter that missed the answer to its
+confirmation asks again, even from a new session, so a silent client's receipts outlive its session,
+without their values. Those of a client that never returns stay, at a few dozen bytes each.
+
+## An old state folder
+
+Variables, events and queues get stamps, as datasets do. Two things differ, because they are many and
+change often. They share 128 of the 256 stamps that a worker remembers: with one each, a few hundred
+events would make an old folder withdraw every dataset and token. The price is that a name may give
+an error because another changed. And only four workers hear of each change at once, and the rest
+within 2 s, since telling 1,000 workers of each `put` would take the whole scheduler.
+
+## Speed
+
+These were measured before a `get` was confirmed.
+
 | Milliseconds, one run each on a busy machine | Slackwater | Dask, which keeps nothing on disk |
 |---|---|---|
 | Acquire and release | 1.7 | 0.8 |

@@ -14,6 +14,7 @@ from dask.base import tokenize
 
 from slackwater import Client, ClusterError, LocalCluster
 from slackwater.cli import main
+from slackwater.client import coordination
 from slackwater.client.coordination import Event, Lock, MultiLock, Queue, Semaphore, Variable
 
 
@@ -134,3 +135,36 @@ def test_functions_run_beside_the_scheduler_in_a_process_that_lasts(cluster, oth
     second = run(os.getpid)
     other.close()
     assert ends(first) and ends(second)
+
+
+def test_only_a_call_with_a_timeout_gives_up_on_a_scheduler_that_is_away(
+    cluster, client, monkeypatch
+):
+    monkeypatch.setattr(coordination, "ANSWER_SECONDS", 0.0)
+    monkeypatch.setattr(coordination, "BRIEF_SECONDS", 0.0)
+    queue, lock = Queue(client=client), Lock(client=client)
+    with ThreadPoolExecutor(3) as pool:
+        os.kill(cluster.scheduler_process.pid, signal.SIGSTOP)
+        try:
+            calls = [pool.submit(queue.put, 1), pool.submit(lock.acquire, blocking=False)]
+            with pytest.raises(TimeoutError, match="no answer"):
+                queue.put(2, timeout=0.2)
+        finally:
+            os.kill(cluster.scheduler_process.pid, signal.SIGCONT)
+    assert [call.result() for call in calls] == [None, True]
+    assert queue.get(batch=True) == [1] and lock.release()
+
+
+def test_a_lock_is_kept_and_released_across_the_loss_of_a_session(cluster, client):
+    with Client(cluster, set_as_default=False) as holder:
+        kept, released = Lock(client=holder), Lock(client=holder)
+        kept.acquire(), released.acquire()
+        lost = holder.session
+        lost._acknowledged = lost._seq = 1_000  # so the scheduler's record is not this session's
+        holder.link._loop.call_soon_threadsafe(holder.link._channel.abort)
+        released.release()
+        assert Lock(released.name, client).acquire(timeout=30)
+        while holder.link.session is lost or holder.status != "running":
+            time.sleep(0.01)
+        assert not Lock(kept.name, client).acquire(timeout=0.1)
+    assert Lock(kept.name, client).acquire(timeout=30)

@@ -1,5 +1,6 @@
 """Leases and items at the scheduler, through restarts, repeats and silence."""
 
+import copy
 import random
 from collections import Counter
 
@@ -8,6 +9,7 @@ import pytest
 
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.coordination import SILENT_SECONDS
+from slackwater.core.scheduler.names import FIRST_WITNESSES, RETELL_SECONDS
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.base import TASK_TICKET, Ping
 from slackwater.protocol.clients import (
@@ -19,6 +21,7 @@ from slackwater.protocol.clients import (
     Settle,
 )
 from slackwater.protocol.coordination import Item, Outcome, Process, receipt_number
+from slackwater.protocol.stamps import Stamps
 from tests.core.desk import Desk, FollowedDesk
 
 
@@ -165,7 +168,7 @@ def test_a_silent_getters_item_is_its_own_or_the_queues_and_it_learns_which(keep
 def test_a_put_that_is_sent_again_after_its_session_has_ended_takes_effect_once():
     desk, put = Desk(client_grace=1.0), steps.Append("queue", Item(b"payment"), 0)
     ann = desk.client(1)
-    do(ann, 1, put)
+    assert do(ann, 1, put).done
     desk.handle(events.Closed(ann.link))
     desk.wait(2)
     desk = desk.restarted()
@@ -183,6 +186,7 @@ def test_an_item_keeps_its_futures_until_the_taker_has_them():
     ann.say(Goodbye())
     desk = desk.restarted()
     bob = desk.client(2)
+    desk.wait(2)
     assert do(bob, 1, steps.Take("queue", 1)).items == [Item(b"", [key])]
     desk.wait(2)
     assert desk.cluster.result(key)
@@ -221,6 +225,64 @@ def test_a_tasks_client_acts_as_its_user_for_as_long_as_its_parent_lasts():
     ann.say(Goodbye())
     desk.wait(1)
     assert child.heard(Rejected) and desk.client(3, ticket=TASK_TICKET + 1).heard(Rejected)
+
+
+def remembered(desk, worker):
+    stamps = Stamps()
+    for news in desk.heard(worker, Stamps):
+        stamps.merge(news)
+    return stamps
+
+
+def test_an_old_folder_gives_an_error_for_what_has_changed_until_it_is_replaced():
+    desk, names = Desk(), ["set", "cleared", "taken", "appended", "half taken"]
+    desk.worker("w")
+    ann, requests = desk.client(1), iter(range(1, 100))
+    for name in [*names, "same"]:
+        do(ann, next(requests), steps.Append(name, Item(b"old"), 0))
+    do(ann, 101, steps.Take("half taken", 1))
+    backup = copy.deepcopy(desk.journal)
+    do(ann, 102, steps.Take("taken", 1))
+    for step in (
+        steps.Set("set", Item(b"new")),
+        steps.Clear("cleared"),
+        steps.Append("appended", Item(b"new"), 0),
+        *(steps.Keep(receipt_number(1, request)) for request in (101, 102)),
+    ):
+        assert do(ann, next(requests), step).done
+
+    old = desk.restarted(backup)
+    bob = old.client(2)
+    assert do(bob, 200, steps.Read("set"), seconds=0) is None  # no worker has called yet
+    old.worker("w", stamps=remembered(desk, "w"))
+    old.wait(2)
+    assert "older copy" in outcome(bob, 200)
+    old = old.restarted()
+    old.handle(events.Closed(old.client(1).link))
+    bob = old.client(2)
+    old.wait(2)
+    for name in names:
+        for step in (steps.Read(name), steps.Take(name, 1), steps.Count(name)):
+            assert "older copy" in do(bob, next(requests), step)
+    assert do(bob, next(requests), steps.Take("same", 0)).items == [Item(b"old")]
+    do(bob, next(requests), steps.Set("set", Item(b"newer")))
+    assert do(bob, next(requests), steps.Read("set")).items == [Item(b"newer")]
+
+    current = desk.restarted()
+    current.worker("w", stamps=remembered(desk, "w"))
+    bob = current.client(2)
+    current.wait(2)
+    assert do(bob, 1, steps.Read("set")).items == [Item(b"new")]
+
+
+def test_a_few_workers_hear_of_each_change_at_once_and_all_soon_after():
+    desk, names = Desk(), [f"w{number}" for number in range(10)]
+    for number, name in enumerate(names):
+        desk.worker(name, process=number)
+    do(desk.client(1), 1, steps.Set("variable", Item(b"")))
+    assert sum(bool(remembered(desk, name).latest) for name in names) == FIRST_WITNESSES
+    desk.wait(RETELL_SECONDS + 1)
+    assert all(remembered(desk, name).latest for name in names)
 
 
 def state(machine):
@@ -264,6 +326,7 @@ def test_each_item_is_got_once_and_a_lock_is_held_once_whenever_the_scheduler_di
             assert state(desk.standby) == state(desk.machine)
         if chance.random() < 0.1:
             desk = FollowedDesk(desk.journal, desk.now + 1)
+            desk.worker("w")
             clients = {number: desk.client(number) for number in clients}
             for (number, settled), undo in settling.items():
                 settle(clients[number], settled, undo)

@@ -374,7 +374,8 @@ class Queue(_Shared):
 
     def _look_up_size(self, timeout: Timeout) -> int:
         if self._maxsize is None:
-            self._maxsize = sum(self._do(steps.Read(self._size_label), timeout, waits=False).values)
+            step = steps.Read(self._size_label, allow_older=True)
+            self._maxsize = sum(self._do(step, timeout, waits=False).values)
         return self._maxsize
 
     def put(self, value: Any, timeout: Timeout = None) -> None:

@@ -63,6 +63,7 @@ class Read(Message):
     """Waits for the name's first item."""
 
     name: str
+    allow_older: bool = False  # even if the state folder is known to lack a later change
 
 
 class Take(Message):

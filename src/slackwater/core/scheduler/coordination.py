@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_ITEM_BYTES
 from slackwater.core.scheduler.durable import Durable
-from slackwater.core.scheduler.names import Names
+from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.quota import Quota
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import History
@@ -74,13 +74,15 @@ class Coordination:
         history: History,
         durable: Durable,
         quota: Quota,
-        names: Names | None = None,
+        names: Names,
     ) -> None:
         self._cluster = cluster
         self._history = history
         self._durable = durable
         self._shared = durable.shared
         self._quota = quota
+        self._names = names
+        self._early: dict[_Waiter, None] = {}  # came before the state folder could be trusted
         self._waiters: dict[int, _Waiter] = {}  # by the receipt that each would get
         self._lines: dict[_Line, dict[_Waiter, None]] = {}
         self._changed: dict[str, None] = {}  # names whose waiters may now be served
@@ -98,9 +100,10 @@ class Coordination:
         self._waiters[waiter.number] = waiter
         for line in waiter.lines:
             self._lines.setdefault(line, {})[waiter] = None
-        self._try(waiter)
-        if deadline <= self._cluster.now and waiter.number in self._waiters:
-            self._answer(waiter, Outcome(done=False))
+        if self._is_too_early(waiter):
+            self._early[waiter] = None
+        else:
+            self._begin(waiter)
         self._serve()
 
     def settle(self, number: int, undo: bool) -> None:
@@ -165,11 +168,16 @@ class Coordination:
         self._serve()
 
     def tick(self) -> None:
+        while self._early and not self._names.doubts_items:
+            del self._early[waiter := next(iter(self._early))]
+            self._begin(waiter)
         for waiter in [w for w in self._waiters.values() if w.deadline <= self._cluster.now]:
-            self._answer(waiter, Outcome(done=False))
+            if waiter not in self._early:
+                self._answer(waiter, Outcome(done=False))
         self._serve()
 
     def cycle(self, elapsed: float) -> None:
+        self._names.cycle()
         holders = {self._owner(number) for number, _ in self._leases()}
         self._silence = {each: self._silence.get(each, 0) + elapsed for each in holders}
         if max(self._silence.values(), default=0) > SILENT_SECONDS:
@@ -177,6 +185,15 @@ class Coordination:
                 if isinstance(waiter.step, steps.Acquire) and (who := self._obstacle(waiter.step)):
                     self._answer(waiter, Outcome(done=False, silent_holder=who))
             self._serve()
+
+    def _is_too_early(self, waiter: _Waiter) -> bool:
+        unsure = bool(self._early) or self._names.doubts_items
+        return unsure and not isinstance(waiter.step, steps.Acquire)
+
+    def _begin(self, waiter: _Waiter) -> None:
+        self._try(waiter)
+        if waiter.deadline <= self._cluster.now and waiter.number in self._waiters:
+            self._answer(waiter, Outcome(done=False))
 
     def _owner(self, receipt: int) -> int:
         return self._heirs.get(session_of(receipt), session_of(receipt))
@@ -210,8 +227,9 @@ class Coordination:
         while self._changed:
             name, _ = self._changed.popitem()
             for kind in (steps.Acquire, steps.Read, steps.Take, steps.Append):
-                if line := self._lines.get((name, kind)):
-                    self._try(next(iter(line)))
+                first = next(iter(self._lines.get((name, kind), ())), None)
+                if first is not None and first not in self._early:
+                    self._try(first)
 
     def _try(self, waiter: _Waiter) -> None:
         try:
@@ -229,6 +247,7 @@ class Coordination:
     def _withdraw(self, number: int) -> None:
         if (waiter := self._waiters.pop(number, None)) is None:
             return
+        self._early.pop(waiter, None)
         for line in waiter.lines:
             del self._lines[line][waiter]
             if not self._lines[line]:
@@ -250,6 +269,9 @@ class Coordination:
         rows = shared.lists.get(step.name, ())
         if waiter.lines and not self._is_first(waiter, step.name):
             return None
+        replaces = isinstance(step, steps.Set | steps.Clear)
+        if rows and not (replaces or (isinstance(step, steps.Read) and step.allow_older)):
+            _check_current(shared.items[rows[0]])
         match step:
             case steps.Count():
                 return Outcome(count=len(rows) + len(shared.leases.get(step.name, ())))
@@ -290,6 +312,8 @@ class Coordination:
     def _keep(self, number: int) -> Outcome:
         receipt = self._shared.receipt(number)
         if receipt is not None and receipt.tentative:
+            _check_current(item := self._shared.items[receipt.taken[0]])
+            self._names.items_changed(item.name)
             self._durable.commit(Shelf.RECEIPT, number, replace(receipt, tentative=False))
         return Outcome(done=receipt is not None)
 
@@ -310,6 +334,7 @@ class Coordination:
     def _add(self, name: str, user: str, item: Item, owned: bool = False) -> int:
         row = self._shared.last_row + 1
         self._durable.commit(Shelf.ITEM, row, StoredItem(name, user, item.data, item.keys, owned))
+        self._names.items_changed(name)
         self._changed[name] = None
         return row
 
@@ -322,6 +347,8 @@ class Coordination:
             raise _Refusal(f"the {name} is {min(others)}'s, and you are {user}")
         for row in rows:
             self._durable.commit(Shelf.ITEM, row, None)
+        if rows:
+            self._names.items_changed(name)
         for number in leases:
             self._settle(number, undo=False)
         self._changed[name] = None
@@ -346,8 +373,17 @@ class Coordination:
             for row in receipt.taken:
                 self._durable.commit(Shelf.ITEM, row, None)
         elif receipt.added in shared.listed:
+            self._names.items_changed(shared.items[receipt.added].name)
             self._durable.commit(Shelf.ITEM, receipt.added, None)
         self._durable.commit(Shelf.RECEIPT, number, None)
+
+
+def _check_current(item: StoredItem) -> None:
+    if item.outdated:
+        raise _Refusal(
+            f"the {item.name} may be out of date, because {OLD_FOLDER}: set it again, "
+            f"or empty it with: slackwater shared --clear {item.name}"
+        )
 
 
 def _holder_of(lease: StoredReceipt) -> str:

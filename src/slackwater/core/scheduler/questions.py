@@ -19,7 +19,6 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Answer, Ask, ToClient
 from slackwater.protocol.parts import in_parts
 
-WITNESS_SECONDS = 0.5  # after a start, in which any live worker has called
 PURSUIT_SECONDS_A_WORKER = 1e-4  # about ten times what one step of an order costs
 MOST_INSPECTIONS = 16  # unfinished ones, from the dashboard
 INTERNAL_ERROR = "the scheduler could not answer"
@@ -133,9 +132,7 @@ class Questions:
             raise OrderFailed(f"only an operator, with the cluster's own token, can {what}")
         while cluster.recovering and not isinstance(question, q.Status):
             yield
-        while isinstance(question, q.Dataset) and not cluster.workers:
-            if cluster.now - cluster.started > WITNESS_SECONDS:
-                break
+        while isinstance(question, q.Dataset) and self._names.awaits_witnesses:
             yield
         answer = self._answer(asker, question)
         return (yield from answer) if isinstance(answer, Generator) else answer

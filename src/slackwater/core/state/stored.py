@@ -88,6 +88,7 @@ class StoredItem(Struct, array_like=True):
     data: bytes
     keys: list[int]
     owned: bool = False
+    outdated: bool = False  # as for a dataset
 
 
 class StoredReceipt(Struct, array_like=True):

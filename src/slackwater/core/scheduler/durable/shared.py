@@ -26,15 +26,19 @@ class Shared:
         self._engine = engine
         self._quota = quota
         self.listed: set[int] = set()
+        self._taken: set[int] = set()
         self._held: dict[tuple[Shelf, int], list[Result]] = {}
 
     def receipt(self, number: int) -> StoredReceipt | None:
         return self.receipts.get(session_of(number), {}).get(number)
 
     def apply_item(self, row: int, item: StoredItem | None) -> None:
-        if item is not None:
+        if item is not None and row in self.items:
+            self.items[row] = item  # it has been found to be outdated
+        elif item is not None:
             self.items[row], self.last_row = item, max(self.last_row, row)
-            self._list(row)
+            if row not in self._taken:  # a row that was written again is read after its receipt
+                self._list(row)
             self._hold(Shelf.ITEM, row, item.keys)
             size = ROW_BYTES + len(item.name) + len(item.data)
             self._quota.charge(Shelf.ITEM, row, self._engine.cluster.users.named(item.user), size)
@@ -46,24 +50,26 @@ class Shared:
 
     def apply_receipt(self, number: int, receipt: StoredReceipt | None) -> None:
         session = session_of(number)
+        if (former := self.receipt(number)) is not None:
+            del self.receipts[session][number]
+            if not self.receipts[session]:
+                del self.receipts[session]
+            for name in former.leased:
+                del self.leases[name][number]
+                if not self.leases[name]:
+                    del self.leases[name]
+            for row in former.taken:
+                self._taken.discard(row)
+                self._list(row)
+            self._let_go(Shelf.RECEIPT, number)
         if receipt is not None:
             self.receipts.setdefault(session, {})[number] = receipt
             for name in receipt.leased:
                 self.leases.setdefault(name, {})[number] = receipt
             for row in receipt.taken:
+                self._taken.add(row)
                 self._unlist(row)
             self._hold(Shelf.RECEIPT, number, receipt.read.keys if receipt.read else [])
-        elif (receipt := self.receipt(number)) is not None:
-            del self.receipts[session][number]
-            if not self.receipts[session]:
-                del self.receipts[session]
-            for name in receipt.leased:
-                del self.leases[name][number]
-                if not self.leases[name]:
-                    del self.leases[name]
-            for row in receipt.taken:
-                self._list(row)
-            self._let_go(Shelf.RECEIPT, number)
 
     def _list(self, row: int) -> None:
         if item := self.items.get(row):
