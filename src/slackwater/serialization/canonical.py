@@ -17,6 +17,7 @@ from collections.abc import Callable
 from typing import Any
 
 from slackwater.serialization import generators
+from slackwater.serialization.fields import reduce_exception
 from slackwater.serialization.locks import reduce_lock
 
 Reducer = Callable[[Any], Any]  # as `Pickler.reducer_override`
@@ -179,6 +180,7 @@ def load_torch_storage(data: Any, dtype: Any, device: Any) -> Any:
 _STORED: dict[tuple[str, str], Reducer] = {
     ("dask", "SerializableLock"): reduce_lock,
     ("xarray", "SerializableLock"): reduce_lock,
+    ("builtins", "BaseException"): reduce_exception,
     ("numpy", "longdouble"): _numpy_scalar,
     ("numpy", "clongdouble"): _numpy_scalar,
     ("numpy", "void"): _numpy_scalar,
