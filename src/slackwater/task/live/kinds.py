@@ -60,10 +60,10 @@ _PICKLED_NAMES = (
     *_CACHING_NAMES,
     *("collections.deque.", "array.array.", "decimal.Context.", "random.Random."),
     *("numpy.dtypes.", "numpy.random.", "numpy.ma.", "numpy.matrix.", "numpy.rec."),
-    *("sklearn.", "scipy.spatial._kdtree.", "scipy.spatial._ckdtree."),
+    *("numpy.ndarray.", "sklearn.", "scipy.spatial._kdtree.", "scipy.spatial._ckdtree."),
     *("xgboost.core.Booster.", "lightgbm.basic.Booster."),
     *("torch.Tensor.", "torch.nn.parameter.Parameter."),
-    *("polars.dataframe.frame.DataFrame.", "polars.series.series.Series."),
+    *("builtins.PyDataFrame.", "builtins.PySeries."),  # polars
 )
 _METHOD_CACHE = type(functools.cache(id))
 
