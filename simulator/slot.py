@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 
 FRESH_BYTES = 12 * MIB
 START_SECONDS = 0.05
+END_SECONDS = 0.01
 MESSAGE_SECONDS = 0.00005
 MEMORY_RATE = 5e9
 GROWTH_STEP = 8 * MIB
@@ -36,10 +37,9 @@ class _Exit(Exception):
 
 
 class Slot:
-    def __init__(self, worker: Worker, index: int, predecessor: Slot | None) -> None:
+    def __init__(self, worker: Worker, index: int) -> None:
         self.task: Task | None = None
-        # A killed process holds its memory for a moment longer.
-        self.resident: int = predecessor.resident if predecessor else 0
+        self.resident = 0
         self._worker = worker
         self._index = index
         self._kept = FRESH_BYTES  # imports and leaks
@@ -47,8 +47,6 @@ class Slot:
         self._is_waiting = False  # for memory
         self._ended = False
         self._steps = self._serve()
-        if predecessor:
-            predecessor._ended = True
         worker.after(START_SECONDS, self.resume, None)
 
     def resume(self, answer: link.ToSlot | ToGate | None) -> None:
@@ -77,6 +75,11 @@ class Slot:
         if not self._ended:
             self._ended, self.resident = True, 0
             self._worker.report(SlotDied(self._index, code))
+
+    def kill(self) -> None:
+        """It holds its memory for a moment longer."""
+        self._ended = True
+        self._worker.after(END_SECONDS, self._worker.slot_ended, self._index)
 
     @property
     def _allowance(self) -> int:

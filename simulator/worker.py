@@ -104,6 +104,10 @@ class Worker(Peer):
             trace(f"{self.name} slot {index} says {message!r}")
         self.report(events.SlotSaid(index, message))
 
+    def slot_ended(self, index: int) -> None:
+        del self.slots[index]
+        self.report(slot_effects.Ended(index))
+
     def serve(self, transfer: Transfer) -> None:
         if self.blocked:
             self.after(STALL_SECONDS, transfer.sent, self, False)
@@ -180,8 +184,10 @@ class Worker(Peer):
         match effect:
             case slot_effects.Tell(index, message):
                 self.after(MESSAGE_SECONDS, self.slots[index].resume, message)
-            case slot_effects.Respawn(index):
-                self.slots[index] = Slot(self, index, self.slots.get(index))
+            case slot_effects.Start(index):
+                self.slots[index] = Slot(self, index)
+            case slot_effects.End(index):
+                self.slots[index].kill()
             case effects.Punch(offset, size, on_disk):
                 (self.spill_file if on_disk else self.arena).punch(offset, size)
             case effects.Fill(offset, data):

@@ -5,7 +5,7 @@ import pytest
 from slackwater.config.limits import MIB
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.restarts import Reason
-from slackwater.core.worker.slot_effects import Respawn, Tell
+from slackwater.core.worker.slot_effects import End, Ended, Start, Tell
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import Cause, Output
 from slackwater.protocol.libraries import Importing
@@ -24,7 +24,7 @@ class Busy(Node):
         self.held, self.orders = {}, []
         for slot in range(slots):
             self.comes_up(slot)
-        self.take(Respawn)
+        self.take(Start)
 
     def says(self, slot, *messages):
         self.tell(*(events.SlotSaid(slot, message) for message in messages))
@@ -35,6 +35,19 @@ class Busy(Node):
                     self._holds(each.slot, trims=each.message.keep is not None)
                 elif isinstance(each.message, process.Shrink):
                     self.comes_up(each.slot, self.held[each.slot][0])
+
+    @property
+    def unsettled(self):
+        return any(isinstance(each, End | Start) for each in self.effects)
+
+    def settle(self):
+        """Ends the processes that were killed, and brings up those that were started."""
+        while changes := self.take(End | Start):
+            for each in changes:
+                if isinstance(each, End):
+                    self.tell(Ended(each.slot))
+                elif self.machine.slots.tree.by_index.get(each.slot) in self.machine.slots.everyone:
+                    self.comes_up(each.slot, FRESH if each.parent is None else 2)
 
     def comes_up(self, slot, size=FRESH):
         self.held[slot] = size, 0
@@ -106,7 +119,7 @@ def test_a_growing_task_waits_while_results_are_spilled_and_then_goes_on():
     node.run(1)
     assert not node.grows(0, 500)
     assert set(node.finish_writes()) < set(copies)
-    assert node.has(0, 500) and not node.take(Respawn)
+    assert node.has(0, 500) and not node.take(End)
 
 
 def test_freed_heap_is_given_back_before_any_result_is_spilled():
@@ -133,7 +146,7 @@ def test_a_younger_task_leaves_room_for_an_older_one_that_is_still_growing():
     assert node.grows(0, 450) and not node.grows(1, 450)
     assert node.grows(0, 580)
     node.finishes(0)
-    assert node.has(1, 450) and not node.take(Respawn)
+    assert node.has(1, 450) and not node.take(End)
 
 
 def test_but_not_for_one_that_has_stopped_growing():
@@ -182,12 +195,14 @@ def test_a_fork_is_not_held_up_by_the_tasks_that_wait_for_its_predecessors_memor
     node.says(1, Importing("pandas"))
     node.comes_up(3)
     node.comes_up(3, 100)
-    assert node.grows(1, 100) and node.grows(0, 790)
+    node.comes_up(4, 2)
+    assert node.grows(1, 100) and node.grows(0, 788)
     node.says(1, Holding(100 * MIB, 0), process.Result(1, CHECKSUM, 0.1, b"x"))
-    assert node.take(Respawn)[-1] == Respawn(1, parent=3)
-    assert not node.grows(0, 850)
-    node.says(3, NeedMemory(101 * MIB, 101 * MIB))
-    assert node.orders[-1] == Tell(3, Allow(101 * MIB))
+    node.tell(Ended(1))
+    assert node.take(Start)[-1] == Start(5, parent=4)
+    assert node.grows(0, 883) and node.machine.ledger.available < MIB
+    node.says(4, NeedMemory(3 * MIB, 3 * MIB))
+    assert node.orders[-1] == Tell(4, Allow(3 * MIB))
 
 
 def ask_for(node, seconds, size, *slots):
@@ -196,7 +211,7 @@ def ask_for(node, seconds, size, *slots):
         node.wait(0.1)
         node.says(0)
         for slot in slots:
-            if node.machine.slots.at(slot).task and not node.take(Respawn):
+            if node.machine.slots.at(slot).task and not node.take(End):
                 node.grows(slot, size)
             if any(task.reasons for task in node.machine.assigned.values()):
                 return

@@ -1,7 +1,7 @@
 """A worker whose tasks give up their slots, and what it does when they fill its memory."""
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.slot_effects import End, Respawn
+from slackwater.core.worker.slot_effects import End
 from slackwater.protocol.base import Cause
 from slackwater.protocol.memory import Holding
 from slackwater.protocol.slots import Secede
@@ -17,8 +17,7 @@ class Nesting(Busy):
     def start(self, key, **more):
         """Gives it a task, and brings up any process that it starts. Returns the task's slot."""
         self.run(key, **more)
-        for each in self.take(Respawn):
-            self.comes_up(each.slot)
+        self.settle()
         return next(
             (s.index for s in self.machine.slots.all if s.task and s.task.run.key == key), None
         )
@@ -72,7 +71,7 @@ def test_a_lone_parent_starts_again_if_earlier_tasks_fill_its_process():
     for refusals in (1, 0):  # other workers are tried first
         assert node.start(3, scratch=600, depth=1) is None
         node.pass_time(4)
-        assert (len(node.take(Erred)), len(node.take(Respawn))) == (refusals, 1 - refusals)
+        assert (len(node.take(Erred)), len(node.take(End))) == (refusals, 1 - refusals)
 
 
 def test_what_can_t_fit_beside_a_lone_parent_is_left_to_other_workers():

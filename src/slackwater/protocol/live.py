@@ -1,4 +1,4 @@
-"""What a worker and a task process say about inputs that stay loaded: see core/worker/live."""
+"""What a worker and a task process say about inputs that stay loaded: see core/worker/processes."""
 
 from __future__ import annotations
 

@@ -141,6 +141,7 @@ class Result(Message):
     meaning: int = 0  # see Serialized.meaning
     stays: bool = False  # see Done.stays
     keeps: bool = False  # the process has its value, or holds the futures in it, until Forget
+    drew: dict[int, str] | None = None  # see Done.drew
 
 
 class Raised(Message):

@@ -49,7 +49,7 @@ class _Started:
 
 
 class TaskProcess:
-    """Reports nothing until its predecessor's memory is gone, and nothing after `kill`.
+    """Reports nothing after `kill`.
 
     Orders are carried out in the order given, and may be given before the process is up.
     """
@@ -58,12 +58,11 @@ class TaskProcess:
         self,
         index: int,
         origin: Command | TaskProcess,
-        predecessor: TaskProcess | None,
         said: Callable[[int, FromSlot | NeedMemory], None],
         died: Callable[[int, int], None],
         gate: Gate,
     ) -> None:
-        self.index = index  # of its slot, which changes if it becomes a parent
+        self.index = index
         self.gate = gate
         self.pid = 0
         self.has_spoken = False
@@ -76,8 +75,8 @@ class TaskProcess:
         if isinstance(origin, TaskProcess):
             starting = origin._fork(gate.path)
         else:
-            starting = self._execute(origin, predecessor)
-        self.life = asyncio.create_task(self._live(starting, predecessor))
+            starting = self._execute(origin)
+        self.life = asyncio.create_task(self._live(starting))
 
     @property
     def is_up(self) -> bool:
@@ -127,9 +126,7 @@ class TaskProcess:
         if self.is_up:
             self._said(self.index, need)
 
-    async def _execute(self, command: Command, predecessor: TaskProcess | None) -> _Started | None:
-        if predecessor is not None:
-            await predecessor.life
+    async def _execute(self, command: Command) -> _Started | None:
         if self._killed:
             return None
         ours, theirs = socket.socketpair()
@@ -153,17 +150,12 @@ class TaskProcess:
         self.tell(Fork(listener.getsockname(), gate))
         return _meet_fork(listener, self.life)
 
-    async def _live(
-        self, starting: Awaitable[_Started | None], predecessor: TaskProcess | None
-    ) -> None:
+    async def _live(self, starting: Awaitable[_Started | None]) -> None:
         started = await starting
         if started is not None:
             self.pid, handle = started.pid, pidfd_open(started.pid)
             if self._killed:
                 self._end_tree()
-        if predecessor is not None:
-            await predecessor.life
-            del predecessor
         code = -signal.SIGKILL if started is None else await self._attend(started, handle)
         self.gate.close()
         if not self._killed:

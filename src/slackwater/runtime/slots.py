@@ -77,7 +77,6 @@ class SlotDriver:
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
         self._watchdog = Watchdog(settings.memory_limit)
         self._processes: dict[int, TaskProcess] = {}
-        self._lives: set[TaskProcess] = set()  # those too that were killed and are not yet gone
         self.recorder = Recorder(settings.memory_limit, self._running)
         self._closed = self._has_forked = False
         self._measured_heap = 0
@@ -89,12 +88,12 @@ class SlotDriver:
         for process in self._processes.values():
             process.kill()
         shutil.rmtree(self._files, ignore_errors=True)
-        await asyncio.gather(*(p.life for p in self._lives), return_exceptions=True)
+        await asyncio.gather(*(p.life for p in self._processes.values()), return_exceptions=True)
 
     def tick(self) -> None:
         """Measures the node."""
         if self._has_forked:
-            reap_orphans([process.pid for process in self._lives])
+            reap_orphans([process.pid for process in self._processes.values()])
         machine = self._machine
         overhead = self._measure()
         held = self._arena.resident
@@ -115,11 +114,8 @@ class SlotDriver:
         match effect:
             case effects.Tell():
                 self._tell(effect.slot, effect.message)
-            case effects.Respawn():
-                self._respawn(effect.slot, effect.parent)
-            case effects.Promote():
-                process = self._processes[effect.parent] = self._processes.pop(effect.slot)
-                process.index = effect.parent
+            case effects.Start():
+                self._start(effect.slot, effect.parent)
             case effects.End():
                 self._end(effect.slot)
             case effects.Interrupt():
@@ -200,9 +196,7 @@ class SlotDriver:
         except (OSError, ValueError) as error:
             log.error("can't store the uploaded file %r: %s", file.name, error)
 
-    def _respawn(self, index: int, parent: int | None) -> None:
-        if predecessor := self._processes.get(index):
-            self._kill(predecessor)
+    def _start(self, index: int, parent: int | None) -> None:
         if self._closed:
             return
         cap, allowance = self._settings.memory_limit, self._machine.slots.at(index).allowance
@@ -210,13 +204,10 @@ class SlotDriver:
         self._processes[index] = process = TaskProcess(
             index,
             self._command() if parent is None else self._processes[parent],
-            predecessor,
             self._slot_said,
             self._slot_died,
             Gate(cap, allowance, self._arena.descriptor),
         )
-        self._lives.add(process)
-        process.life.add_done_callback(lambda _: self._lives.discard(process))
         process.life.add_done_callback(lambda life: life.cancelled() or life.result())
 
     def _command(self) -> Command:
@@ -236,10 +227,7 @@ class SlotDriver:
                 self._step()
 
         if process := self._processes.get(index):
-            self._kill(process)
+            if process.pid:
+                shutil.rmtree(self._files / str(process.pid), ignore_errors=True)
+            process.kill()
             process.life.add_done_callback(gone)
-
-    def _kill(self, process: TaskProcess) -> None:
-        if process.pid:
-            shutil.rmtree(self._files / str(process.pid), ignore_errors=True)
-        process.kill()

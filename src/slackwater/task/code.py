@@ -7,6 +7,7 @@ import importlib.util
 import os
 import shutil
 import sys
+from collections.abc import Iterator
 from types import ModuleType
 
 from slackwater import program
@@ -72,6 +73,13 @@ class Code:
         self._inherited &= hiding
         self._link_files()
         program.forget_functions()
+
+    @contextlib.contextmanager
+    def put_aside(self) -> Iterator[None]:
+        files = self._files
+        self.use(())
+        yield
+        self.use(files)
 
     def after_fork(self) -> None:
         self._inherited = self._hiding & sys.modules.keys()

@@ -7,7 +7,6 @@ import ctypes
 import fcntl
 import gc
 import os
-import pickle
 import queue
 import socket
 import stat
@@ -15,17 +14,10 @@ import sys
 import threading
 import time
 from pathlib import Path
-from types import ModuleType
 from typing import Any
 
 from slackwater.system.kinship import adopt_orphans, die_with_parent
 
-# Each library's functions to read and to restore the state of its global random generator.
-_GENERATORS = {
-    "random": ("getstate", "setstate"),
-    "numpy.random": ("get_state", "set_state"),
-    "torch": ("get_rng_state", "set_rng_state"),
-}
 _OMP_PAUSE_HARD = 2
 _SHAREABLE = ("/dev/null", "/dev/urandom", "/memfd:slackwater-", "anon_inode:[userfaultfd]")
 
@@ -148,65 +140,6 @@ def disconnect(descriptors: set[int]) -> None:
     with ours:
         for descriptor in descriptors:
             os.dup2(ours.fileno(), descriptor, inheritable=False)
-
-
-class Seeds:
-    """Forks must not draw the same random numbers. A seed from set-up goes to the first only."""
-
-    def __init__(self) -> None:
-        self._before: dict[str, bytes] = {}
-        self._kept: dict[str, Any] = {}
-        self._own: list[Any] = []  # generators that are modules' globals
-        self._is_first = False
-
-    def before_set_up(self) -> None:
-        self._before = {name: _comparable(state) for name, state in _states().items()}
-
-    def after_set_up(self) -> None:
-        states = _states().items()
-        self._kept = {n: state for n, state in states if _comparable(state) != self._before.get(n)}
-        self._own, self._is_first = _modules_generators(), True
-
-    def after_tasks(self) -> None:
-        self._kept, self._own, self._is_first = {}, _modules_generators(), True
-
-    def after_fork(self, in_child: bool) -> None:
-        if not in_child:
-            self._kept, self._is_first = {}, False
-            return
-        for generator in () if self._is_first else self._own:
-            if bits := getattr(generator, "bit_generator", None):
-                bits.state = type(bits)().state
-            else:
-                generator.seed()
-        for name in _GENERATORS.keys() & sys.modules.keys():
-            if name in self._kept:
-                getattr(sys.modules[name], _GENERATORS[name][1])(self._kept[name])
-            else:
-                sys.modules[name].seed()
-
-
-def _modules_generators() -> list[Any]:
-    names = ("random", "Random"), ("numpy.random", "Generator"), ("numpy.random", "RandomState")
-    kinds = {getattr(sys.modules[module], name) for module, name in names if module in sys.modules}
-    modules = [each for each in list(sys.modules.values()) if type(each) is ModuleType]
-    modules = [
-        each
-        for each in modules
-        if vars(each).get("__name__") not in ("random", "numpy.random.mtrand")
-    ]
-    return [
-        value for each in modules for value in list(vars(each).values()) if type(value) in kinds
-    ]
-
-
-def _states() -> dict[str, Any]:
-    loaded = _GENERATORS.keys() & sys.modules.keys()
-    return {name: getattr(sys.modules[name], _GENERATORS[name][0])() for name in loaded}
-
-
-def _comparable(state: Any) -> bytes:
-    return pickle.dumps(state.tolist() if hasattr(state, "tolist") else state)
 
 
 def _forget_pool_threads() -> None:

@@ -20,6 +20,7 @@ from slackwater.serialization import deserialize
 from slackwater.task import forking
 from slackwater.task import worker as current_worker
 from slackwater.task.code import Code
+from slackwater.task.seeds import Seeds
 from slackwater.task.worker import Worker, get_worker
 
 errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by name
@@ -63,7 +64,7 @@ class SetUp:
     def __init__(self, folder: str) -> None:
         self._folder = os.path.abspath(folder)
         self.code = Code(folder)
-        self.seeds = forking.Seeds()
+        self.seeds = Seeds()
         self._applied: dict[str, _Applied] = {}
         self._repeated = 0
         self._connections: set[int] = set()  # that set-up opened

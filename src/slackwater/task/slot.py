@@ -67,7 +67,8 @@ class Slot:
             elif isinstance(order, Fork):
                 self._fork(order)
             elif isinstance(order, Import):
-                import_all(order)
+                with self._setup.code.put_aside():  # every user's tasks will have these
+                    import_all(order)
                 self._shrink()
             elif isinstance(order, Forget):
                 staying.forget(order.keys)
@@ -151,6 +152,8 @@ class Slot:
         seconds = max(time.perf_counter() - started - waited, 0.0)
         # An exception from outside can leave any library half-way through a change.
         tainted = not kit.inputs.let_go() or (self._stopper.stopped and not staying.has_results())
+        if tainted and staying.has_results():  # so this process can't be ended
+            kit.inputs.arena.leave_to_task()
         with link.lock:
             self._console.end_task()
             link.task = None
@@ -161,7 +164,7 @@ class Slot:
             self._send_at_rest(Raised(outcome, tainted))
         else:
             size, checksum, data = outcome.size, outcome.checksum, outcome.data
-            facts = outcome.meaning, execution.stays, staying.keeps(order.key)
+            facts = outcome.meaning, execution.stays, staying.keeps(order.key), execution.drew
             self._send_at_rest(Result(size, checksum, seconds, data, tainted, *facts))
         self._kept.check()
         if self._kept.must_end:

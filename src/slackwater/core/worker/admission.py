@@ -14,10 +14,11 @@ from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.grants import Endings, Grants
+from slackwater.core.worker.processes.process import Process, State
 from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, When
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import Reason
-from slackwater.core.worker.slots import Phase, Slot, Slots
+from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
@@ -73,12 +74,9 @@ class Admission:
     @property
     def foreseen(self) -> int:
         """What running tasks, and those about to start, are expected to take on top of that."""
-        growth = free = 0
-        for slot in self._slots.all:
-            if slot.task is None:
-                free += 1
-            elif slot.expected > slot.held:
-                growth += slot.expected - slot.held
+        running = [each for each in self._slots.all if each.task]
+        growth = sum([each.expected - each.held for each in running if each.expected > each.held])
+        free = max(self._slots.count - len(running), 0)
         return growth + sum([task.scratch for task in self.queue[:free]])
 
     def advance(self, count: int | None = None) -> None:
@@ -99,13 +97,15 @@ class Admission:
     def _pass_over_queue(self, count: int, may_reclaim: bool) -> bool:
         """`may_reclaim` holds while no earlier task is waiting for memory."""
         store, slots = self._store, self._slots
+        free = slots.pool.free_slots
         may_start = True  # no earlier task keeps this one from an idle process
         for place, task in enumerate(islice(self.queue, count)):
             if task.reused:
-                slots.live.note_holders(task)
-            slot = slots.idle_for(task) if may_start else None
-            if slot is None and may_start and not task.run.sets_up:
-                may_start = slots.idle() is not None
+                slots.pool.sharing.note_holders(task)
+            has_slot = may_start and (free > 0 or task.run.sets_up)
+            slot = slots.idle_for(task) if has_slot else None
+            if has_slot and slots.pool.short and may_reclaim:
+                return self._make_room(task, None, slots.pool.short)
             if slot is not None and not self._fits_beside_running(task, slot):
                 task.waiting_since = task.waiting_since or store.now
                 self.holding_back, may_reclaim, slot = True, False, None
@@ -123,14 +123,14 @@ class Admission:
                 if short > 0 and first_in_line is not None:
                     return self._make_room(task, first_in_line, short)
                 if short > 0:
-                    if place <= len(slots.all) and not self.holding_back:
+                    if place <= slots.count and not self.holding_back:
                         self._make_way(short, slot)
                     return False
             if slot is not None and (task.stepwise or have_arrived(store, task)):
                 return self._start(task, slot, may_reclaim)
             if slot is not None and task.lost_inputs:
                 # A task that took the last free slot could push those inputs out once more.
-                may_start = sum(each.phase is Phase.IDLE for each in slots.all) > 1
+                may_start = free > 1
             may_reclaim = may_reclaim and slot is None
         return False
 
@@ -144,13 +144,15 @@ class Admission:
             s.task and s.waiting_since is None and s.started < since for s in self._slots.all
         )
 
-    def _fits_beside_running(self, task: Task, slot: Slot) -> bool:
+    def _fits_beside_running(self, task: Task, slot: Process) -> bool:
         """Whether this task and the running ones could all reach their expected peaks at once."""
         slots, usable, now = self._slots, self._ledger.usable, self._store.now
         if not (running := [each for each in slots.all if each.task]):
             return True
         expected = task.expected_growth(task.is_crowded(slots.share))
-        expected += slots.live.foreseen(task, slot) + usable * (task.ousted >= OUSTED_BEFORE_ALONE)
+        expected += slots.pool.sharing.foreseen(task, slot) + usable * (
+            task.ousted >= OUSTED_BEFORE_ALONE
+        )
         if expected <= slots.small_grant:
             return True
         inputs = {copy.key: copy.size for each in running for copy in each.pinned}
@@ -168,7 +170,7 @@ class Admission:
         is_worth_trying = claims <= usable // 8 or 0 < task.ousted <= OUSTED_BEFORE_ALONE
         return is_worth_trying and claims + task.least <= room
 
-    def _make_room(self, task: Task, slot: Slot, short: int) -> bool:
+    def _make_room(self, task: Task, slot: Process | None, short: int) -> bool:
         task.waiting_since = task.waiting_since or self._store.now
         inputs = {each.key for each in task.resident_inputs}
         when = self.reclaimer.free(short, slot, inputs, task.waiting_since)
@@ -177,12 +179,12 @@ class Admission:
         self.blocked = when is not When.NOW
         return when is When.NOW
 
-    def _make_way(self, short: int, slot: Slot | None) -> None:
+    def _make_way(self, short: int, slot: Process | None) -> None:
         """For a task that is not first in line, so only by means that cost others little."""
         if not self.reclaimer.take_back(short, slot):
             self._store.evict(short)
 
-    def _describe(self, task: Task, slot: Slot) -> bool:
+    def _describe(self, task: Task, slot: Process) -> bool:
         """Makes room for the whole of a Run that came in outline, and asks for it."""
         if task.description is not None:
             return False
@@ -193,7 +195,7 @@ class Admission:
         self._outcomes.describe(task.run.key)
         return False
 
-    def _start_from_disk(self, task: Task, slot: Slot) -> bool:
+    def _start_from_disk(self, task: Task, slot: Process) -> bool:
         store, waiting = self._store, False
         for each in task.stored:
             copy = store.copies.get(each.key)
@@ -205,7 +207,7 @@ class Admission:
         self.blocked = waiting
         return not waiting and self._start(task, slot, may_reclaim=True)
 
-    def _start(self, task: Task, slot: Slot, may_reclaim: bool) -> bool:
+    def _start(self, task: Task, slot: Process, may_reclaim: bool) -> bool:
         ledger, slots, run = self._ledger, self._slots, task.run
         crowded = task.is_crowded(slots.share)
         expected = task.expected_growth(crowded)
@@ -227,21 +229,22 @@ class Admission:
         if offset is None:
             output = offset = 0
         self.queue.remove(task)
-        slot.phase, slot.task, slot.started = Phase.RUNNING, task, self._store.now
+        slot.move(State.RUNNING)
+        slot.task, slot.started = task, self._store.now
         slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
-        slot.tight, slot.counted_at, slot.left_behind = False, None, slot.held - slot.fresh_size
+        slot.tight, slot.counted_at, slot.left_behind = False, None, slot.growth
         slot.output = Copy(run.key, output, 0, offset=offset) if output else None
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
-        spare = (ledger.untouched if hint else ledger.available) // (2 * len(slots.all))
+        spare = (ledger.untouched if hint else ledger.available) // (2 * slots.count)
         planned = expected + slots.small_grant - slot.loose
         slot.memory.grow(min(max(planned, least, spare), ledger.available))
         task.waiting_since, task.losses_when_staged = None, -1
         placed = None if task.stepwise else slots.pin(slot, task, run.inputs, crowded)
         order = process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)
-        slots.tell(slot, order)
+        slots.execute(slot, task, order)
         return True
 
-    def _clears_process(self, task: Task, slot: Slot, expected: int) -> bool:
+    def _clears_process(self, task: Task, slot: Process, expected: int) -> bool:
         """Shrinks or replaces a process in which only what earlier tasks left is in the way.
 
         A task that can't start again is taken to need nearly all that there is.
@@ -252,9 +255,11 @@ class Admission:
         room -= sum(each.fresh_size for each in slots.all if each is not slot)
         if task.run.once or Reason.LEFT_BEHIND in task.reasons:
             room = slot.fresh_size + self._ledger.usable // (8 if task.run.once else 32)
-        if task.run.sets_up or not (slot.fresh_size <= room < slot.held and slots.is_bloated(slot)):
+        if task.run.sets_up or not (
+            slot.fresh_size <= room < slot.held and slots.pool.is_bloated(slot)
+        ):
             return False
-        (slots.respawn if slot.shrunk else slots.shrink)(slot)
+        (slots.end if slot.shrunk else slots.shrink)(slot)
         return True
 
     def _dismiss(self, task: Task, cause: Cause | None) -> bool:

@@ -6,9 +6,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from slackwater.core.worker.slot_effects import Respawn as Respawn
 from slackwater.core.worker.slot_effects import SlotEffect
-from slackwater.core.worker.slot_effects import Tell as Tell
 from slackwater.protocol.exchanges import Holders, MeasureSections
 
 DISK_FULL = "the spill disk is full"  # the error of a Write that freeing other space would cure

@@ -6,6 +6,8 @@ from typing import Protocol
 
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.processes.process import Process, State
+from slackwater.core.worker.processes.tree import FRESH_FORK
 from slackwater.core.worker.reclaiming import (
     PATIENCE_SECONDS,
     Reclaimer,
@@ -14,7 +16,7 @@ from slackwater.core.worker.reclaiming import (
     pinned_bytes,
 )
 from slackwater.core.worker.records import Task
-from slackwater.core.worker.slots import FRESH_FORK, Phase, Slot, Slots
+from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
@@ -29,13 +31,13 @@ HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still 
 class Endings(Protocol):
     """The ways in which a running task can be stopped. Each replaces its process."""
 
-    def oust(self, slot: Slot) -> None:
+    def oust(self, slot: Process) -> None:
         """It must give way to other tasks, and start again later."""
 
-    def cannot_fit(self, slot: Slot, size: int) -> None:
+    def cannot_fit(self, slot: Process, size: int) -> None:
         """It needs this much in all, and there would be less even with no other task running."""
 
-    def abort_stale(self, slot: Slot) -> None:
+    def abort_stale(self, slot: Process) -> None:
         """One of its inputs is out of date."""
 
 
@@ -52,7 +54,7 @@ class Grants:
 
     def __init__(self, store: Store, slots: Slots, reclaimer: Reclaimer, endings: Endings) -> None:
         self.waiting_since = 0.0  # of the first in line, if `advance` left it waiting
-        self._first: Slot | None = None  # the latest to be left waiting for running tasks
+        self._first: Process | None = None  # the latest to be left waiting for running tasks
         self._first_since = self._first_started = 0.0
         self._ledger = store.ledger
         self._store = store
@@ -78,12 +80,12 @@ class Grants:
                 return when
         return When.NOW
 
-    def _waited(self, slot: Slot) -> float:
+    def _waited(self, slot: Process) -> float:
         """As the first in line, for running tasks, and with nothing granted."""
         is_first = slot is self._first and slot.started == self._first_started
         return self._store.now - self._first_since if is_first else 0.0
 
-    def _victim(self, line: list[Slot]) -> Slot | None:
+    def _victim(self, line: list[Process]) -> Process | None:
         """The task to oust, if the line should wait no longer for those that are working."""
         first = line[0]
         if not (waited := self._waited(first)):
@@ -93,25 +95,30 @@ class Grants:
                 first.started,
             )
         if waited <= PATIENCE_SECONDS or first.task is None:
-            return None
+            return first if waited > MOST_WAIT_SECONDS else None
         working, available = self._slots.working(), self._ledger.available
         short = min(s.hunger.least - s.allowance - available if s.hunger else 0 for s in line)
         waiting = [each for each in line if each.task and not each.task.run.once]
         if len(line) > 1 and waiting and short > sum(map(_weight, working)):
             return line[-1] if line[-1].task is None else waiting[-1]
         large = [each for each in working if _weight(each) > max(short, self._slots.share) // 2]
-        large = [each for each in large if each.task and not (each.task.run.once or each.is_parent)]
+        large = [
+            each
+            for each in large
+            if each.task and not (each.task.run.once or each.task.run.sets_up)
+        ]
+        large = [each for each in large if each in self._slots.all]
         if (victim := max(waiting + large, key=_age, default=None)) is None:
             return None
         lost = self._first_since - victim.started
         return victim if waited > min(max(lost, LEAST_WAIT_SECONDS), MOST_WAIT_SECONDS) else None
 
-    def _line(self) -> list[Slot]:
+    def _line(self) -> list[Process]:
         """Those that wait for memory. A task whose inputs are on their way is not among them."""
         line, store = [], self._store
-        for slot in self._slots.everyone:
+        for slot in self._slots.all + self._slots.parents:
             task = slot.task
-            if slot.is_parent and slot.hunger is not None:
+            if slot.hunger is not None and slot in self._slots.parents:
                 self._pay_for_forks(slot, slot.hunger)
             staged = task is not None and task.losses_when_staged == store.losses
             if task and staged and have_arrived(store, task):
@@ -123,18 +130,18 @@ class Grants:
                 line.append(slot)
         return sorted(line, key=_rank)
 
-    def _pay_for_forks(self, parent: Slot, need: NeedMemory) -> None:
+    def _pay_for_forks(self, parent: Process, need: NeedMemory) -> None:
         """A fork counts as its parent's for a moment, although its own slot has reserved for it."""
         everyone = self._slots.everyone
         forks = [
-            each for each in everyone if each.origin is parent and each.phase is Phase.STARTING
+            each for each in everyone if each.origin is parent and each.state is State.STARTING
         ]
         if 0 < need.wanted - parent.allowance <= FRESH_FORK * len(forks):
             parent.memory.record(need.wanted)
             parent.note_growth(need, self._store.now)
             self._slots.tell(parent, Allow(parent.allowance, parent.tight))
 
-    def _serve(self, slot: Slot, line: list[Slot]) -> When:
+    def _serve(self, slot: Process, line: list[Process]) -> When:
         if slot.hunger is not None:
             return self._serve_memory(slot, slot.hunger, line)
         assert slot.task is not None
@@ -144,7 +151,7 @@ class Grants:
             return self._reclaimer.free(short, slot, next_inputs(slot), self.waiting_since)
         return When.NOW
 
-    def _serve_out_of_turn(self, slot: Slot, first_waits: When) -> bool:
+    def _serve_out_of_turn(self, slot: Process, first_waits: When) -> bool:
         if slot.hunger is not None:
             growth = slot.hunger.wanted - slot.allowance
             # Memory that is being freed for the first in line is not for others to use up.
@@ -157,7 +164,7 @@ class Grants:
             return self._serve_output(slot, slot.task, slot.need.size) is When.NOW
         return not self._serve_inputs(slot, slot.task)
 
-    def _serve_memory(self, slot: Slot, need: NeedMemory, line: list[Slot]) -> When:
+    def _serve_memory(self, slot: Process, need: NeedMemory, line: list[Process]) -> When:
         ledger = self._ledger
         if self._must_yield(slot, need):
             return When.AFTER_TASKS
@@ -175,12 +182,12 @@ class Grants:
             if not slot.tight and need.least <= slot.allowance + ledger.available:
                 self._tighten(slot)
                 return When.NOW
-            if slot.task is None and slot.phase is Phase.IDLE:  # a thread that outlived its task
-                self._slots.respawn(slot)
+            if slot.task is None and slot.is_idle:  # a thread that outlived its task
+                self._slots.end(slot)
                 return When.NOW
         return when
 
-    def _must_yield(self, slot: Slot, need: NeedMemory) -> bool:
+    def _must_yield(self, slot: Process, need: NeedMemory) -> bool:
         """Whether to leave what is left to older tasks that are growing past what was expected.
 
         If all such tasks grew at one pace they would fill memory together, and one would be ousted.
@@ -205,22 +212,22 @@ class Grants:
         claims += pinned_bytes(self._slots.all) + self._ledger.heap
         return wanted + claims > self._ledger.usable
 
-    def _extra(self, slot: Slot, need: NeedMemory) -> int:
+    def _extra(self, slot: Process, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
         if slot.task is None and slot.is_idle:  # a parent stays charged for it even after its end
             return 0
-        ledger, shares = self._ledger, 2 * len(self._slots.all)
+        ledger, shares = self._ledger, 2 * self._slots.count
         growth = need.wanted - slot.allowance
         likely = max(slot.expected - need.wanted, (need.wanted - need.loose - slot.base) // 4)
         cheap = (ledger.untouched - growth) // shares  # it takes no warm page from the arena
         return max(cheap, min(likely, (ledger.available - growth) // 2), 0)
 
-    def _most_for(self, slot: Slot) -> int:
+    def _most_for(self, slot: Process) -> int:
         """What a process could have with every result spilled and every other process fresh."""
-        others = sum(each.fresh_size for each in self._slots.all if each is not slot)
+        others = self._slots.least_beside(slot)
         return self._ledger.usable - self._ledger.heap - pinned_bytes([slot]) - others
 
-    def _grant(self, slot: Slot, need: NeedMemory, extra: int = 0) -> bool:
+    def _grant(self, slot: Process, need: NeedMemory, extra: int = 0) -> bool:
         if need.wanted > slot.allowance:
             if not slot.memory.grow(need.wanted + extra - slot.allowance):
                 return False
@@ -232,20 +239,20 @@ class Grants:
             slot.waiting_since = None
         return True
 
-    def _tighten(self, slot: Slot) -> None:
+    def _tighten(self, slot: Process) -> None:
         """The process gives back its free heap, and asks again for only what it must have."""
         slot.tight, slot.hunger = True, None
         self._slots.tell(slot, Allow(slot.allowance, tight=True))
 
-    def _refuse(self, slot: Slot, size: int) -> None:
+    def _refuse(self, slot: Process, size: int) -> None:
         if slot.hunger is not None and not slot.tight:
             self._tighten(slot)
         elif slot.task is None:
-            self._slots.respawn(slot)
+            self._slots.end(slot)
         else:
             self._endings.cannot_fit(slot, size)
 
-    def _break_deadlock(self, line: list[Slot], victim: Slot | None) -> None:
+    def _break_deadlock(self, line: list[Process], victim: Process | None) -> None:
         """Nothing more can be freed. With no victim, the only running task does not fit."""
         if hopeful := [slot for slot in line if slot.hunger is not None and not slot.tight]:
             for slot in hopeful:
@@ -253,11 +260,11 @@ class Grants:
         elif victim is None:
             self._refuse(line[0], line[0].hunger.wanted if line[0].hunger else 0)
         elif victim.task is None:
-            self._slots.respawn(victim)
+            self._slots.end(victim)
         else:
             self._endings.oust(victim)
 
-    def _serve_output(self, slot: Slot, task: Task, size: int) -> When:
+    def _serve_output(self, slot: Process, task: Task, size: int) -> When:
         ledger, store = self._ledger, self._store
         short = whole_pages(size) - ledger.available
         if short > 0 and size + slot.held < self._most_for(slot):
@@ -281,17 +288,17 @@ class Grants:
         """Whether other processes may give back enough sooner than the disk could take a result."""
         slots, since = self._slots, self._store.now - size / DISK_ROUND_TRIP_RATE
         young = [s for s in slots.all if s.task and s.waiting_since is None and s.started > since]
-        resting = [each for each in slots.all if not (each.task or each.shrunk or each.retired)]
+        resting = [each for each in slots.all if not (each.task or each.shrunk)]
         resting = [each for each in resting if each.hunger is None]
         scratch = sum(each.allowance - each.base for each in young)
         if scratch + sum(each.allowance - each.fresh_size for each in resting) < short:
             return False
         for each in resting:
-            if each.phase is Phase.IDLE:
+            if each.is_idle:
                 slots.shrink(each)
         return True
 
-    def _serve_inputs(self, slot: Slot, task: Task) -> int:
+    def _serve_inputs(self, slot: Process, task: Task) -> int:
         """Stages the next step's inputs, and hands them over if they are there.
 
         Returns the bytes that are lacking.
@@ -306,23 +313,23 @@ class Grants:
             self._answer(slot, process.Granted(self._slots.pin(slot, task, inputs, crowded=True)))
         return short or 0
 
-    def _answer(self, slot: Slot, granted: process.Granted) -> None:
+    def _answer(self, slot: Process, granted: process.Granted) -> None:
         slot.need = slot.waiting_since = None
         self._slots.tell(slot, granted)
 
 
-def _weight(slot: Slot) -> int:
+def _weight(slot: Process) -> int:
     """The most that its task's end could free."""
     return slot.allowance + pinned_bytes([slot]) + (slot.output.size if slot.output else 0)
 
 
-def _age(slot: Slot) -> tuple[bool, int, float, int]:
+def _age(slot: Process) -> tuple[bool, int, float, int]:
     """The oldest is least. A task that can't start again counts as oldest, then an ousted one."""
     task = slot.task
-    return bool(task and not task.run.once), -task.ousted if task else 0, slot.started, slot.index
+    return (bool(task and not task.run.once), -task.ousted if task else 0, slot.started, slot.index)
 
 
-def _rank(slot: Slot) -> tuple[bool, bool, tuple[bool, int, float, int]]:
+def _rank(slot: Process) -> tuple[bool, bool, tuple[bool, int, float, int]]:
     storing = isinstance(slot.need, process.NeedOutput) or (
         slot.hunger is not None and slot.hunger.stage is Stage.STORING
     )

@@ -63,7 +63,7 @@ class WorkerMachine:
         else:
             self.ledger = NarrowLedger(cap, overhead, effects, span)
         self.store = store = Store(self.ledger, settings.spill_limit, effects, outbox)
-        self.slots = Slots(settings.slots, self.ledger, store, effects)
+        self.slots = Slots(settings.slots, store, effects)
         self._pausing = Pausing(
             settings, store, health, lambda: self.admission, self._pause_changed
         )

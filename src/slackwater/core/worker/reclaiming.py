@@ -5,7 +5,8 @@ from __future__ import annotations
 from collections.abc import Iterable
 from enum import Enum
 
-from slackwater.core.worker.slots import Phase, Slot, Slots
+from slackwater.core.worker.processes.process import Process, State
+from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol.memory import LEAST_LOOSE, Recount
 from slackwater.protocol.slots import NeedInputs
@@ -31,7 +32,7 @@ class Reclaimer:
     2. Spill or drop results that no task here wants.
     3. Have idle processes give up their free heap and caches.
     4. Spill the inputs of queued tasks.
-    5. Replace idle processes that have grown, and drop live objects that no task is using.
+    5. End idle processes that have grown or are spare, and then holders that no task is using.
     """
 
     def __init__(self, store: Store, slots: Slots) -> None:
@@ -39,7 +40,7 @@ class Reclaimer:
         self._store = store
         self._slots = slots
 
-    def free(self, short: int, own: Slot, inputs: Iterable[int], since: float) -> When:
+    def free(self, short: int, own: Process | None, inputs: Iterable[int], since: float) -> When:
         """Frees `short` more bytes for the task that has waited for `own` from time `since`.
 
         That task's `inputs` stay in memory.
@@ -53,23 +54,23 @@ class Reclaimer:
         enough = store.evict(short)
         if not enough:
             coming = self.recount(working, trim=True) | self._shrink_idle()
-            if coming or any(map(_is_about_to_rest, others)):
+            if coming or any(map(_is_about_to_rest, others + slots.tree.ending)):
                 return When.SOON
             patient = bool(working) and store.now - since < PATIENCE_SECONDS
-            if own.task is not None or not patient:
+            if (own and own.task) or not patient:
                 kept = set(inputs).union(*map(next_inputs, working))
                 enough = store.evict(target - ledger.available, kept)
         if ledger.available >= target:
             return When.NOW
         if enough or store.leaving:
             return When.SOON
-        if not (patient or store.in_flight) and self._end_idle_process():
-            return When.NOW if ledger.available >= target else When.SOON
+        if not (patient or store.in_flight) and slots.pool.evict():
+            return When.SOON
         if working:
             return When.AFTER_TASKS
         return When.SOON if store.in_flight else When.NEVER
 
-    def take_back(self, short: int, own: Slot | None = None) -> bool:
+    def take_back(self, short: int, own: Process | None = None) -> bool:
         """The first of the means alone. True while memory may still come from it."""
         everyone, least = self._slots.everyone, min(short, self._slots.share // 8)
         urgent = own is not None and own.task is not None
@@ -90,7 +91,7 @@ class Reclaimer:
         return any(slot.recounting for slot in everyone)
 
     def recount(
-        self, slots: list[Slot], older_than: float = RECOUNT_SECONDS, trim: bool = False
+        self, slots: list[Process], older_than: float = RECOUNT_SECONDS, trim: bool = False
     ) -> bool:
         """Asks processes what they hold. False if all have answered lately."""
         for slot in slots:
@@ -98,52 +99,45 @@ class Reclaimer:
                 self._ask(slot, keep=0 if trim else None)
         return any(slot.recounting for slot in slots)
 
-    def _is_due(self, slot: Slot, age: float) -> bool:
+    def _is_due(self, slot: Process, age: float) -> bool:
         return slot.counted_at is None or self._store.now - slot.counted_at > age
 
-    def _ask(self, slot: Slot, keep: int | None) -> None:
+    def _ask(self, slot: Process, keep: int | None) -> None:
         if not slot.recounting:
             slot.recounting = True
             self._slots.tell(slot, Recount(keep))
 
     def _shrink_idle(self) -> bool:
-        idle = [slot for slot in self._slots.all if slot.phase is Phase.IDLE and not slot.shrunk]
+        idle = [slot for slot in self._slots.all if slot.is_idle and not slot.shrunk]
         for slot in idle:
             self._slots.shrink(slot)
         return bool(idle)
 
-    def _end_idle_process(self) -> bool:
-        slots = self._slots
-        grown = [slot for slot in slots.all if slot.phase is Phase.IDLE and slots.is_bloated(slot)]
-        if grown:
-            slots.respawn(max(grown, key=lambda slot: slot.allowance))
-        return bool(grown) or slots.live.holders.drop_unused()
 
-
-def pinned_bytes(slots: Iterable[Slot]) -> int:
+def pinned_bytes(slots: Iterable[Process]) -> int:
     """Of the inputs that these tasks are using, each counted once."""
     return sum({copy.key: copy.size for slot in slots for copy in slot.pinned}.values())
 
 
-def next_inputs(slot: Slot) -> list[int]:
+def next_inputs(slot: Process) -> list[int]:
     """The keys of the inputs that a running task has asked for, for its next step."""
     if slot.task is None or not isinstance(slot.need, NeedInputs):
         return []
     return [slot.task.run.inputs[position].key for position in slot.need.positions]
 
 
-def _lent(slot: Slot, urgent: bool) -> int:
+def _lent(slot: Process, urgent: bool) -> int:
     """What a running task could do without: for now if `urgent`, or else for good."""
     return slot.allowance - (
         min(slot.held + slot.loose, slot.expected) if urgent else slot.expected
     )
 
 
-def _is_about_to_rest(slot: Slot) -> bool:
-    return slot.phase not in (Phase.IDLE, Phase.RUNNING) and not _waits_for_memory(slot)
+def _is_about_to_rest(slot: Process) -> bool:
+    return slot.state not in (State.IDLE, State.RUNNING) and not _waits_for_memory(slot)
 
 
-def _waits_for_memory(slot: Slot) -> bool:
+def _waits_for_memory(slot: Process) -> bool:
     """Itself, or because the process that is to fork it does."""
-    origin = slot.origin if slot.phase is Phase.STARTING else None
+    origin = None if slot.was_up else slot.origin
     return slot.hunger is not None or (origin is not None and _waits_for_memory(origin))

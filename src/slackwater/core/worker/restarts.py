@@ -13,10 +13,9 @@ from slackwater.protocol.base import Cause
 class Reason(Enum):
     """The most times for one task, what it fails with after that, and the user's words for it."""
 
-    MOVED = 100, Cause.CRASHED, "its process was needed for a shared value, or had a changed one"
+    MOVED = 1_000, Cause.CRASHED, "its process became a holder, or had a changed value"
     WANTED_AGAIN = 100, Cause.CANCELLED, "it was cancelled, and then wanted again"
     CRASHED = 2, Cause.CRASHED, "its process ended"  # three runs in all, as in Dask
-    UNKEPT = 2, Cause.CRASHED, "its result can't be pickled, and its process had to be replaced"
     OUSTED = 10, Cause.NO_ROOM, "it did not fit beside the tasks that were running with it"
     LEFT_BEHIND = 2, Cause.MEMORY, "earlier tasks had left too much in its process"
     SHARED_VALUE = 2, Cause.MEMORY, "it did not fit beside a value that tasks were sharing"

@@ -11,21 +11,21 @@ from typing import Protocol
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import Admission
+from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Task
-from slackwater.core.worker.slots import FRESH_PROCESS, Phase, Slot, Slots
+from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol.slots import Secede
 from slackwater.protocol.tasks import Seceded
 from slackwater.protocol.workers import FromWorker
 
-SPARE_SECONDS = 2.0  # for which an unneeded process is kept, in case another task secedes
 LEFT_BEHIND = 16 * MIB  # by earlier tasks in a waiting task's process: more is worth a restart
 PATIENCE_SECONDS = 3.0  # for which waiting tasks may keep memory from others
 RELIEF_SECONDS = 0.5  # for what one task gave up to reach the others
 
 
 class Endings(Protocol):
-    def oust(self, slot: Slot) -> None:
+    def oust(self, slot: Process) -> None:
         """It must give way to other tasks, and start again later."""
 
     def end(self, task: Task, cause: None) -> None:
@@ -49,11 +49,10 @@ class Seceding:
         self._admission = admission
         self._endings = endings
         self._outbox = outbox
-        self._lacks_room = False  # for a spare process
         self._refused = 0  # the latest task to be refused, which returns if nowhere has room
         self._stuck_for = self._ticked_at = 0.0
 
-    def said(self, slot: Slot, message: Secede) -> None:
+    def said(self, slot: Process, message: Secede) -> None:
         slots, task = self._slots, slot.task
         assert task is not None
         slot.is_blocked = message.blocked
@@ -62,8 +61,9 @@ class Seceding:
         if not message.waits:
             slots.seceded.remove(slot)
             return
-        if slots.seceded and not slots.staying.keepers:  # as it replaces every process
-            slots.share_imports(message.modules)
+        slot.has_imported = True
+        if slots.seceded:
+            slots.pool.setup.share(message.modules)
         slots.seceded.append(slot)
         slot.expected = slot.held
         self._admission.reclaimer.recount([slot], older_than=0)
@@ -72,37 +72,17 @@ class Seceding:
             self._outbox.append(Seceded(task.run.key))
 
     def advance(self) -> None:
-        """Starts a spare process if a queued task is waiting for one."""
+        """Lets only deeper tasks start while waiting ones hold much."""
         slots, ledger = self._slots, self._store.ledger
-        self._lacks_room, slots.least_depth = False, 0
+        slots.least_depth = 0
         if not slots.seceded:
             return
         crowded = sum(each.held for each in slots.seceded) > ledger.usable // 4
         if crowded and self._store.now - max(each.started for each in slots.all) < PATIENCE_SECONDS:
             slots.least_depth = 1 + max(map(_depth, slots.seceded))
-        free = sum(each.task is None for each in slots.all)
-        queued = sum(task.run.depth >= slots.least_depth for task in self._admission.queue)
-        for _ in range(min(slots.count + len(slots.seceded) - len(slots.all), queued - free)):
-            if (short := FRESH_PROCESS - ledger.available) > 0:
-                self._admission.reclaimer.free(
-                    short, slots.seceded[0], (), self._ticked_at - self._stuck_for
-                )
-                self._lacks_room = True
-                return
-            slots.add_spare()
 
     def tick(self, stalled: bool) -> None:
-        slots, now = self._slots, self._store.now
-        for spare in slots.all[slots.count :]:
-            unneeded = len(slots.all) > slots.count + len(slots.seceded)
-            stale = self._admission.blocked or now - spare.started > SPARE_SECONDS
-            if (
-                unneeded
-                and stale
-                and spare.phase is Phase.IDLE
-                and spare not in slots.staying.keepers
-            ):
-                slots.end_spare(spare)
+        now = self._store.now
         # A waiting process is answered and asks again, so one look may miss that it is stuck.
         elapsed, self._ticked_at = min(now - self._ticked_at, 1.0), now
         self._stuck_for = max(
@@ -116,23 +96,22 @@ class Seceding:
         """Whether there is a lack of memory that only the end of waiting tasks could relieve."""
         slots, admission = self._slots, self._admission
         waiting = slots.seceded or any(each.is_blocked for each in slots.all)
-        dying = any(each.retired and each.hunger is None for each in slots.all)
         if self._locked_out() is not None:
             return True
-        if not waiting or dying or self._store.leaving:
+        if not waiting or slots.tree.ending or self._store.leaving:
             return False
         if sum(max(s.held, s.expected) for s in slots.working()) > self._store.ledger.usable // 16:
             return False
         if sum(bool(each.task and each.waiting_since) for each in slots.all) > 1:
             return False  # one of them is about to be ousted
-        lacking = self._lacks_room or admission.blocked or admission.holding_back
+        lacking = admission.blocked or admission.holding_back
         return (stalled and bool(slots.seceded)) or lacking
 
     def _locked_out(self) -> Task | None:
         """A task that can run only in the process of one that may be waiting for it."""
         slots = self._slots
-        for task in self._admission.queue if slots.seceded and slots.staying.keepers else ():
-            keeper = slots.staying.slot_for(task)
+        for task in self._admission.queue if slots.seceded and slots.pool.staying.keepers else ():
+            keeper = slots.pool.staying.keeper_for(task)
             if keeper in slots.seceded and _depth(keeper) < task.run.depth:
                 return task
         return None
@@ -156,7 +135,9 @@ class Seceding:
         rivals = [each for each in slots.seceded if depths[_depth(each)] > 1]
         rivals += [each for each in slots.all if each.is_blocked and each not in slots.seceded]
         if len(slots.seceded) > 1 or any(task.run.key == self._refused for task in held_up):
-            rivals += [each for each in slots.seceded if _would_be_smaller(each)]
+            rivals += [
+                each for each in slots.seceded if _would_be_smaller(each, slots.pool.setup.template)
+            ]
         rivals = [each for each in rivals if each.task and not each.task.run.once]
         if rivals and (held_up or stalled):
             self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
@@ -170,12 +151,13 @@ class Seceding:
             self._endings.crowd_out(task, reason)
 
 
-def _would_be_smaller(slot: Slot) -> bool:
+def _would_be_smaller(slot: Process, template: Process | None) -> bool:
     """Whether a task should start again in a new process, which has only shared imports."""
     assert slot.task is not None
-    return not slot.task.ousted and (slot.outdated or slot.base - slot.fresh_size > LEFT_BEHIND)
+    is_older = template is not None and template not in slot.lineage()
+    return not slot.task.ousted and (is_older or slot.left_behind > LEFT_BEHIND)
 
 
-def _depth(slot: Slot) -> int:
+def _depth(slot: Process) -> int:
     assert slot.task is not None
     return slot.task.run.depth

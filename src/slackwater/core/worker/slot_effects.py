@@ -13,22 +13,15 @@ class Tell(Struct, gc=False):
     message: ToSlot | ToGate
 
 
-class Respawn(Struct, gc=False):
-    """Kill the slot's process tree, if any, and start another. Report Idle when it is up."""
+class Start(Struct, gc=False):
+    """Start a process, which has this number from now on. Report Idle when it is up."""
 
     slot: int
     parent: int | None = None  # to fork, once it has carried out its earlier orders
 
 
-class Promote(Struct, gc=False):
-    """The slot's process is this parent's from now on."""
-
-    slot: int
-    parent: int
-
-
 class End(Struct, gc=False):
-    """Kill a parent for good. Report Ended when it is gone."""
+    """Kill a process and its tasks' children. Report nothing more of it but Ended."""
 
     slot: int
 
@@ -63,4 +56,4 @@ class Spoilt(Struct, gc=False):
 
 
 SlotEvent = Ended | Spoilt
-SlotEffect = Tell | Respawn | Promote | End | Interrupt | Install | Uninstall
+SlotEffect = Tell | Start | End | Interrupt | Install | Uninstall

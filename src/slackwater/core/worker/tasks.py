@@ -9,11 +9,12 @@ from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import footprint
+from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.reclaiming import pinned_bytes
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.seceding import Seceding
-from slackwater.core.worker.slots import Slot, Slots
+from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol import tasks as link
@@ -84,13 +85,13 @@ class Tasks:
                 slot.need = message
                 self._slots.unpin(slot)
             case Importing():
-                self._slots.libraries.importing(slot, message.module)
+                self._slots.importing(slot, message.module)
             case Loaded():
-                if (task := slot.task) and not self._slots.live.loaded(slot, message):
+                if (task := slot.task) and not self._slots.pool.loaded(slot, task, message):
                     self.restart(task, Reason.MOVED, has_run=False)
             case Stale():
                 task = slot.task
-                self._slots.respawn(slot)
+                self._slots.end(slot)
                 if task is not None:
                     self.restart(task, Reason.MOVED, has_run=False)
             case process.InputsCopied():
@@ -101,11 +102,11 @@ class Tasks:
     def tick(self, paused: bool) -> None:
         """Ends cancelled tasks that are slow to unwind, and keeps up with what long ones hold."""
         now, long_running = self._store.now, []
-        for slot in self._slots.everyone:
+        for slot in self._slots.all + self._slots.parents:
             if (task := slot.task) is None:
                 continue
             if task.abandoned and now > task.stopped_at + UNWIND_SECONDS:
-                self._slots.respawn(slot)
+                self._slots.end(slot)
                 self._forget(task)
             elif now > slot.started + LONG_TASK_SECONDS and slot.waiting_since is None:
                 long_running.append(slot)
@@ -125,7 +126,6 @@ class Tasks:
         if self._health.paused and not (description or run.sets_up):
             self._outbox.append(link.Returned([run.key]))
             return
-        self._slots.libraries.are_set_up |= run.sets_up
         stored = [each for each in run.inputs if each.data is None]
         size, usable = sum(footprint(each.size) for each in stored), self._ledger.usable
         stepwise = run.steps > 1 and size > usable // 2
@@ -163,12 +163,12 @@ class Tasks:
             if task in self.admission.queue:
                 self.admission.queue.remove(task)
                 self.end(task, None)
-        for slot in self._slots.all:
+        for slot in list(self._slots.all):
             waiting = slot.task if isinstance(slot.need, process.NeedInputs) else None
             if waiting and any(each.key == key for each in waiting.awaited):
                 self.abort_stale(slot)
 
-    def finish(self, slot: Slot, result: process.Result) -> None:
+    def finish(self, slot: Process, result: process.Result) -> None:
         task = slot.task
         assert task is not None
         run = task.run
@@ -181,11 +181,9 @@ class Tasks:
         task.copies_inputs |= result.tainted
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
-        if result.keeps and (result.tainted or slot.outdated):  # its process can't be kept
-            return self._stop(slot, Reason.UNKEPT)
         if result.keeps:  # before its process is idle, when it could be replaced
             copy.stays = result.stays
-            self._slots.staying.add(slot, copy)
+            self._slots.pool.staying.add(slot, copy)
         self._leave(slot, result.tainted)
         self._forget(task)
         self._store.add(copy)
@@ -206,10 +204,11 @@ class Tasks:
                 restarts=task.restarts,
                 meaning=result.meaning,
                 stays=result.stays,
+                drew=result.drew,
             )
         )
 
-    def raised(self, slot: Slot, raised: process.Raised) -> None:
+    def raised(self, slot: Process, raised: process.Raised) -> None:
         task, failure = slot.task, raised.failure
         assert task is not None
         self._leave(slot, raised.tainted)
@@ -222,11 +221,11 @@ class Tasks:
         else:
             self._fail(task, failure)
 
-    def died(self, slot: Slot, code: int, was_refused: bool) -> None:
+    def died(self, slot: Process, code: int, was_refused: bool) -> None:
         """`was_refused` says that it had asked for one block larger than the cap."""
         task = slot.task
         to_disk = slot.output is not None and slot.output.disk >= 0
-        self._slots.respawn(slot)
+        self._slots.end(slot)
         if task is None:
             return
         how = f"signal {-code}" if code < 0 else f"exit code {code}"
@@ -260,7 +259,7 @@ class Tasks:
         else:
             self.admission.queue.insert(0, task)
 
-    def oust(self, slot: Slot) -> None:
+    def oust(self, slot: Process) -> None:
         task = slot.task
         assert task is not None
         wanted = slot.hunger.wanted if slot.hunger else slot.held
@@ -268,7 +267,7 @@ class Tasks:
         task.scratch = max(task.scratch, 2 * task.least)  # it had not finished growing
         self._stop(slot, Reason.OUSTED)
 
-    def cannot_fit(self, slot: Slot, size: int) -> None:
+    def cannot_fit(self, slot: Process, size: int) -> None:
         """Starts the task again without one more thing that was in its way, if there is one."""
         task, usable, cap = slot.task, self._ledger.usable, self._ledger.cap
         assert task is not None
@@ -278,19 +277,19 @@ class Tasks:
         # What was left behind is a low estimate, so the rest is held against the whole cap.
         if Reason.LEFT_BEHIND in may and left > usable // 32 and size - left + pinned < cap:
             self._stop(slot, Reason.LEFT_BEHIND)
-        elif Reason.SHARED_VALUE in may and size < usable and self._slots.live.give_way(slot):
+        elif Reason.SHARED_VALUE in may and size < usable and self._slots.pool.evict_holder(slot):
             self._stop(slot, Reason.SHARED_VALUE)
         elif (
             Reason.LIBRARIES in may
             and size + pinned < usable
-            and self._slots.libraries.give_way(task)
+            and self._slots.pool.evict_libraries()
         ):
             self._stop(slot, Reason.LIBRARIES)
         elif Reason.STORED_INPUTS in may and size < usable < 16 * pinned and not task.stepwise:
             task.from_disk = True
             self._stop(slot, Reason.STORED_INPUTS)
         else:
-            self._slots.respawn(slot)
+            self._slots.end(slot)
             needs = f"needs {-(-(size + pinned) // MIB):,} MiB or more" if size else ""
             self.end(task, Cause.MEMORY, needs)
 
@@ -298,13 +297,13 @@ class Tasks:
         if task in self.admission.queue:
             self.admission.queue.remove(task)
         else:
-            self._slots.respawn(next(slot for slot in self._slots.all if slot.task is task))
+            self._slots.end(next(slot for slot in self._slots.all if slot.task is task))
         self._fail(task, Failure(Cause.NO_ROOM, reason))
 
-    def abort_stale(self, slot: Slot) -> None:
+    def abort_stale(self, slot: Process) -> None:
         task = slot.task
         assert task is not None
-        self._slots.respawn(slot)
+        self._slots.end(slot)
         self.end(task, None)
 
     def describe(self, key: int) -> None:
@@ -335,15 +334,17 @@ class Tasks:
             place -= 1
         queue.insert(place, task)
 
-    def _stop(self, slot: Slot, reason: Reason) -> None:
-        task, has_run = slot.task, slot.hunger is None or slot.hunger.stage is not Stage.LOADING
+    def _stop(self, slot: Process, reason: Reason) -> None:
+        task, has_run = (slot.task, slot.hunger is None or slot.hunger.stage is not Stage.LOADING)
         assert task is not None
-        self._slots.respawn(slot)
+        self._slots.end(slot)
         self.restart(task, reason, has_run)
 
-    def _leave(self, slot: Slot, replace: bool) -> None:
-        if replace:
-            self._slots.respawn(slot)
+    def _leave(self, slot: Process, is_tainted: bool) -> None:
+        """A process that keeps results has made its own copy of any input that it refers to."""
+        slot.is_spent |= is_tainted
+        if is_tainted and slot not in self._slots.pool.staying.keepers:
+            self._slots.end(slot)
         else:
             self._slots.vacate(slot)
 

@@ -13,12 +13,7 @@ class Waits:
     """A free slot waits for a task in the queue. With none there, it counts only in a pause."""
 
     def __init__(
-        self,
-        slots: Slots,
-        admission: Admission,
-        store: Store,
-        health: Health,
-        timesheet: Timesheet,
+        self, slots: Slots, admission: Admission, store: Store, health: Health, timesheet: Timesheet
     ) -> None:
         self._slots = slots
         self._admission = admission

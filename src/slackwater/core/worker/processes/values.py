@@ -5,16 +5,12 @@ from __future__ import annotations
 from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.files import Code, Files
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
-
-if TYPE_CHECKING:
-    from slackwater.core.worker.slots import Slot
 
 MOST_REMEMBERED = 1_024
 LEAST_SAVED = 128 * MIB  # by sharing, or a sixteenth of memory; new forks lose what tasks cached
@@ -40,7 +36,6 @@ class Value:
 
 class Values:
     def __init__(self, store: Store, files: Files, slots: int) -> None:
-        self.kept_by: dict[Slot, set[Value]] = {}  # for themselves
         self._store = store
         self._files = files
         self._slots = slots
@@ -63,13 +58,6 @@ class Values:
         self._cheap[value.key] = None
         if len(self._cheap) > MOST_REMEMBERED:
             self._cheap.popitem(last=False)
-
-    def note_loaded(self, slot: Slot, values: list[Value]) -> None:
-        kept = self.kept_by.setdefault(slot, set())
-        for value in (new := [each for each in values if each not in kept] or values):
-            value.size = max(value.size, (slot.held - slot.base) // len(new))
-            value.loads += 1
-        kept.update(values)
 
     def may_share(self, value: Value) -> bool:
         """With one slot, that is known only once tasks have made it load the value again."""

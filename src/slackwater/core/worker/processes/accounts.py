@@ -41,8 +41,3 @@ class Account:
         self.held, self.loose, self.hunger = max(need.wanted - need.loose, 0), need.loose, None
         if self.held > max(self.peak, self.expected):
             self.peak, self.grew_at = self.held, now
-
-    def forget_process(self) -> None:
-        self.hunger = self.waiting_since = None
-        self.tight = self.recounting = False
-        self.held, self.loose, self.expected = self.allowance, 0, 0

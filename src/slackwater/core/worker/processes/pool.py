@@ -1,0 +1,230 @@
+"""Finds or starts a process that suits each task, and ends those that suit none."""
+
+from __future__ import annotations
+
+from slackwater.config.limits import MIB
+from slackwater.core.worker.files import Files
+from slackwater.core.worker.processes.holders import Holders
+from slackwater.core.worker.processes.process import Holder, Process, State
+from slackwater.core.worker.processes.setup import SetUp
+from slackwater.core.worker.processes.sharing import Sharing
+from slackwater.core.worker.processes.staying import Staying
+from slackwater.core.worker.processes.tree import Tree, size_at_start
+from slackwater.core.worker.processes.values import Value, Values
+from slackwater.core.worker.records import Task
+from slackwater.core.worker.store import Store
+from slackwater.protocol.live import Loaded
+from slackwater.protocol.slots import Granted
+
+SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
+BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
+
+
+class Pool:
+    """There is a process for each slot, and more while tasks want different images or secede.
+
+    A task that takes no loaded value runs in a fork of the template, so that it sees all set-up
+    and keeps no holder in memory. One that does may stay with its values in an older process,
+    unless its own user has set something up since.
+    """
+
+    def __init__(self, count: int, tree: Tree, files: Files, store: Store) -> None:
+        self.count = count  # of slots
+        self.seceded: list[Process] = []  # whose tasks have given theirs up
+        self.short = 0  # of memory, to start a process for the latest task that was asked about
+        self.setup = SetUp(tree, files, store.ledger)
+        self.staying = Staying(store)
+        self.holders = Holders(tree, store)
+        self._values = Values(store, files, count)
+        self.sharing = Sharing(tree, self.setup, self.holders, self._values, store)
+        self._tree, self._all = tree, tree.leaves
+        self._store = store
+        self._ending: list[Process] = []  # task processes, whose memory their successors get
+        for _ in range(count):
+            self._start(None)
+
+    @property
+    def free_slots(self) -> int:
+        return self.count + len(self.seceded) - len([each for each in self._all if each.task])
+
+    def idle_for(self, task: Task) -> Process | None:
+        """For a task that has a slot. If none can start it now, one may be started for it."""
+        if self.staying.keepers and (keeper := self.staying.keeper_for(task)):
+            return keeper if keeper.is_idle else None
+        values = self._values.of(task) if task.reused else None
+        holder = None
+        if values:
+            if self.sharing.is_loading(values):
+                return None
+            owners = [each for each in self._all if each.is_idle and self._owns(each, task, values)]
+            if owners:
+                return max(owners, key=lambda each: each.started)
+            if self.sharing.must_take_turns(task, values):
+                return None
+            holder = self.sharing.holder_for(task, values)
+        for each in self._all:
+            if each.state is State.IDLE and self._is_of(each, holder):
+                return each
+        self._provide(task, holder)
+        return None
+
+    def loaded(self, process: Process, task: Task, said: Loaded) -> bool:
+        """False if its task must go back to the queue, to start in another process."""
+        values = self.sharing.loaded(process, task, said)
+        is_ending = process.is_spent or (process.holder and process.holder.is_retired)
+        is_free = not (is_ending or process in self.staying.keepers)
+        if is_free and self._values.are_worth_sharing(values):
+            if said.forkable:
+                self._start(self.holders.promote(process, values)).claim = task
+                return False
+            for value in values:
+                value.refusals += 1
+                value.is_apart = value.refusals > 1
+            if not all(value.is_apart for value in values):  # earlier tasks may be the cause
+                self.end(process)
+                return False
+        self._tree.tell(process, Granted())
+        return True
+
+    def end(self, process: Process) -> None:
+        """The caller must restart or end its task."""
+        if process in self._all:
+            self.staying.process_ended(process)
+            if process in self.seceded:
+                self.seceded.remove(process)
+            process.successor, process.claim = process.holder, None
+            self._ending.append(process)
+            self._tree.end(process)
+        elif holder := next((each for each in self.holders.all if each.process is process), None):
+            self.holders.end(holder)
+        else:
+            self.setup.end(process)
+
+    def ended(self, process: Process) -> None:
+        self._tree.ended(process)
+        if process in self._ending:
+            self._ending.remove(process)
+            if self._spares < 0:
+                holder = process.successor
+                new = self._start(None if holder is None or holder.is_retired else holder)
+                new.claim = process.claim
+        self.holders.end_retired()
+
+    def rested(self, process: Process) -> None:
+        process.claim = None
+        if process.taken:
+            self.sharing.task_ended(process)
+        if self._is_useless(process) and process in self._all:
+            self.end(process)
+
+    def set_up(self, user: int | None) -> None:
+        """The base has taken a step. What only this user had loaded must be loaded again."""
+        for each in (*self._all, *self._tree.parents) if user is not None else ():
+            each.users.discard(user)
+        for holder in self.holders.sound():
+            if not holder.process.users:
+                self.holders.retire(holder)
+        self.sweep()
+
+    def tick(self, is_short: bool) -> None:
+        self.holders.tick(is_short or self._store.leaving > 0)
+        self.sweep()
+        since = self._store.now - (0 if is_short else SPARE_SECONDS)
+        for each in self._idle()[: max(self._spares - len(self._ending) - len(self.seceded), 0)]:
+            if each.started <= since and not each.values:
+                self.end(each)
+
+    def sweep(self) -> None:
+        for each in [each for each in self._all if not each.task and self._is_useless(each)]:
+            self.end(each)
+        self.holders.end_retired()
+
+    def is_bloated(self, process: Process) -> bool:
+        most = min(BLOATED, self._store.ledger.usable // (8 * self.count))
+        is_replaceable = process in self._all and process not in self.staying.keepers
+        return is_replaceable and process.allowance - process.fresh_size > most
+
+    def evict(self) -> bool:
+        """Ends an idle process that has grown or is spare, or else a holder. False if none is."""
+        if idle := [each for each in self._idle() if self._spares > 0 or self.is_bloated(each)]:
+            self.end(max(idle, key=lambda each: each.allowance))
+        elif self.holders.evict(list(self.staying.keepers)):
+            self.sweep()
+        else:
+            return False
+        return True
+
+    def evict_holder(self, process: Process) -> bool:
+        """For a task that can't fit beside the holders of its process. False if there are none."""
+        holders = [each.holder for each in process.lineage() if each.holder]
+        if holders:
+            self.holders.give_up(holders[-1], [] if process.offered else process.taken)
+            self.sweep()
+        return bool(holders)
+
+    def evict_libraries(self) -> bool:
+        """For a task that needs what they take. False if they can't be given up."""
+        if not self.setup.evict():
+            return False
+        for holder in self.holders.sound():
+            self.holders.retire(holder)
+        for each in self._all:
+            each.is_spent = True
+        self.sweep()
+        return True
+
+    @property
+    def _spares(self) -> int:
+        return len(self._all) + len(self._ending) - self.count
+
+    def _idle(self) -> list[Process]:
+        """Those that may be ended, the first to go first."""
+        idle = [each for each in self._all if each.is_idle and each not in self.staying.keepers]
+        return sorted(idle, key=lambda each: (bool(each.values), each.started))
+
+    def _is_of(self, process: Process, holder: Holder | None) -> bool:
+        """Whether it is a fork of this holder, or else has what a fork of the template has."""
+        is_current = holder is not None or process.epoch == self.setup.epoch
+        return process.holder is holder and is_current and not process.is_spent
+
+    def _owns(self, process: Process, task: Task, values: list[Value]) -> bool:
+        is_sound = not (process.is_spent or (process.holder and process.holder.is_retired))
+        return is_sound and not process.lacks(values) and self.setup.has_own(process, task.run.user)
+
+    def _is_useless(self, process: Process) -> bool:
+        if process.holder is not None:
+            is_useless = process.holder.is_retired
+        elif process.values and process.users:
+            is_useless = False
+        else:
+            is_useless = process.epoch != self.setup.epoch or self.setup.has_only_copies(process)
+        return (is_useless or process.is_spent) and process not in self.staying.keepers
+
+    def _provide(self, task: Task, holder: Holder | None) -> None:
+        """Has a process of this image on its way, beside the idle ones if there is room."""
+        coming = [each for each in self._all if not (each.task or each.is_idle)]
+        claims = [each.claim for each in coming + self._ending if each.claim]
+        if task in claims or len(claims) >= self.free_slots:
+            return
+        if unclaimed := [each for each in coming if not each.claim and self._is_of(each, holder)]:
+            unclaimed[0].claim = task
+            return
+        origin = holder.process if holder else self.setup.template
+        short, idle = size_at_start(origin) - self._store.ledger.available, self._idle()
+        leaving = [each for each in self._ending if not each.claim]
+        is_many = len(self._all) >= 2 * self.count + len(self.seceded)
+        if idle and not leaving and (short > 0 or is_many):
+            self.end(idle[0])
+            leaving = idle
+        if leaving and (short > 0 or not holder):
+            leaving[0].claim, leaving[0].successor = task, holder
+        elif short > 0:
+            self.short = short
+        elif holder or not self.setup.is_importing:  # or else it would import for itself
+            self._start(holder).claim = task
+
+    def _start(self, holder: Holder | None) -> Process:
+        new = self._tree.start(holder.process if holder else self.setup.template, self._all)
+        new.holder, new.epoch = holder, holder.process.epoch if holder else self.setup.epoch
+        new.started = self._store.now
+        return new

@@ -1,0 +1,102 @@
+"""The record of one process, and the states that it goes through."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from enum import Enum
+
+from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.processes.accounts import Account
+from slackwater.core.worker.processes.values import Value, total_size
+from slackwater.core.worker.records import Task
+from slackwater.protocol.slots import Context, NeedInputs, NeedOutput
+
+
+class State(Enum):
+    STARTING = "starting"
+    IDLE = "idle"
+    RUNNING = "running"  # a task
+    BUSY = "busy"  # with an order that ends in Idle
+    ENDING = "ending"  # killed, but it may still touch its inputs and its output
+    GONE = "gone"  # but charged, for as long as forks share its pages
+
+
+ALLOWED = {
+    State.STARTING: (State.IDLE, State.ENDING),
+    State.IDLE: (State.RUNNING, State.BUSY, State.ENDING),
+    State.RUNNING: (State.IDLE, State.BUSY, State.ENDING),
+    State.BUSY: (State.IDLE, State.ENDING),
+    State.ENDING: (State.GONE,),
+    State.GONE: (),
+}
+
+
+@dataclass(slots=True, eq=False)
+class Process(Account):
+    index: int  # no other process of this worker's has had it
+    origin: Process | None  # from which it was forked
+    fresh_size: int  # what it held when it had just started
+    inherited: int = 0  # the most of its origin's own memory that it shares
+    state: State = State.STARTING
+    was_up: bool = False
+    shrunk: bool = True  # it has run nothing since it started or last shrank
+    context: Context | None = None  # the latest that it was given
+    # What decides which tasks it suits.
+    epoch: int = 0  # how many of the worker's set-ups it has inherited
+    holder: Holder | None = None  # its origin, if that is one
+    values: set[Value] = field(default_factory=set)  # that it has loaded for itself
+    users: set[int] = field(default_factory=set)  # for whom it has kept or held values
+    has_imported: bool = False  # a library that could be shared
+    has_worn: bool = False  # a task in it has used its holder's values
+    is_spent: bool = False  # it takes only the tasks that can run nowhere else
+    claim: Task | None = None  # which waits for it to be idle, or to be replaced
+    successor: Holder | None = None  # once it is ending: the holder to fork in its place
+    # Its task.
+    task: Task | None = None
+    started: float = 0.0
+    pinned: list[Copy] = field(default_factory=list)
+    output: Copy | None = None  # space set aside for the result
+    need: NeedInputs | NeedOutput | None = None
+    taken: list[Value] = field(default_factory=list)  # the inputs that are kept loaded
+    offered: list[Value] = field(default_factory=list)  # others wait until it says Loaded
+    is_blocked: bool = False  # it keeps its slot, but waits for a lock or the like
+    interrupted: Task | None = None
+
+    @property
+    def is_idle(self) -> bool:
+        return self.state is State.IDLE
+
+    @property
+    def growth(self) -> int:
+        return self.held - self.fresh_size
+
+    def move(self, state: State) -> None:
+        assert state in ALLOWED[self.state], (self.state, state)
+        self.state = state
+
+    def lineage(self) -> list[Process]:
+        """It and all whose pages it shares."""
+        line = [self]
+        while origin := line[-1].origin:
+            line.append(origin)
+        return line
+
+    def lacks(self, values: list[Value]) -> set[Value]:
+        return set(values).difference(self.values, self.holder.values if self.holder else ())
+
+
+@dataclass(slots=True, eq=False)
+class Holder:
+    """An image with values loaded."""
+
+    process: Process
+    values: set[Value]  # with those that it has inherited
+    used_at: float
+    first_wear: int = 0  # of a new fork, by one task
+    wear: int = 0  # that a fork may have when its next task ends
+    is_tried: bool = False  # until a task has ended in a fork, that is a guess
+    is_retired: bool = False  # it ends with its last fork
+
+    @property
+    def size(self) -> int:
+        return total_size(self.values)

@@ -1,0 +1,141 @@
+"""Has a worker's task processes share one loaded copy of a large value that many tasks take.
+
+The process that loads it becomes a holder, and task processes are forked from that. A fork copies
+the pages that it writes to, and reading an object writes to its reference count. That *wear* is
+charged like any memory. A fork is replaced once it is worn, or once a task has changed the value.
+A holder's fork may load another value, and become a holder of both.
+"""
+
+from __future__ import annotations
+
+from slackwater.config.limits import MIB
+from slackwater.core.worker.processes.holders import Holders
+from slackwater.core.worker.processes.process import Holder, Process
+from slackwater.core.worker.processes.setup import SetUp
+from slackwater.core.worker.processes.tree import Tree
+from slackwater.core.worker.processes.values import Value, Values, total_size
+from slackwater.core.worker.records import Task
+from slackwater.core.worker.store import Store
+from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE, Loaded
+from slackwater.protocol.slots import Placed
+
+TURN_SECONDS = 10.0  # for the tasks on one value, while others wait whose values don't fit too
+LEAST_WEAR = 32 * MIB  # that is worth a new fork
+MOST_STACKED = 8  # values in a holder, for tasks that take none of them to be put on top
+
+
+class Sharing:
+    def __init__(
+        self, tree: Tree, setup: SetUp, holders: Holders, values: Values, store: Store
+    ) -> None:
+        self._tree = tree
+        self._setup = setup
+        self._holders = holders
+        self._values = values
+        self._store = store
+        self._loaded_at = 0.0
+
+    def holder_for(self, task: Task, values: list[Value]) -> Holder | None:
+        """A new value goes on top of small ones, in case later tasks take them together."""
+        setup, user = self._setup, task.run.user
+        holders = [each for each in self._holders.sound() if setup.has_own(each.process, user)]
+        if useful := [each for each in holders if not each.values.isdisjoint(values)]:
+            return max(useful, key=lambda each: (total_size(each.values & set(values)), -each.size))
+        if not any(map(self._values.may_share, values)):
+            return None
+        room = self._store.ledger.usable * 2 // 3 - sum(each.likely_size for each in values)
+        for each in holders:
+            is_own = each.process.users == {user} and each.process.epoch == setup.epoch
+            fits = each.size < room and len(each.values) < MOST_STACKED
+            if is_own and fits and self._holders.is_light(each, values):
+                return each
+        return None
+
+    def note_holders(self, task: Task) -> None:
+        """A queued task does not need the stored bytes of the values that a holder has."""
+        values = self._values.of(task) if self._holders.all else []
+        holder = self.holder_for(task, values) if values else None
+        keys = frozenset(each.key for each in values if holder and each in holder.values)
+        if keys != task.loaded:
+            task.loaded, task.losses_when_staged = keys, -1
+
+    def is_loading(self, values: list[Value]) -> bool:
+        return any(value in each.offered for each in self._tree.leaves for value in values)
+
+    def must_take_turns(self, task: Task, values: list[Value]) -> bool:
+        """Whether loading these would push out values that other tasks here are about to use."""
+        new = [each for each in values if each.key not in task.loaded]
+        loading = [value for each in self._tree.leaves for value in each.offered]
+        others = [each for each in self._holders.sound() if each.values.isdisjoint(values)]
+        busy = sum(each.process.held for each in others if self._holders.is_busy(each))
+        size = busy + sum(each.likely_size for each in new + loading)
+        if not (new and (busy or loading)) or size < self._store.ledger.usable * 2 // 3:
+            return False
+        task.waiting_since = task.waiting_since or self._store.now
+        turn_ends = max(task.waiting_since, self._loaded_at) + TURN_SECONDS
+        return bool(loading) or self._store.now < turn_ends
+
+    def foreseen(self, task: Task, process: Process) -> int:
+        """What must fit besides tasks' own needs, if this task is to start in this process."""
+        if not (task.reused and (growth := _growth(process, self._values.of(task)))):
+            return 0
+        growth += sum(_growth(each, each.taken) for each in self._tree.leaves if each.taken)
+        return growth + self._store.ledger.usable // 12  # short of a pause
+
+    def place(self, process: Process, task: Task, inputs: list[Placed]) -> None:
+        """Says which inputs of a task that is starting are to be kept."""
+        for each, placed in zip(task.run.inputs, inputs, strict=False):
+            if (each.hot or each.single) and COSTLY_BYTES <= each.size < LARGE_VALUE:
+                placed.keep = not task.from_disk
+        if not task.reused:
+            return
+        process.taken = values = self._values.of(task)
+        self._values.note_start(task)
+        process.users.add(task.run.user)
+        self._holders.note_use(process.holder, task.run.user)
+        new = [each for each in values if not (process.holder and each in process.holder.values)]
+        new = [each for each in new if each.key not in task.loaded]
+        process.offered = list(filter(self._values.may_share, new))
+        for placed in inputs:
+            placed.keep |= any(placed.key == value.key for value in values)
+            placed.offer = any(placed.key == value.key for value in process.offered)
+
+    def loaded(self, process: Process, task: Task, said: Loaded) -> list[Value]:
+        """Returns the values that it has for itself."""
+        values = [each for each in process.taken if each.key in said.costly]
+        for value in set(process.offered).difference(values):
+            self._values.note_cheap(value)
+        process.offered = []
+        if said.fresh and values:
+            for value in (new := [e for e in values if e not in process.values] or values):
+                value.size = max(value.size, (process.held - process.base) // len(new))
+                value.loads += 1
+            process.values.update(values)
+            self._loaded_at = self._store.now
+        process.base = max(process.base, process.held)
+        process.expected = max(process.expected, process.held + task.scratch)
+        return values
+
+    def task_ended(self, fork: Process) -> None:
+        holder, taken, fork.taken, fork.offered = fork.holder, fork.taken, [], []
+        if holder is None or holder.values.isdisjoint(taken):
+            return
+        wear, added = fork.growth, max(fork.held - fork.base, 0)
+        if not fork.has_worn:
+            holder.first_wear, fork.has_worn = wear, True
+        next_wear = max(wear, min(wear + added, holder.size))
+        holder.wear = max(next_wear, holder.wear * 7 // 8 if holder.is_tried else 0)
+        holder.is_tried, holder.used_at = True, self._store.now
+        # If tasks touch the same pages, a new fork would only copy them again.
+        most = max(
+            LEAST_WEAR, 2 * holder.first_wear, holder.size // (2 * self._setup.identity.slots)
+        )
+        fork.is_spent |= wear > most and added > holder.first_wear // 2
+
+
+def _growth(process: Process, values: list[Value]) -> int:
+    """What a process is likely to gain yet by these values, and to keep afterwards."""
+    holder, growth = process.holder, total_size(process.lacks(values))
+    if holder is not None and not holder.values.isdisjoint(values):
+        growth += max(holder.wear - process.growth, 0)
+    return growth

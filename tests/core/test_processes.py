@@ -1,0 +1,184 @@
+"""Which process runs a task, and when processes and images end."""
+
+import random
+from pathlib import Path
+
+import pytest
+
+from slackwater.config.limits import MIB
+from slackwater.core.worker.events import SlotDied
+from slackwater.core.worker.processes.process import ALLOWED, State
+from slackwater.protocol.base import Output
+from slackwater.protocol.libraries import Import, Importing
+from slackwater.protocol.live import Hold, Loaded
+from slackwater.protocol.memory import Holding
+from slackwater.protocol.slots import Result
+from slackwater.protocol.tasks import Done, Erred, Input, Run
+from slackwater.protocol.workers import Free
+from tests.core.node import CHECKSUM
+from tests.core.test_admission import Busy
+
+ANN, BOB = 1, 2
+
+
+class Forking(Busy):
+    """Its processes load any value that they lack, which then takes `size` MiB."""
+
+    def __init__(self, slots, size=100):
+        super().__init__(slots)
+        self.slots, self.size, self.loads, self.imports = self.machine.slots, size, [], 0
+        self.keys = iter(range(1000, 100_000))
+
+    def start(self, *values, user=ANN, stays=False, **more):
+        """Returns the process that runs the task."""
+        key = next(self.keys)
+        inputs = [
+            Input(each.key, each.size, CHECKSUM, hot=not stays, stays=stays) for each in values
+        ]
+        self.tell(Run(key, 0, b"", inputs, 1, 0, 0, False, 0, user=user, **more))
+        self.answer()
+        return next((s for s in self.slots.everyone if s.task and s.task.run.key == key), None)
+
+    def answer(self):
+        self.settle()
+        self.says(0)
+        orders, self.orders = self.orders, []
+        for order in orders:
+            each = self.slots.tree.by_index.get(order.slot)
+            if each not in self.slots.everyone:
+                continue
+            if isinstance(order.message, Hold | Import):
+                self.imports += isinstance(order.message, Import)
+                self.comes_up(each.index, self.held[each.index][0])
+            elif each.task and (each.offered or each.lacks(each.taken)):
+                keys = [value.key for value in each.lacks(each.taken)]
+                self.loads += keys
+                self.held[each.index] = held, _ = each.held // MIB + self.size * len(keys), 0
+                costly = [value.key for value in each.offered] + keys
+                self.says(each.index, Holding(held * MIB, 0), Loaded(costly, bool(keys), True))
+        if orders or self.unsettled:
+            self.answer()
+
+    def end(self, process, **facts):
+        self.says(process.index, Result(1, CHECKSUM, 0.1, b"x", **facts))
+        self.answer()
+
+    def release(self, copy):
+        self.tell(Free([(copy.key, copy.number)]))
+        self.wait(0.1)
+        self.answer()
+
+
+@pytest.mark.parametrize("slots", [1, 4])
+def test_set_up_makes_only_its_own_user_load_again(slots):
+    node = Forking(slots)
+    table = node.acquire(5 * MIB)
+    for user, loads in (BOB, 1), (BOB, 1), (ANN, 2):
+        node.end(node.start(table))
+        node.end(node.start(user=user, sets_up=True))
+        node.end(process := node.start())
+        assert process.origin is node.slots.pool.setup.template
+        node.end(node.start(table))
+        assert len(node.loads) == loads
+
+
+def test_a_task_that_takes_no_value_keeps_none_in_memory():
+    node = Forking(4)
+    table = node.acquire(5 * MIB)
+    for process in [node.start(table) for _ in range(4)]:
+        node.end(process)
+    long_task = node.start(user=BOB)
+    node.release(table)
+    assert long_task.task and list(node.slots.tree.by_index.values()) == node.slots.all
+
+
+def test_a_loop_of_new_values_leaves_no_pile_of_holders():
+    node = Forking(8, size=20)
+    old = node.acquire(5 * MIB)
+    for _ in range(30):
+        new = node.acquire(5 * MIB)
+        running = [node.start(new) for _ in range(8)]
+        node.release(old)
+        for process in running:
+            node.end(process)
+        old = new
+        assert len(node.slots.parents) <= 2
+    assert len(node.loads) == 30
+
+
+def test_a_value_is_not_lost_with_a_released_one_below_it_however_slowly_it_is_used():
+    node = Forking(4, size=50)
+    first, second = node.acquire(5 * MIB), node.acquire(5 * MIB)
+    for table in (first, second):
+        node.end(node.start(table))
+    node.release(first)
+    node.wait(30)
+    node.end(node.start(second))
+    assert node.loads == [first.key, second.key]
+    node.release(second)
+    assert not node.slots.parents
+
+
+@pytest.mark.parametrize("tainted", [False, True])
+def test_a_result_that_stays_outlives_set_up_and_its_task_runs_once(tainted):
+    node = Forking(1)
+    keeper = node.start()
+    node.end(node.start(user=BOB, sets_up=True))
+    node.end(keeper, tainted=tainted, stays=True, keeps=True)
+    result = node.store.copies[node.take(Done)[-1].key]
+    node.end(other := node.start())
+    assert other is not keeper and node.start(result, stays=True) is keeper
+    node.end(keeper)
+    node.release(result)
+    node.wait(0.1)
+    assert keeper not in node.slots.all and not node.take(Output)
+
+
+def test_a_library_that_is_missing_is_tried_once():
+    node = Forking(4)
+    for _ in range(10):
+        node.says((process := node.start()).index, Importing("pandas"))
+        node.answer()
+        node.end(process)
+    assert node.imports == 1 and len(node.slots.tree.by_index) == 4 + 2
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_every_task_ends_and_only_what_is_shared_stays_charged(seed):
+    node, rng = Forking(4, size=40), random.Random(seed)
+    tables, started = [node.acquire(5 * MIB) for _ in range(3)], 0
+    for _ in range(120):
+        running, user = [each for each in node.slots.everyone if each.task], rng.choice([ANN, BOB])
+        action = rng.random()
+        if action < 0.4:
+            started += 1
+            values = rng.sample(tables, rng.randrange(3)) if action > 0.05 else []
+            node.start(*values, user=user, sets_up=action <= 0.05)
+        elif action < 0.8 and running:
+            node.end(rng.choice(running), tainted=action < 0.45)
+        elif action < 0.85 and running:
+            node.says(rng.choice(running).index, Importing(rng.choice(["pandas", "torch"])))
+        elif action < 0.92:
+            node.tell(SlotDied(rng.choice(node.slots.everyone).index, -9))
+        else:
+            node.wait(rng.choice([0.1, 3, 11]))
+        node.answer()
+    while running := [each for each in node.slots.everyone if each.task]:
+        node.end(running[0])
+    assert len(node.take(Done | Erred)) == started
+    for table in tables:
+        node.release(table)
+    node.wait(11)
+    node.answer()
+    charged = {each for living in node.slots.everyone for each in living.lineage()}
+    assert charged == set(node.slots.tree.by_index.values()) and not node.slots.pool.holders.all
+    assert node.machine.ledger.allowances == sum(each.allowance for each in charged)
+    assert len(node.slots.all) == 4
+
+
+def test_the_diagram_shows_the_table_of_states():
+    page = (Path(__file__).parents[2] / "docs/architecture.md").read_text()
+    diagram = page.partition("### A process's states")[2].split("```")[1]
+    drawn = {tuple(line.partition(":")[0].split()[::2]) for line in diagram.splitlines()}
+    named = {pair for pair in drawn if len(pair) == 2 and set(pair) <= set(State.__members__)}
+    assert named == {(old.name, new.name) for old in ALLOWED for new in ALLOWED[old]}
