@@ -261,3 +261,16 @@ def test_every_restart_is_announced_and_limited(reason):
     node.tell()
     assert [reason.words in each.text for each in node.take(Output)] == [True] * reason.limit
     assert [each.failure.cause for each in node.take(Erred)] == [reason.cause]
+
+
+def test_a_task_that_could_not_wait_starts_again_once_results_are_spilled():
+    node = Busy(slots=1)
+    for key in range(11, 15):
+        node.acquire(100 * MIB, key)
+    node.run(1)
+    node.tell(events.SlotDied(0, -9, outgrew=600 * MIB))
+    node.settle()
+    assert not node.running and len(node.finish_writes()) == 4
+    assert node.running == [1] and node.has(1, 900)
+    node.tell(events.SlotDied(1, -9, outgrew=990 * MIB))
+    assert node.take(Erred)[0].failure.cause is Cause.MEMORY

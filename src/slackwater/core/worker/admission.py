@@ -215,6 +215,9 @@ class Admission:
         if needs_much and self._clears_process(task, slot, expected):
             return True
         least = LEAST_GRANT + run.bulk // 2
+        if Reason.OUTGREW in task.reasons:  # it can't wait, so all that can be is spilled first
+            inputs = sum(each.size for each in task.resident_inputs)
+            least = max(least, ledger.usable * 15 // 16 - ledger.heap - inputs - self.held)
         hint = run.size_hint
         # Space that is set aside now saves asking for it later.
         output = whole_pages(hint) if INLINE_BYTES < hint <= slots.share // 8 else 0
@@ -253,7 +256,7 @@ class Admission:
         inputs = sum(each.size for each in task.resident_inputs)
         room = self._ledger.usable - self._ledger.heap - inputs - expected
         room -= sum(each.fresh_size for each in slots.all if each is not slot)
-        if task.run.once or Reason.LEFT_BEHIND in task.reasons:
+        if task.run.once or {Reason.LEFT_BEHIND, Reason.OUTGREW} & set(task.reasons):
             room = slot.fresh_size + self._ledger.usable // (8 if task.run.once else 32)
         if task.run.sets_up or not (
             slot.fresh_size <= room < slot.held and slots.pool.is_bloated(slot)

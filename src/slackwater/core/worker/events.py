@@ -121,6 +121,7 @@ class SlotDied(Struct, gc=False):
     slot: int
     code: int
     was_refused: bool = False  # it had asked for one block larger than the cap
+    outgrew: int = 0  # what it held, if it was killed for growth that could not be made to wait
 
 
 LinkEvent = Found | Connected | Disconnected | Terminated | ToWorker

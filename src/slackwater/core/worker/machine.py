@@ -176,7 +176,7 @@ class WorkerMachine:
             case events.FoundDamaged():
                 self.store.damaged_on_disk(event.copy)
             case events.SlotDied():
-                self._tasks.died(self.slots.at(event.slot), event.code, event.was_refused)
+                self._tasks.died(event)
             case File() | ForgetFile() | Ended() | Spoilt():
                 self.slots.handle(event)
             case events.Connected():

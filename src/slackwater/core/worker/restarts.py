@@ -17,6 +17,7 @@ class Reason(Enum):
     WANTED_AGAIN = 100, Cause.CANCELLED, "it was cancelled, and then wanted again"
     CRASHED = 2, Cause.CRASHED, "its process ended"  # three runs in all, as in Dask
     OUSTED = 10, Cause.NO_ROOM, "it did not fit beside the tasks that were running with it"
+    OUTGREW = 1, Cause.MEMORY, "it filled memory inside one system call, which can't wait"
     LEFT_BEHIND = 2, Cause.MEMORY, "earlier tasks had left too much in its process"
     SHARED_VALUE = 2, Cause.MEMORY, "it did not fit beside a value that tasks were sharing"
     LIBRARIES = 1, Cause.MEMORY, "it did not fit beside libraries that tasks were sharing"

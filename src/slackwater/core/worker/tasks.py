@@ -8,6 +8,7 @@ from collections.abc import Callable
 from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.reclaiming import pinned_bytes
@@ -221,8 +222,8 @@ class Tasks:
         else:
             self._fail(task, failure)
 
-    def died(self, slot: Process, code: int, was_refused: bool) -> None:
-        """`was_refused` says that it had asked for one block larger than the cap."""
+    def died(self, event: SlotDied) -> None:
+        slot, code = self._slots.at(event.slot), event.code
         task = slot.task
         to_disk = slot.output is not None and slot.output.disk >= 0
         self._slots.end(slot)
@@ -232,7 +233,10 @@ class Tasks:
         if code == process.DISK_FAILED_EXIT and to_disk:
             self._store.disk_failed("a result could not be written")
             self.end(task, Cause.NO_ROOM)
-        elif was_refused:
+        elif event.outgrew:
+            task.scratch = self._ledger.usable
+            self.restart(task, Reason.OUTGREW)
+        elif event.was_refused:
             self._fail(task, self._too_large("asked for one huge block of memory"))
         else:
             task.from_disk = False  # an input may be damaged, which an ordinary load reports
