@@ -24,7 +24,7 @@ class Scripted:
         self.welcome = ClientWelcome(1, 0, [versions()])
         self.heard = queue.Queue()
         self.hellos, self.puts, self.blobs = [], [], {}
-        self.put_error = ""
+        self.put_error, self.put_full = "", False
         self._loop = uvloop.new_event_loop()
         self._listener = self._loop.run_until_complete(
             listen("127.0.0.1", port, TOKEN, self._serve, max_connections=50)
@@ -71,7 +71,7 @@ class Scripted:
             if isinstance(request, Put):
                 await channel.receive_into(memoryview(bytearray(request.size)))
                 self.puts.append(request.key)
-                channel.send(PutDone(self.put_error))
+                channel.send(PutDone(self.put_error, self.put_full))
                 continue
             for wanted in request.wanted:
                 data = self.blobs.get(wanted)

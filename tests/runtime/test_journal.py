@@ -283,3 +283,10 @@ def test_a_group_of_blobs_keeps_only_the_intact_ones(journal, folder):
         assert "can't write" in journal.literals.store([(4, checksum, bytes(3 * MIB))])[0]
     assert sorted(os.listdir(folder / "blobs")) == ["1", "3"]
     assert (folder / "blobs" / "3").read_bytes() == b"good"
+
+
+def test_a_write_keeps_to_the_limit_on_values_of_an_old_sqlite(journal):
+    journal._database.setlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER, 999)
+    rows = [(1, name, b"row") for name in range(1_200)]
+    journal._commit([journal_module._Call([(1, name, None) for name in range(1_200)] + rows)])
+    assert list(journal.load()) == rows

@@ -13,55 +13,10 @@ import numpy as np
 import pytest
 
 from slackwater import Client, Lock, Queue
-from slackwater.cli.standbys import start_etcd
 from slackwater.core.state.stored import Head
-from slackwater.deploy.supervisor import Supervisor
 from slackwater.runtime.etcd import Etcd
 from tests.cluster.rig import eventually
-from tests.deploy.processes import free_port
-
-TOKEN = "a token for tests"
-
-
-@pytest.fixture
-def etcd():
-    with contextlib.closing(Supervisor()) as supervisor:
-        supervisor.urls = start_etcd(supervisor, supervisor.folder, [free_port() for _ in range(6)])
-        yield supervisor
-        for name, process in supervisor.processes().items():
-            if name.startswith("etcd"):
-                process.kill()  # its last member would wait for the others
-
-
-class Pair:
-    """Two schedulers and two workers."""
-
-    def __init__(self, etcd, folder, started=2):
-        self.supervisor, self.folder = etcd, folder
-        self.ports = [free_port(), free_port()]
-        self.address = ",".join(f"tcp://127.0.0.1:{port}" for port in self.ports)
-        known = ",".join(self.address.split(",")[:started])
-        for index in range(started):
-            self.start(index)
-            self.run(f"worker {index}", "worker", known, "--memory-limit=256MiB")
-
-    def run(self, name, *arguments):
-        environment = {**os.environ, "SLACKWATER_TOKEN": TOKEN}
-        self.supervisor.start(name, list(arguments), environment, restart=False)
-
-    def start(self, index):
-        flags = f"--port={self.ports[index]}", f"--state-dir={self.folder / str(index)}"
-        self.run(str(index), "scheduler", *flags, f"--etcd={self.supervisor.urls}")
-
-    def signal(self, name, number):
-        self.supervisor.processes()[str(name)].send_signal(number)
-        if number == signal.SIGKILL:
-            eventually(lambda: str(name) not in self.supervisor.names())
-
-    def protected(self, client):
-        """Waits for a standby to be in step, and returns the leader's index."""
-        eventually(lambda: client.ask("status")["standbys"]["in_step"])
-        return self.ports.index(int(client.link.leader.rpartition(":")[2]))
+from tests.standby.pair import TOKEN, Pair
 
 
 def test_standbys_take_over_and_catch_up(etcd, tmp_path):
