@@ -48,7 +48,7 @@ of the leader's time, without TLS. The standby used 9 s of CPU to the leader's 6
 - That gave one scheduler two names, and a peer hangs up on a silent leader when another address
   answers. So a probe asks who has answered.
 - A leader with a failing disk kept its lease, and a healthy standby waited for ever. It now yields
-  once a standby has been ahead of it for 10 s.
+  once a standby has been ahead of it for 6 s.
 - A standby never refunded a deleted batch, so after a takeover each user would have been charged
   for all that they had ever submitted. Comparing the size of every collection in a leader and its
   standby showed it, and the simulator now compares their charges.
@@ -62,3 +62,44 @@ of the leader's time, without TLS. The standby used 9 s of CPU to the leader's 6
   the same result. It now leaves one behind only after etcd has answered a later renewal.
 - A deposed leader can't reuse its task records, which the collector does not track. It starts
   again as a new program in the same process.
+
+## When etcd goes back
+
+The mark is only as good as etcd's own data. With etcd restored from a backup, a folder of the same
+age could lead, and the one with everything overwrote itself. From its head alone a folder can't
+tell that from an ordinary takeover, which also drops a tail of writes.
+
+| Option | Outcome |
+|---|---|
+| Refuse to drop any write | Most takeovers leave an unacknowledged tail, so each would need an operator |
+| Keep a copy of each folder that is overwritten | Loses no bytes, but tells nobody, and doubles the disk needed |
+| Put the last mark in the next write | Free, but misses the last acknowledged write, which may be the revocation |
+| **Note the mark on the leader's disk before acknowledging** | Chosen. One more sync for each group of acknowledgements: the median `Variable.set` took 26.4 and 18.1 ms with it, and 12.0 and 16.2 ms without, in alternate runs of 300 on one overloaded machine and one disk |
+
+Only the last was built. A standby gets the note a moment later and is not waited for, so if the
+leader's disk is lost as well, it may not know of the very last write. Heads can't be compared by
+size once folders have parted, so each folder lists where every earlier term ended. Epochs were
+etcd's revisions, which a restore hands out again; they now grow by a random step.
+
+## Servers that are not one etcd
+
+Two lone servers in `--etcd` gave two leaders after a 2 s stall. Comparing cluster ids would miss
+the likeliest case: an id is a hash of the peer URLs and the token, so servers that a package
+starts with its defaults share one. A scheduler writes a random key through one server and reads
+it through the others. One that is silent is assumed to belong only if the cluster has at least as
+many members as the setting lists, and then its id must match.
+
+## Literals
+
+They were compared by name, so a truncated copy counted, and a leader that had lost one had the
+standby delete the last. The true checksum is in the journal already, so the files' format is
+unchanged. A file is read again only if its inode, size or change time differs, a read of it fails,
+or a day has passed. Repair uses a standby first and then the workers.
+
+## A full disk
+
+A leader yielded only when a standby had a write that it lacked. The journal's log is reused in
+place, so a full disk went on taking rows while it refused every literal. A standby now reports its
+room, and the leader yields after 6 s to one that could take what it refused. That is inside the
+10 s for which a client waits, so the call succeeds: after 8 s on a full tmpfs, and after 8 s on a
+frozen ext4. The standby must have twice the leader's room besides, or like disks would take turns.

@@ -70,7 +70,7 @@ class Etcd:
     def survey(self) -> None:
         """Keeps to the servers that prove to be one cluster, since two would elect two leaders.
 
-        Their ids prove nothing: those follow from the settings, and so are alike on like machines.
+        Equal ids don't prove it: those follow from the settings, so lone servers often share one.
         """
         self._cluster_id, apart, failure = "", "", ""
         for member in self._listed:
@@ -83,6 +83,8 @@ class Etcd:
             all_may_be = not strangers and len(roster["members"]) >= len(self._listed)
             if all_may_be or 2 * len(joined) > len(self._listed):
                 self._members, self._cluster_id = deque(joined), roster["header"]["cluster_id"]
+                if all_may_be:  # a silent one is then told from a stranger by that id
+                    self._members += [each for each in self._listed if each not in joined]
                 return
             failure = f"etcd at {_name(member)} has fewer members than the setting lists"
             if strangers:

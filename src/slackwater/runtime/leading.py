@@ -200,6 +200,7 @@ class Leading:
             if self._term.is_over(self._beaten):
                 return self._stop(Deposed("its lease could not be renewed in etcd"))
             if self._term.is_outrun():
+                log.error("handing over to a standby")  # starting again waits for the disk
                 return self._stop(Deposed("its disk is stuck or full, and a standby's is not"))
             silent = self._term.beat(self._beaten, self._journal.disk.wants())
             for channel, shipping in self._standbys.items():
