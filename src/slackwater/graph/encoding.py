@@ -48,6 +48,7 @@ from slackwater.program import (
 )
 from slackwater.protocol.clients import Literal, Options, TaskSpec
 from slackwater.serialization import Serialized, serialize
+from slackwater.serialization.generators import Naming
 
 EMBEDDED_ARGUMENT_BYTES = 4 * KIB  # a larger argument or function becomes a literal
 SHORT_TEXT = 256
@@ -99,6 +100,7 @@ class Encoder:
         self.batch = Batch()
         self._reserve = reserve
         self._reader = reader
+        self._naming = Naming(one_graph=reader is not None)
         self._groups: dict[str, int] = {}
         self._room = FIRST_BATCH_TASKS
         self._bytes = self._upload_bytes = 0
@@ -291,7 +293,8 @@ class Encoder:
         return loading_once([CALL, keywords, *[self.value(v, scope) for v in values]], values[1:])
 
     def _serialised(self, value: Any, scope: Scope, name: str, uses: int) -> Expression:
-        data = serialize(hazards.guarded(value))
+        with self._naming:
+            data = serialize(hazards.guarded(value))
         if data.size > EMBEDDED_ARGUMENT_BYTES:
             key = self._literal(data, name or f"{type(value).__name__}-argument", uses)
             self._large[id(value)] = key, value
