@@ -1,7 +1,4 @@
-"""Sorts whose order of ties shows Dask's seed. `run_all` runs them without Slackwater."""
-
-import pickle
-import sys
+"""Sorts whose order of ties shows Dask's seed."""
 
 import dask
 import dask.array as da
@@ -58,18 +55,9 @@ JOBS = {
 
 
 def outcome(frame):
-    with dask.config.set({"dataframe.shuffle.method": "tasks"}):
-        indexed = frame.set_index("k")
-        return indexed.divisions, indexed.v.compute().tolist()
+    indexed = frame.set_index("k")
+    return indexed.divisions, indexed.v.compute().tolist()
 
 
 def run(name, path):
-    with dask.config.set({"dataframe.shuffle.method": "tasks"}):
-        return outcome(JOBS[name](path))
-
-
-def run_all(path):
-    with dask.config.set(scheduler="sync"):
-        outcomes = {name: run(name, path) for name in JOBS}
-    assert "slackwater" not in sys.modules
-    sys.stdout.buffer.write(pickle.dumps(outcomes))
+    return outcome(JOBS[name](path))

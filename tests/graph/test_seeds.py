@@ -1,10 +1,5 @@
 """Slackwater's names don't move the divisions that Dask samples, and so the order of ties."""
 
-import pickle
-import subprocess
-import sys
-from pathlib import Path
-
 import dask
 import dask.array as da
 import dask.dataframe as dd
@@ -15,6 +10,7 @@ from dask.optimization import default_fused_keys_renamer
 
 from slackwater import Client
 from tests.graph import sorting_jobs as jobs
+from tests.graph.plain_dask import answers_of
 
 # One machine's seed depends on values that are gone, or on how they lie in memory.
 ONLY_STEADY = {"shuffled and persisted", "persisted again", "rechunked and persisted"}
@@ -31,8 +27,7 @@ def path(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def plain_dask(path):
-    script = [sys.executable, "-c", f"import sorting_jobs; sorting_jobs.run_all({path!r})"]
-    return pickle.loads(subprocess.check_output(script, cwd=Path(__file__).parent))
+    return answers_of(jobs, sorted(jobs.JOBS.keys() - ONLY_STEADY), path)
 
 
 @pytest.mark.parametrize("name", jobs.JOBS)

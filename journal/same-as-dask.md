@@ -1,0 +1,50 @@
+# Patches of Dask must not change its answers
+
+A review compared version 0.2 with Dask's synchronous scheduler, and found three patches that
+changed results with no fault at all. `tests/graph/test_against_dask.py` and `test_seeds.py` now
+take their answers from a process that has never imported Slackwater.
+
+## Parquet files
+
+Dask joins neighbouring files as it reads, so a column with nulls in one of them is float in all.
+We worked on the files one by one, multiplied int32s, and a total came out 36% too low.
+
+| Option | Result |
+|---|---|
+| Give a shuffle each file as a source | No task sees all the types, so it can't be exact. Removed |
+| Filter each file, and join first after all if types differ | It had to guess which errors and which kind of index the joined frame would give. On 16 files of 600,000 rows and two slots it took 0.36 s against 0.37 s without (medians of 5). Removed |
+| **Read as Dask does** | 229 lines fewer. A task holds a partition's files twice while it joins them, and a shuffle has fewer sources |
+
+## The seed of a sort
+
+Dask samples divisions with a seed that is the token of the frame, and the divisions decide the
+order of ties. Our names for persisted collections and futures were random, and an array's frame is
+named after all its tasks, so an exchange changed the seed too.
+
+| Option | Result |
+|---|---|
+| Keep Dask's names for persisted collections | Two runs of one graph get each other's results |
+| A fixed seed | The same on every run, but never one machine's order |
+| A table from our tokens to Dask's | Not built: it grows with every operation, and is lost by publishing |
+| **Dask's token and then a mark** (`names.py`) | No state. Alone, it makes every run the same |
+| **And describe the frame again when it is sampled** (`seeds.py`, `twins.py`) | One machine's order in 11 of the 15 jobs in `sorting_jobs.py`. A sort of persisted data hashes it on the workers first |
+| Hash at every `persist`, as one machine does | Not built. It would cover a frame that is persisted twice, but reads and pins the earlier one for a sort that may never come |
+
+The other four jobs give the same order on every run, but not one machine's. Three need values that
+were unknown when a name was made, and one has other pandas blocks than Dask's shuffle leaves.
+
+Marks alone at first left persisted arrays random: Dask hashes a `TaskRef` by its pickle, which hid
+the mark. Dask also cuts long fused names short, so the mark is put back after that. Those names
+end in Python's `hash`, so a long chain has no steady order on one machine either.
+
+## Mapped files
+
+A read-only map was read at `compute`, but "read-only" says nothing of other writers. Noticing a
+change could only give an error, and Dask's copy in memory fails for a file larger than memory. So
+the copy is made at once, in Dask's order of axes, and goes to a temporary file if it is large.
+
+## What was left as it is
+
+Column fusion, the client's joining of parts and the skipped culling of delayed values only move
+Dask's own tasks. In 200 seeded jobs, the only differences were in the last bit of 6 sums, over
+blocks that are views with gaps on one machine. Storing a block closes its gaps, on every cluster.

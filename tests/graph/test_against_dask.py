@@ -1,0 +1,48 @@
+"""Whatever Slackwater changes in Dask, the answers are those of Dask alone, to the last bit."""
+
+import os
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from tests.graph import rewritten_jobs as jobs
+from tests.graph.plain_dask import answers_of
+
+SEEDS = range(int(os.environ.get("SLACKWATER_TEST_PIPELINES", 24)))
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    jobs.write_files(folder := tmp_path_factory.mktemp("files"))
+    return folder
+
+
+@pytest.fixture(scope="module")
+def expected(folder):
+    answers = answers_of(jobs, SEEDS, folder)
+    assert sum(isinstance(each, str) for each in answers.values()) < len(SEEDS) / 4  # errors
+    return answers
+
+
+def check(ours, theirs):
+    if isinstance(theirs, np.ndarray):
+        np.testing.assert_array_equal(ours, theirs, strict=True)
+        return
+    assert type(ours) is type(theirs)
+    if isinstance(theirs, list):
+        for pair in zip(ours, theirs, strict=True):
+            check(*pair)
+    elif isinstance(theirs, pd.Index):
+        pd.testing.assert_index_equal(ours, theirs, exact=True)
+    elif isinstance(theirs, pd.DataFrame | pd.Series):
+        frames = pd.DataFrame(ours), pd.DataFrame(theirs)
+        pd.testing.assert_frame_equal(*frames, check_exact=True, check_index_type=True)
+    else:
+        assert ours == theirs
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_seeded_job_gives_plain_dasks_answer(client, folder, expected, seed):
+    with client.as_current():
+        check(jobs.run(seed, folder), expected[seed])
