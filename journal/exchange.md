@@ -55,6 +55,48 @@ cost 4 ms, because these hosts prefer P-384; with X25519 it costs 0.7 ms. The ch
 The standstill took four runs to explain. Idle workers steal from the far end of a queue, which is
 where the small side of the merge waits. Each of its groups ended up on 180 workers.
 
+## Exactly Dask's outputs
+
+The first exchanges sent every frame that looked flat as columns, and imitated pandas when they
+joined them. Each imitation had a gap. A `MultiIndex` level with a missing label was sent as floats
+and read as integers, empty outputs took Dask's placeholder category, and partitions of different
+types were joined in one step where Dask takes several.
+
+Now a frame is flat only if its index is of one plain type and every column is of a listed class.
+Any other is split as Dask splits it, and joined by Dask's `concat`. That is exact where Dask takes
+one step. Past 32 partitions, or when it joins neighbours first, an output's types also depend on
+rows for *other* outputs that it met on the way.
+
+| Option | |
+|---|---|
+| Always follow Dask's stages | Exact, but moves the data two to four times. Kept where the description of the frame shows that values matter: unknown categories, a `MultiIndex`, an index of objects |
+| Every source tells every output its types | Sources × outputs pieces, even for sorted data, which has about one for each source |
+| Only unexpected sources tell every output | Not enough: an expected `float64` source widens a `float32` one that it meets |
+| **One task surveys a note from each source** | One more task, and a small note in each block. If it finds a difference, outputs repeat Dask's concatenations with stand-ins |
+
+Medians of three, in seconds, for 8 million rows in 200 partitions on 4 slots. Both versions ran at
+once on a busy machine, so differences under a fifth are noise.
+
+| | Before | After |
+|---|---|---|
+| `merge` | 3.1 | 3.0 |
+| `merge`, two hops | 2.6 | 3.1 |
+| `shuffle` | 3.0 | 3.1 |
+| `sort_values` | 4.3 | 4.2 |
+| `sort_values` of sorted rows | 0.45 | 0.60 |
+| `shuffle`, `float32` and `float64` in turn | 12.2 | 15.1 |
+
+The stand-ins are empty frames, which relies on pandas 3 counting their types. An index needs more,
+since pandas infers its type from its values, and keeps a range while it is evenly spaced. So a note
+has a label of each kind, and an outline of up to 64 runs of rows for one output. A source with more
+runs is taken to break any range that it joins before the last stage.
+
+A rechunk still takes one step where Dask plans several. That shows only if blocks differ in dtype
+and a middle step's is the narrower, as in one of 400 random rechunks, of which three fifths had
+mixed blocks. A survey would make each part of an array wait for all the others.
+
+`tests/exchange/test_differential.py` compares random types, shapes and operations with Dask.
+
 ## What lost
 
 - **Equal shares of sources for each machine** (`ee445d8`). One machine had sent 12.5 GiB and

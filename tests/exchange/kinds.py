@@ -108,7 +108,14 @@ def with_levels(n, start):
     return pd.MultiIndex([[2020, 2021, 2022, 2023], ["a", "b"]], codes, names=["year", "half"])
 
 
+def with_gaps(n, start):
+    """As a filter leaves it: a range in some partitions, and numbers in others."""
+    numbers = np.arange(start, start + len(n)) - (np.arange(len(n)) == 0) * (start % 2)
+    return pd.Index(numbers) if start % 3 else pd.RangeIndex(start, start + len(n))
+
+
 SPECIAL_INDEXES = {
+    "gaps": with_gaps,
     "range": lambda n, start: pd.RangeIndex(start, start + len(n)),
     "range from 0": lambda n, start: pd.RangeIndex(len(n)),
     "days": lambda n, start: pd.date_range("2020", periods=start + len(n))[start:],

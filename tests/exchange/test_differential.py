@@ -98,8 +98,8 @@ def random_frame(pick, count):
 
     columns = {name: choose(list(kinds.KINDS)) for name in "xy"[: pick.randint(1, 2)]}
     special = [pick.choice(list(kinds.SPECIAL_INDEXES))] * count
-    indexes = special if pick.random() < 0.7 else choose(list(kinds.KINDS))
-    most, keys = pick.choice([2, 6, 30, 100]), pick.choice([2, 10, 60])
+    indexes = special if pick.random() < 0.6 else choose(list(kinds.KINDS))
+    most, keys = pick.choice([2, 6, 30, 200]), pick.choice([2, 10, 60])
     is_sorted, attrs = pick.random() < 0.3, {"unit": "m"} if pick.random() < 0.1 else {}
     frames, start, rng = [], 0, np.random.default_rng(pick.getrandbits(32))
     for at in range(count):
@@ -189,7 +189,16 @@ def test_arrays(seed):
         data = np.ma.masked_less(np.arange(600).reshape(20, 30) % 5, 1)
     old = widths(20, pick.randint(6, 12)), widths(30, pick.randint(1, 2))
     new = widths(20, pick.randint(1, 2)), widths(30, pick.randint(6, 12))
-    check(
-        lambda: da.from_array(data, old, asarray=False).rechunk(new, method="tasks"),
-        lambda block: (type(block), block.dtype, block.shape, block.tolist()),
-    )
+    mixed = pick.choice([None, None, ["i8", "f8"], ["f4", "f8"], ["?", "u1", "O"]])
+
+    def cast(block, block_id=None):
+        return (block / 7).astype(mixed[(seed + sum(block_id) ** 2 // 3) % len(mixed)])
+
+    def build():
+        x = da.from_array(data, old, asarray=False)
+        if mixed:
+            x = da.from_array(np.arange(600).reshape(20, 30), old).map_blocks(cast, dtype=mixed[0])
+        # In several steps, Dask would also round such blocks through each step's types.
+        return x.rechunk(new, method="tasks", threshold=1000 if mixed else None)
+
+    check(build, lambda block: (type(block), block.dtype, block.shape, repr(block.tolist())))

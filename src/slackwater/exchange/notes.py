@@ -8,6 +8,8 @@ from __future__ import annotations
 
 import pickle
 import zlib
+from collections.abc import Sequence
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -50,18 +52,22 @@ class Route(NamedTuple):
 
 
 class Outline(NamedTuple):
-    """A source's whole index and its rows' outputs, if they can be said briefly."""
+    """A source's index and its rows' outputs, in brief: enough to tell what stays evenly spaced."""
 
-    brief: Any  # the index, or only its first time if it has a `freq`
-    labels: Numbers
-    counts: Numbers
+    spaced: Any  # a RangeIndex, or the first time of an index with a `freq`; otherwise None
+    runs: list[tuple[int, Sequence[int]]]  # an output, and the labels of consecutive rows for it
 
     def frame(self) -> Any:
-        labels, index = np.repeat(self.labels, self.counts).astype(np.intp), self.brief
-        if len(index) < len(labels):
+        outputs = np.array([output for output, _ in self.runs], np.intp)
+        outputs, index = np.repeat(outputs, [len(run) for _, run in self.runs]), self.spaced
+        if index is None:
+            index = pd.Index(
+                np.concatenate([outputs[:0], *(pd.Index(run) for _, run in self.runs)])
+            )
+        elif len(index) < len(outputs):
             make = pd.date_range if index.dtype.kind == "M" else pd.timedelta_range
-            index = make(index[0], periods=len(labels), freq=index.freq, unit=index.unit)
-        return pd.DataFrame({"to": labels}, index)
+            index = make(index[0], periods=len(outputs), freq=index.freq, unit=index.unit)
+        return pd.DataFrame({"to": outputs}, index)
 
 
 class Note(NamedTuple):
@@ -104,11 +110,23 @@ def unspaced(index: Any) -> Any:
 
 
 def _outline(index: Any, labels: Numbers) -> Outline | None:
-    if index.dtype.kind not in "iMm" or not (is_spaced(index) or len(index) <= MOST_OUTLINED):
-        return None
     changes = labels[1:] != labels[:-1]
-    if np.count_nonzero(changes) >= MOST_OUTLINED:
+    if (
+        not (is_spaced(index) or index.dtype == np.int64)
+        or np.count_nonzero(changes) >= MOST_OUTLINED
+    ):
         return None
-    starts = np.flatnonzero(np.append(len(labels) > 0, changes))
-    brief = index[:1] if is_spaced(index) and index.dtype.kind != "i" else index
-    return Outline(brief, labels[starts], np.diff(starts, append=len(labels)))
+    starts = np.flatnonzero(np.append(len(labels) > 0, changes)).tolist()
+    runs = [(int(labels[at]), range(at, stop)) for at, stop in pairwise([*starts, len(labels)])]
+    if is_spaced(index):
+        return Outline(index if isinstance(index, pd.RangeIndex) else index[:1], [*runs])
+    values = index.to_numpy()
+    return Outline(None, [(label, _brief(values[run.start : run.stop])) for label, run in runs])
+
+
+def _brief(values: Numbers) -> Sequence[int]:
+    """These numbers if they are evenly spaced. Otherwise any others that are not."""
+    first, steps = int(values[0]), np.diff(values)
+    step = int(values[1]) - first if len(steps) else 1
+    is_even = step != 0 and (steps == steps[:1]).all()
+    return range(first, first + step * len(values), step) if is_even else (0, 0)

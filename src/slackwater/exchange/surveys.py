@@ -40,7 +40,7 @@ def survey(runs: list[Rows], route: Route, bounds: list[int]) -> Survey | None:
     """None if all that Dask's steps do is to put rows end to end."""
     notes: list[Note] = [pickle.loads(each) for each in notes_of(runs)]
     used = [notes[0], *(note for note in notes if note.rows)]  # Dask drops other empty sources
-    is_any_spaced = any(note.outline and is_spaced(note.outline.brief) for note in used)
+    is_any_spaced = any(note.outline and note.outline.spaced is not None for note in used)
     types = {str(note.samples.dtype) for note in used if note.samples is not None}
     is_mixed = (len(types) > 1 or "object" in types) and all(n.samples is not None for n in notes)
     forms = {note.form for note in used}
