@@ -9,6 +9,7 @@ from __future__ import annotations
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import partial, reduce
 from itertools import groupby, product
 from types import FunctionType
 from typing import Any
@@ -20,6 +21,7 @@ from dask.tokenize import tokenize
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.layers import ExchangeLayer
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.twins import stands_for
 from slackwater.exchange import arrays
 from slackwater.exchange.declaring import declare
 
@@ -36,13 +38,18 @@ class _Band:
 
 
 def install(module: Any) -> None:
-    def plan(old: Chunks, new: Chunks, *options: Any) -> list[Chunks]:
-        unknown = any(math.isnan(width) for axis in old for width in axis)
-        return module.plan_rechunk(old, new, *options) if unknown else [new]
+    def plan(*args: Any) -> list[list[Chunks]]:
+        return [module.plan_rechunk(*args)]
 
-    def compute(x: Any, chunks: Chunks) -> Any:
-        exchanged = _exchanged(x, chunks, module.old_to_new) if x.size > 0 else None
-        return module._compute_rechunk(x, chunks) if exchanged is None else exchanged
+    def compute(x: Any, steps: list[Chunks]) -> Any:
+        dasks = partial(reduce, module._compute_rechunk, steps, x)
+        if not x.size > 0:  # empty, or of unknown size
+            return dasks()
+        name = x.name  # Dask's own name seeds the sampling of a later sort
+        for chunks in steps:
+            name = f"rechunk-merge-{(token := tokenize(name, chunks))}"
+        exchanged = _exchanged(x, steps[-1], token, module.old_to_new)
+        return dasks() if exchanged is None else stands_for(exchanged, dasks)
 
     # Dask's own function, which checks the arguments, with other steps after that.
     steps = {"plan_rechunk": plan, "_compute_rechunk": compute}
@@ -59,7 +66,7 @@ def install(module: Any) -> None:
     divert(rechunk, route)
 
 
-def _exchanged(x: Any, chunks: Chunks, old_to_new: Any) -> Any:
+def _exchanged(x: Any, chunks: Chunks, token: str, old_to_new: Any) -> Any:
     """None if plain tasks are better."""
     crossed = old_to_new(x.chunks, chunks)
     axes = list(map(_bands, x.chunks, crossed))
@@ -67,7 +74,6 @@ def _exchanged(x: Any, chunks: Chunks, old_to_new: Any) -> Any:
     cuts = math.prod(sum(len(band.sources) for band in axis) for axis in axes)
     if pieces <= LEAST_PIECES * (cuts + math.prod(map(len, chunks))):
         return None
-    token = tokenize(x, chunks)
     name = f"rechunk-merge-{token}"
     layer: dict[Any, Any] = {}
     for number, part in enumerate(product(*axes)):

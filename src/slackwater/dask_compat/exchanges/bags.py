@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import operator
+from functools import partial
 from typing import Any
 
 from dask.highlevelgraph import HighLevelGraph
@@ -11,8 +12,9 @@ from dask.tokenize import tokenize
 
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.layers import ExchangeLayer
-from slackwater.dask_compat.exchanges.stages import count_stages
+from slackwater.dask_compat.exchanges.stages import MAX_BRANCH, count_stages
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.twins import stands_for
 from slackwater.exchange import bags
 from slackwater.exchange.declaring import Meeting, Section, declare
 
@@ -29,13 +31,19 @@ def _groupby(original: Any, *args: Any, **kwargs: Any) -> Any:
     bag, grouper = given["self"], given["grouper"]
     stages, splits = count_stages(bag.npartitions, given.get("max_branch"))
     count = splits**stages
-    name = f"shuffle-{tokenize(bag, grouper, count)}"
+    from dask.bag.core import groupby_tasks
+
+    # Dask's own name, which seeds the sampling of a later sort.
+    hasher, branch = (groupby_tasks.__defaults__ or ())[0], given.get("max_branch") or MAX_BRANCH
+    name = f"shuffle-{tokenize(bag, grouper, hasher, branch)}"
+    dasks = partial(groupby_tasks, bag, grouper, max_branch=branch)
     if not callable(grouper):  # a field or a list of fields, as Dask's "disk" method takes
         grouper = operator.itemgetter(*grouper if isinstance(grouper, list) else [grouper])
     cuts = [Task(None, bags.cut, TaskRef(key), grouper, count) for key in bag.__dask_keys__()]
     joins = {output: ((name, output), bags.join, grouper) for output in range(count)}
     layer = ExchangeLayer(declare(name, cuts, joins, count))
-    return type(bag)(HighLevelGraph.from_collections(name, layer, [bag]), name, count)
+    graph = HighLevelGraph.from_collections(name, layer, [bag])
+    return stands_for(type(bag)(graph, name, count), dasks)
 
 
 def _lazify(original: Any, task: Any, start: bool = True) -> Any:
