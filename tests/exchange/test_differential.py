@@ -21,10 +21,11 @@ from dask.core import flatten
 from dask.graph_manipulation import bind, clone
 from dask.task_spec import Task, TaskRef
 
-import slackwater.graph  # noqa: F401
+from slackwater import Client, LocalCluster
 from slackwater.dask_compat.exchanges import declaring
 from slackwater.exchange import steps
 from slackwater.exchange.declaring import Meeting
+from slackwater.graph import exchanges
 
 from . import kinds
 
@@ -43,7 +44,7 @@ def in_two_hops(count, *cut):
     return [steps.section(teams[output % TEAMS], output // TEAMS) for output in range(count)]
 
 
-def parts(build, hops):
+def parts(build, hops, get=dask.get):
     """With no hops, Dask's own."""
     settings = {"dataframe.shuffle.method": "tasks", "dataframe.convert-string": False}
     with (
@@ -53,21 +54,21 @@ def parts(build, hops):
     ):
         expr = collections_to_expr(build()).optimize()
         graph = dict(expr.__dask_graph__())
-        for key, node in graph.items() if hops == 2 else ():
+        for key, node in graph.items() if hops == 2 and get is dask.get else ():
             if type(node) is Meeting:
                 graph[key] = Task(key, in_two_hops, *node.args)
             elif getattr(node, "func", None) is steps.section:
                 graph[key] = Task(key, list.__getitem__, TaskRef(node.args[0].key), node.args[1])
-        return dask.get(graph, list(flatten(expr.__dask_keys__())))
+        return get(graph, list(flatten(expr.__dask_keys__())))
 
 
-def check(build, describe):
+def check(build, describe, get=dask.get, all_hops=(1, 2)):
     try:
         expected = parts(build, 0)
     except Exception as error:
         pytest.skip(f"Dask can't do it: {error!r}")
-    for hops in (1, 2):
-        for got, wanted in zip(parts(build, hops), expected, strict=True):
+    for hops in all_hops:
+        for got, wanted in zip(parts(build, hops, get), expected, strict=True):
             assert describe(got) == describe(wanted)
 
 
@@ -152,6 +153,47 @@ def random_operation(pick):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_dataframes(seed):
     check(random_operation(random.Random(seed)), describe_frame)
+
+
+@pytest.fixture(scope="module")
+def client():
+    cluster = LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="1GiB")
+    with cluster, Client(cluster, set_as_default=False) as client:
+        yield client
+
+
+@pytest.mark.parametrize("seed", SEEDS[::5])
+def test_dataframes_on_a_cluster(client, monkeypatch, seed):
+    hops = 1 + seed % 2
+    monkeypatch.setattr(exchanges, "count_teams", lambda *_: TEAMS * (hops - 1))
+    check(random_operation(random.Random(-seed)), describe_frame, client.get, [hops])
+
+
+def mixed(at, kind):
+    """Each partition has rows for one output only, so most types come from other outputs' rows."""
+    n = np.arange(3) + at
+    values = kinds.column(kind[at == 1], n)
+    return pd.DataFrame({"x": values, "k": at}).set_axis(kinds.index(kind[at == 1], n, 0))
+
+
+@pytest.mark.parametrize("outputs", [3, 9, 14])
+@pytest.mark.parametrize(
+    "kind", [("int", "float"), ("float", "float32"), ("bool", "bool or none"), ("str", "none")]
+)
+def test_one_partition_of_another_type(kind, outputs):
+    def build():
+        meta = mixed(0, kind)[:0]
+        frame = dd.from_map(mixed, range(9), args=[kind], meta=meta, enforce_metadata=False)
+        return frame.shuffle("k", npartitions=outputs, max_branch=3)
+
+    check(build, describe_frame)
+
+
+def test_a_level_with_missing_labels():
+    n = np.arange(40)
+    frame = pd.DataFrame({"k": n % 5}, kinds.with_levels(n, 0))
+    pieces = [frame[at : at + 10] for at in range(0, 40, 10)]
+    check(lambda: dd.from_map(pd.DataFrame.copy, pieces).shuffle("k"), describe_frame)
 
 
 def rebound(pick, collection, source):

@@ -49,13 +49,18 @@ def test_edges_grow_with_sources_plus_outputs():
     assert {task.options.team[1] for task in tasks if task.sections and task.options} == {42}
 
 
-def test_both_sides_of_a_merge_are_joined_where_it_runs():
+@pytest.mark.parametrize("surveyed", [False, True])
+def test_both_sides_of_a_merge_are_joined_where_it_runs(surveyed):
     (left, _), (right, _) = exchange("left", 4, 3), exchange("right", 2, 3)
+    if surveyed:
+        joins = {at: (("left", at), max, TaskRef("survey")) for at in range(3)}
+        cuts = [Task(None, cut, source, 3) for source in range(4)]
+        left = declare("left", cuts, joins | {3: ("survey", len)}, 4)
     keys = [("pair", at) for at in range(3)]
     pairs = {
         key: Task(key, max, TaskRef(("left", key[1])), TaskRef(("right", key[1]))) for key in keys
     }
-    assert len(specs(left | right | pairs, keys)) == 4 + 2 + 2 + 3
+    assert len(specs(left | right | pairs, keys)) == 4 + 2 + 2 + 3 + surveyed
 
 
 @pytest.mark.parametrize(

@@ -52,7 +52,7 @@ def install(module: Any) -> None:
         return dasks() if exchanged is None else stands_for(exchanged, dasks)
 
     # Dask's own function, which checks the arguments, with other steps after that.
-    steps = {"plan_rechunk": plan, "_compute_rechunk": compute}
+    steps: dict[str, Any] = {"plan_rechunk": plan, "_compute_rechunk": compute}
     steps["_choose_rechunk_method"] = lambda *_, **__: "tasks"
     rechunk = module.rechunk
     ours = FunctionType(rechunk.__code__, vars(module) | steps, None, rechunk.__defaults__)
