@@ -53,17 +53,16 @@ _LEAF_NAMES = (  # how they start
     *("collections._tuplegetter.", "_collections._tuplegetter.", "torch.dtype.", "torch.device."),
 )
 _ARROW_LEAVES = {"Array", "ChunkedArray", "_Tabular", "Scalar", "Schema", "DataType", "Buffer"}
-# Reading these fills caches in their attributes, which only their pickles leave out.
-_CACHING_NAMES = ("pandas.", "xarray.core.")
+# Their attributes can't be watched: reading fills caches there, or they are native.
+_TABLE_NAMES = ("pandas.", "xarray.core.", "polars.dataframe.frame.", "polars.series.series.")
 # The pickles of these show all that a task can change, but for attributes that it adds.
 _PICKLED_NAMES = (
-    *_CACHING_NAMES,
+    *_TABLE_NAMES,
     *("collections.deque.", "array.array.", "decimal.Context.", "random.Random."),
     *("numpy.dtypes.", "numpy.random.", "numpy.ma.", "numpy.matrix.", "numpy.rec."),
     *("numpy.ndarray.", "sklearn.", "scipy.spatial._kdtree.", "scipy.spatial._ckdtree."),
     *("xgboost.core.Booster.", "lightgbm.basic.Booster."),
     *("torch.Tensor.", "torch.nn.parameter.Parameter."),
-    *("builtins.PyDataFrame.", "builtins.PySeries."),  # polars
 )
 _METHOD_CACHE = type(functools.cache(id))
 
@@ -120,7 +119,7 @@ def _is_in(kind: type, names: tuple[str, ...]) -> bool:
 def _keeps_state_in_attributes(kind: type) -> bool:
     """A finaliser shows that it owns something else. A method's cache is kept in the class."""
     has_more = "__del__" in vars(kind) or _METHOD_CACHE in map(type, vars(kind).values())
-    return _is_written_in_python(kind) and not (has_more or _is_in(kind, _CACHING_NAMES))
+    return _is_written_in_python(kind) and not (has_more or _is_in(kind, _TABLE_NAMES))
 
 
 def _is_written_in_python(kind: type) -> bool:

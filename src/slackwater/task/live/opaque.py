@@ -21,7 +21,6 @@ from slackwater.task.live.kinds import SCALARS, goes_by_name, is_array, is_leaf,
 
 LARGE = 64  # members, or words of an array
 _CONTAINERS = frozenset({dict, list, set, tuple, frozenset, defaultdict, OrderedDict})
-_PICKLING_THEIR_CACHE = ("pandas.arrays", "pandas.core.arrays.")
 _BYTES_AND_BOUNDS = (bytearray, pickle.PickleBuffer, slice)
 
 
@@ -96,7 +95,8 @@ class _Digester(pickle.Pickler):
         if not _may_pickle(part):
             raise pickle.PicklingError(f"{type(part)} may have state that its pickle lacks")
         if is_shown_by_pickle(type(part)):
-            if type(part).__module__.startswith(_PICKLING_THEIR_CACHE):
+            if type(part).__module__.startswith("pandas") and not hasattr(type(part), "_engine"):
+                # Some would pickle their cache. An index doesn't, and has its hash table there.
                 getattr(part, "__dict__", {}).pop("_cache", None)
             self._hash.update(ascii(_attributes(part)).encode())
         return None
