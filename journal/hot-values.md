@@ -38,6 +38,57 @@ An independent check found two holes in the first version: all of `decimal` was 
 immutable, and a by-value class's attributes were not watched. Python 3.13 showed a third: it sets an
 instance's attributes without telling a dict's watchers, so those words are marked too.
 
+### What is trusted
+
+Any object that the walk did not know was pickled, and its pickle was taken to show its state. That
+missed a list that `__getstate__` dropped, a SQLite table, an `lru_cache`, a file's position and the
+globals of a method. In each case one user's change reached another user's task.
+
+| Option | Outcome |
+|---|---|
+| A rule for each of those | Not built: any extension type can hide state |
+| A new fork for every task | Exact, but every table and model would pay what only changed values pay now |
+| **A list of the types that can be watched, and one task for each load or fork of the rest** | Built. The list applies inside pickled objects too, such as a frame's column of objects |
+
+A fork does not undo everything: it shares an anonymous map and a file's position with its parent.
+So a process with either is not forked. A class that came by value is one object for all its
+pickles, so its attributes are put back before each task, as a new load would.
+
+400 tasks on 4 slots, one run each on a busy machine, in seconds:
+
+| Value | Trusting pickles | With the list |
+|---|---|---|
+| Dict of 3 million floats | 5.7 | 2.9 |
+| 700,000 nested dicts | 12.8 | 9.2 |
+| Random forest | 3.1 | 3.2 |
+| XGBoost | 5.1 | 5.3 |
+| LightGBM | 19.7 | 17.7 |
+
+The dicts take the same path in both, so their differences show the noise. Without the heap of the
+next section they took 3.9 and 14.3 s, which is too close to that noise to remove it on.
+
+## Random numbers
+
+Forks reseeded the generators that were modules' globals, seeded or not. Those in a default argument
+or a class gave 10 distinct numbers in 40, and a projection from a seeded one differed by slot.
+
+| To tell an unseeded generator | Outcome |
+|---|---|
+| Its seed has about 128 bits | Not built: NumPy advises users to write such seeds in their code |
+| Import in each fork, and never in the holder | Not built: earlier tasks and the value itself import modules too, and a changed value would cost an import for each task |
+| **Note each seed as the system gives it** | Built. The collector then finds what refers to that very number. `jumped()` starts unseeded and then sets the state, so PCG's increment and Philox's key are compared too. An unseeded MT19937 or SFC64 whose state was then set by hand can't be told, and is reseeded |
+
+Tasks that take one generator each get a copy, and all drew the same number.
+
+| Option | Outcome |
+|---|---|
+| Give each task another stream | Not built: a generator that only one task draws from must give one machine's numbers, and that is known only afterwards |
+| Fail any task that advances a shared input | Not built: it fails right programs, in which the other tasks only read |
+| **Fail the second task to advance it from the same state** | Built. Only the scheduler sees both. The client names each generator as it pickles it, so equal ones that are not the same object pass |
+
+Names last for one graph, because `dask.array`'s `choice` keeps generators in its tasks, and
+computing it twice is no mistake.
+
 ## Reference counts
 
 Reading an object writes its count, so a fork copies its page. Scoring against 400 MiB of small
