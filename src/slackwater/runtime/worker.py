@@ -25,7 +25,7 @@ from slackwater.config.versions import versions
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.machine import WorkerMachine
-from slackwater.core.worker.slots import FRESH_PROCESS
+from slackwater.core.worker.processes.tree import FRESH_PROCESS
 from slackwater.net import links
 from slackwater.net.addresses import contact_of
 from slackwater.net.channel import Channel
