@@ -1,5 +1,7 @@
 """Slackwater's names don't move the divisions that Dask samples, and so the order of ties."""
 
+from operator import itemgetter
+
 import dask
 import dask.array as da
 import dask.dataframe as dd
@@ -15,7 +17,6 @@ from tests.graph.plain_dask import answers_of
 # One machine's seed depends on values that are gone, or on how they lie in memory.
 ONLY_STEADY = {"shuffled and persisted", "persisted again", "rechunked and persisted"}
 ONLY_STEADY |= {"through an array"}
-ONLY_STEADY |= {"rechunked", "rechunked in steps", "persisted and rechunked"}
 
 
 @pytest.fixture(scope="module")
@@ -35,6 +36,19 @@ def test_ties_come_in_one_machines_order(client, plain_dask, path, name):
     with client.as_current():
         expected = jobs.run(name, path) if name in ONLY_STEADY else plain_dask[name]
         assert jobs.run(name, path) == expected
+
+
+def test_a_grouped_bag_is_sorted_as_on_one_machine(client):
+    """Dask ends its long names with Python's `hash`, so only this process can be compared."""
+
+    def run():
+        groups = jobs.pairs().groupby(itemgetter(0), shuffle="tasks")
+        return jobs.outcome(groups.pluck(1).flatten().to_dataframe(columns=["k", "v"]))
+
+    with client.as_current():
+        with dask.config.set(scheduler="sync"):
+            expected = run()
+        assert run() == expected
 
 
 def test_futures_give_the_same_order_in_every_session(cluster):
