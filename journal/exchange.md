@@ -86,6 +86,9 @@ once on a busy machine, so differences under a fifth are noise.
 | `sort_values` of sorted rows | 0.45 | 0.60 |
 | `shuffle`, `float32` and `float64` in turn | 12.2 | 15.1 |
 
+In CPU seconds in one process, 100 partitions took 4.1 before and 4.6 after to merge, and 2.4 and
+2.5 to shuffle. 1,100 partitions of 30 rows took 49 and 59 to shuffle, in one run each.
+
 The stand-ins are empty frames, which relies on pandas 3 counting their types. An index needs more,
 since pandas infers its type from its values, and keeps a range while it is evenly spaced. So a note
 has a label of each kind, and an outline of up to 64 runs of rows for one output. A source with more
@@ -96,6 +99,7 @@ and a middle step's is the narrower, as in one of 400 random rechunks, of which 
 mixed blocks. A survey would make each part of an array wait for all the others.
 
 `tests/exchange/test_differential.py` compares random types, shapes and operations with Dask.
+The first exchanges fail 19 of its first 100 seeds for dataframes.
 
 ## What lost
 

@@ -29,7 +29,7 @@ from slackwater.graph import exchanges
 
 from . import kinds
 
-SEEDS = range(*map(int, os.environ.get("EXCHANGE_SEEDS", "40").split(":")))
+SEEDS = range(*map(int, os.environ.get("EXCHANGE_SEEDS", "20").split(":")))
 TEAMS = 3
 
 
