@@ -13,7 +13,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import CancelledError
 from pathlib import Path
-from random import Random
 from typing import Any
 
 import cloudpickle
@@ -33,12 +32,12 @@ _calls: list[int] = []
 
 
 def _drawer(seed: int) -> Callable[[int], Any]:
-    random = Random(seed)
+    cards = [seed + 1, seed]  # not a generator, which tasks may not share
 
     def draw(index: int, seen: list[int] = []) -> Any:  # noqa: B006
         seen.append(index)
         _calls.append(index)
-        return random.random(), seen[:], _calls[:]
+        return cards.pop(), seen[:], _calls[:]
 
     return draw
 
@@ -50,7 +49,7 @@ def stateful(job: Job) -> Answer:
     plain = job.client.map(draw, indices, pure=False)
     found = job.client.gather([*plain, *(job.submit(draw, index) for index in indices)])
     return digest_of(found), lambda: digest_of(
-        [(Random(seed).random(), [index], [index]) for index in indices] * 2
+        [(seed, [index], [index]) for index in indices] * 2
     )
 
 
