@@ -1,177 +1,128 @@
 """Times the scheduler alone: a real client and real sockets, but workers that only pretend.
 
-    python benchmarks/scheduler_alone.py --workers 2000 --tasks 3000000 [--unfused]
+    python benchmarks/scheduler_alone.py --workers 2000 --tasks 600000 [--unfused]
 
-The graph has the nightly job's shape. With --unfused every task is scheduled on its own.
+The graph has the nightly job's shape. With --unfused every task is scheduled on its own. As on a
+real cluster, links are encrypted and tasks take time: without either, a task costs far less.
 """
 
 from __future__ import annotations
 
 import argparse
-import asyncio
 import gc
 import json
-import multiprocessing
 import os
-import random
+import threading
 import time
 from pathlib import Path
 
-import uvloop
-from msgspec.msgpack import Decoder
+from stand_ins import Fleet
 
 import slackwater
 from slackwater.bench.audit import read_counters
 from slackwater.bench.workload import Size
 from slackwater.bench.workloads.graphs import Nightly
-from slackwater.config.limits import GIB, HEARTBEAT_SECONDS, MIB
 from slackwater.graph import fusion
-from slackwater.net import links
-from slackwater.protocol import workers as link
-from slackwater.protocol.base import as_checksum, basis_of
-from slackwater.serialization import serialize
 
 TASKS_A_PART = 10.286
-WORKERS_A_PROCESS = 250
-WORKERS_A_MACHINE = 20
-SUMMARY = serialize(bytes(512))
-SUMMARY_BYTES, SUMMARY_CHECKSUM = SUMMARY.tobytes(), SUMMARY.checksum()
-
-
-class StandIn:
-    """Finishes every task at once, after fetching what it lacks, as a real worker reports it."""
-
-    def __init__(self, number: int) -> None:
-        machine, port = divmod(number, WORKERS_A_MACHINE)
-        self.address = f"127.1.{machine // 250}.{machine % 250 + 1}:{port + 1}"
-        self.held: set[int] = set()
-        self.fetching: dict[int, link.Fetched] = {}
-        self.queue: list[link.Run] = []
-        self.beaten = time.monotonic()
-        self.health = link.Health(room=12 * GIB)
-
-    async def serve(self, scheduler: str, token: str) -> None:
-        self.channel = await links.connect(scheduler, token, links.Purpose.CONTROL, 60)
-        name, process = self.address, random.getrandbits(60)
-        self.channel.send(
-            [link.Register(name, name, process, 1, 16 * GIB, {}, [], [], [], self.health)]
-        )
-        beating = asyncio.create_task(self.beat())
-        await self.channel.pump(Decoder(list[link.ToWorker]), self.hear)
-        beating.cancel()
-
-    async def beat(self) -> None:
-        while True:
-            await asyncio.sleep(max(self.beaten + HEARTBEAT_SECONDS - time.monotonic(), 0.01))
-            if time.monotonic() - self.beaten > HEARTBEAT_SECONDS:
-                self.report([])
-
-    def report(self, messages: list[link.FromWorker]) -> None:
-        if (now := time.monotonic()) - self.beaten > HEARTBEAT_SECONDS / 2:
-            messages.append(self.health)
-            self.beaten = now
-        self.channel.send(messages)
-
-    def hear(self, messages: list[link.ToWorker]) -> None:
-        replies: list[link.FromWorker] = []
-        for message in messages:
-            match message:
-                case link.Run():
-                    self.queue.append(message)
-                    for wanted in message.inputs:
-                        if wanted.data is None:
-                            self.fetch(wanted, replies)
-                case link.Free():
-                    self.held.difference_update(key for key, _ in message.copies)
-                case link.Acquire():
-                    self.fetch(message, replies)
-                case link.Source() if message.key in self.fetching:
-                    self.held.add(message.key)
-                    replies.append(self.fetching.pop(message.key))
-        waiting = []
-        for run in self.queue:
-            if self.fetching and any(each.key in self.fetching for each in run.inputs):
-                waiting.append(run)
-            else:
-                replies.append(self.finish(run))
-        self.queue = waiting
-        if replies:
-            self.report(replies)
-
-    def fetch(self, wanted: link.Input | link.Acquire, replies: list[link.FromWorker]) -> None:
-        if wanted.key not in self.held and wanted.key not in self.fetching:
-            self.fetching[wanted.key] = link.Fetched(wanted.key, 1, wanted.checksum, wanted.size)
-            replies.append(link.Locate(wanted.key, wanted.checksum))
-
-    def finish(self, run: link.Run) -> link.Done:
-        self.held.add(run.key)
-        basis = basis_of(each.checksum for each in run.inputs)
-        if (b"summary" in run.payload or b"total" in run.payload) and b"fit" not in run.payload:
-            return link.Done(run.key, 1, SUMMARY.size, SUMMARY_CHECKSUM, basis, 1e-4, SUMMARY_BYTES)
-        return link.Done(run.key, 1, MIB, as_checksum(run.key), basis, 1e-4)
-
-
-def pretend(scheduler: str, token: str, numbers: range) -> None:
-    async def serve_all() -> None:
-        await asyncio.gather(*(StandIn(number).serve(scheduler, token) for number in numbers))
-
-    gc.disable()
-    uvloop.run(serve_all())
+SETTLING_SECONDS = 2.0
 
 
 def cpu_seconds(pid: int) -> float:
+    """Of all its threads."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def children(pid: int) -> list[int]:
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for each in lists for child in each.read_text().split()]
+
+
+class Meter:
+    """The CPU time of the deciding process, and of the processes that it has started."""
+
+    def __init__(self, pid: int) -> None:
+        self._pid, self._before, self._began = pid, (0.0, 0.0), time.monotonic()
+        self._before = self.read()[1:]
+
+    def read(self) -> tuple[float, float, float]:
+        own, helpers = cpu_seconds(self._pid), sum(map(cpu_seconds, children(self._pid)))
+        return time.monotonic() - self._began, own - self._before[0], helpers - self._before[1]
+
+
+def keep_asking(cluster: slackwater.LocalCluster, seconds: float) -> None:
+    with slackwater.Client(cluster, set_as_default=False) as watcher:
+        while True:
+            watcher.ask("status")
+            time.sleep(seconds)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=2000)
-    parser.add_argument("--tasks", type=int, default=3_000_000)
+    parser.add_argument("--tasks", type=int, default=600_000, help="0 measures only the idle cost")
+    parser.add_argument("--pace-ms", type=float, default=50, help="for each of the user's tasks")
+    parser.add_argument("--idle-seconds", type=float, default=5)
+    parser.add_argument("--status-every", type=float, help="seconds between questions meanwhile")
+    parser.add_argument("--no-tls", action="store_true")
     parser.add_argument("--unfused", action="store_true")
     options = parser.parse_args()
     if options.unfused:
         fusion.MAX_CHAIN_STEPS = 1
     gc.disable()
-    graph, answer = Nightly(Size(nodes=1, keep_mib=round(options.tasks / TASKS_A_PART))).graph
+    figures: dict[str, float] = {"workers": options.workers}
     with (
         slackwater.LocalCluster(n_workers=0, restart=False) as cluster,
         slackwater.Client(cluster) as client,
     ):
         assert cluster.scheduler_process is not None
-        pid, share = (
-            cluster.scheduler_process.pid,
-            min(WORKERS_A_PROCESS, options.workers // 8 or 1),
-        )
-        for first in range(0, options.workers, share):
-            numbers = range(first, min(first + share, options.workers))
-            arguments = cluster.scheduler_address, cluster.token, numbers
-            multiprocessing.get_context("spawn").Process(
-                target=pretend, args=arguments, daemon=True
-            ).start()
+        pid, pace = cluster.scheduler_process.pid, options.pace_ms / 1000
+        address, tls = cluster.scheduler_address, not options.no_tls
+        fleet = Fleet(address, cluster.token, options.workers, pace, tls)
         client.wait_for_workers(options.workers)
-        memory = read_counters(f"/proc/{pid}/status", "VmRSS")["VmRSS"]
         print("scheduler", pid, flush=True)
-        cpu, began = cpu_seconds(pid), time.monotonic()
-        client.get(graph, answer)
-        seconds, cpu = time.monotonic() - began, cpu_seconds(pid) - cpu
-        memory = read_counters(f"/proc/{pid}/status", "VmHWM")["VmHWM"] - memory
-        while (status := client.ask("status"))["tasks"]:
-            time.sleep(1)
-    figures = {
-        "workers": options.workers,
+        if options.status_every:
+            arguments = cluster, options.status_every
+            threading.Thread(target=keep_asking, args=arguments, daemon=True).start()
+        if options.idle_seconds:
+            time.sleep(SETTLING_SECONDS)
+            meter = Meter(pid)
+            time.sleep(options.idle_seconds)
+            seconds, own, helpers = meter.read()
+            figures["idle: deciding % of a core"] = round(100 * own / seconds, 1)
+            figures["idle: helpers % of a core"] = round(100 * helpers / seconds, 1)
+        if options.tasks:
+            figures |= run_night(client, pid, options.tasks)
+            figures["floor seconds"] = round(figures["tasks"] * pace / options.workers, 1)
+        figures["reconnections"] = sum(fleet.links) - options.workers
+        print(json.dumps(figures), flush=True)
+    fleet.end()
+    os._exit(0)  # freeing the graph takes longer than running it
+
+
+def run_night(client: slackwater.Client, pid: int, tasks: int) -> dict[str, float]:
+    global graph  # so that it is never freed
+    graph, answer = Nightly(Size(nodes=1, keep_mib=round(tasks / TASKS_A_PART))).graph
+    memory = read_counters(f"/proc/{pid}/status", "VmRSS")["VmRSS"]
+    meter = Meter(pid)
+    client.get(graph, answer)
+    seconds, own, helpers = meter.read()
+    memory = read_counters(f"/proc/{pid}/status", "VmHWM")["VmHWM"] - memory
+    while (status := client.ask("status"))["tasks"]:
+        time.sleep(1)
+    return {
         "tasks": len(graph),
         "seconds": round(seconds, 1),
         "tasks a second": round(len(graph) / seconds),
-        "scheduler microseconds a task": round(cpu / len(graph) * 1e6, 1),
+        "deciding microseconds a task": round(own / len(graph) * 1e6, 1),
+        "helpers microseconds a task": round(helpers / len(graph) * 1e6, 1),
         "scheduler bytes a task": (memory << 10) // len(graph),
         "longest cycle ms": round(status["longest_cycle"] * 1e3),
         "longest stall ms": round(status["longest_stall"] * 1e3),
         "MiB copied": status["totals"]["bytes_copied"] >> 20,
         "recomputed": status["totals"]["tasks_recomputed"],
     }
-    print(json.dumps(figures), flush=True)
-    os._exit(0)  # freeing the graph takes longer than running it
 
 
 if __name__ == "__main__":

@@ -1,0 +1,197 @@
+"""Workers that only pretend to run tasks, and say to the scheduler what real ones would."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import gc
+import multiprocessing
+import random
+import time
+from collections import deque
+from collections.abc import MutableSequence
+
+import uvloop
+from msgspec.msgpack import Decoder
+
+from slackwater.config.limits import GIB, HEARTBEAT_SECONDS, MIB
+from slackwater.net import handshake
+from slackwater.net.schedulers import Schedulers
+from slackwater.protocol import workers as link
+from slackwater.protocol.base import Ping, as_checksum, basis_of
+from slackwater.protocol.observing import GroupTime, Spent
+from slackwater.runtime.worker import CONNECT_SECONDS, RECONNECT_SECONDS, SILENT_TICKS, _linger
+from slackwater.runtime.worker import TICK_SECONDS as WORKER_TICK_SECONDS
+from slackwater.serialization import serialize
+
+WORKERS_A_PROCESS = 250
+WORKERS_A_MACHINE = 20
+LEAST_SECONDS = 1e-4  # that a task says it took
+SUMMARY = serialize(bytes(512))
+SUMMARY_BYTES, SUMMARY_CHECKSUM = SUMMARY.tobytes(), SUMMARY.checksum()
+TO_WORKER = Decoder(list[link.ToWorker])
+
+
+class Fleet:
+    """Stand-ins of one slot each, in a few processes."""
+
+    def __init__(self, scheduler: str, token: str, workers: int, pace: float, tls: bool) -> None:
+        context = multiprocessing.get_context("spawn")
+        self.scheduler, self.token, self.pace, self.tls = scheduler, token, pace, tls
+        # For each: when its latest link first brought work, and how many links it has had.
+        self.resumed: MutableSequence[float] = context.RawArray("d", workers)
+        self.links: MutableSequence[int] = context.RawArray("i", workers)
+        share = min(WORKERS_A_PROCESS, workers // 8 or 1)
+        for first in range(0, workers, share):
+            numbers = range(first, min(first + share, workers))
+            context.Process(target=self._pretend, args=[numbers], daemon=True).start()
+
+    def _pretend(self, numbers: range) -> None:
+        async def serve_all() -> None:
+            await asyncio.gather(*(StandIn(self, number).serve() for number in numbers))
+
+        if self.tls:
+            handshake.is_local = lambda channel: False
+        gc.disable()
+        uvloop.run(serve_all())
+
+    def end(self) -> None:
+        for process in multiprocessing.active_children():
+            process.kill()
+
+
+class StandIn:
+    """Takes the pace for each of the user's tasks in a Run, and fetches in no time."""
+
+    def __init__(self, fleet: Fleet, number: int) -> None:
+        machine, port = divmod(number, WORKERS_A_MACHINE)
+        self.address = f"127.1.{machine // 250}.{machine % 250 + 1}:{port + 1}"
+        self.fleet, self.number = fleet, number
+        self.schedulers = Schedulers(fleet.scheduler)
+        self.held: dict[int, link.Held] = {}
+        self.recent: deque[link.Made] = deque(maxlen=64)
+        self.fetching: dict[int, link.Fetched] = {}
+        self.queue: list[link.Run] = []
+        self.running: link.Run | None = None
+        self.unsent: list[link.FromWorker] = []
+        self.lingering: asyncio.TimerHandle | None = None
+        self.spent: dict[int, GroupTime] = {}
+        self.beaten = time.monotonic()
+        self.free_at = 0.0
+
+    async def serve(self) -> None:
+        name, process = self.address, random.getrandbits(60)
+        while True:
+            with contextlib.suppress(OSError):
+                self.channel = await self.schedulers.connect(self.fleet.token, CONNECT_SECONDS)
+                self.fleet.links[self.number] += 1
+                self.unsent, self.has_worked = [], False
+                held, running = list(self.held.values()), [self.running.key] if self.running else []
+                hello = link.Register(
+                    name, name, process, 1, 16 * GIB, {}, [], held, running, self.health()
+                )
+                hello.recent = list(self.recent)
+                self.channel.send([hello])
+                beating = asyncio.create_task(self.beat())
+                await self.channel.pump(TO_WORKER, self.hear)
+                beating.cancel()
+                self.queue, self.fetching = [], {}
+            await asyncio.sleep(RECONNECT_SECONDS)
+
+    def health(self) -> link.Health:
+        return link.Health(room=12 * GIB, in_memory=len(self.held) * MIB)
+
+    async def beat(self) -> None:
+        loop = asyncio.get_running_loop()
+        while loop.time() - self.channel.last_heard < SILENT_TICKS * WORKER_TICK_SECONDS:
+            await asyncio.sleep(max(self.beaten + HEARTBEAT_SECONDS - time.monotonic(), 0.01))
+            if time.monotonic() - self.beaten > HEARTBEAT_SECONDS:
+                self.report([])
+        self.channel.abort()
+
+    def report(self, messages: list[link.FromWorker]) -> None:
+        if (now := time.monotonic()) - self.beaten > HEARTBEAT_SECONDS / 2:
+            self.beaten = now
+            messages.append(self.health())
+            if self.spent:
+                messages.append(Spent(list(self.spent.values())))
+                self.spent = {}
+        self.unsent += messages
+        if len(self.queue) <= 2 or not self.fleet.pace:
+            self.send()
+        elif self.lingering is None:
+            self.lingering = asyncio.get_running_loop().call_later(_linger(messages), self.send)
+
+    def send(self) -> None:
+        if self.lingering is not None:
+            self.lingering.cancel()
+        self.channel.send(self.unsent)
+        self.unsent, self.lingering = [], None
+
+    def hear(self, messages: list[link.ToWorker]) -> None:
+        replies: list[link.FromWorker] = []
+        for message in messages:
+            match message:
+                case link.Run():
+                    if not self.has_worked:
+                        self.has_worked, self.fleet.resumed[self.number] = True, time.time()
+                    self.queue.append(message)
+                    for wanted in message.inputs:
+                        if wanted.data is None:
+                            self.fetch(wanted, replies)
+                case link.Free():
+                    for key, _ in message.copies:
+                        self.held.pop(key, None)
+                case link.Acquire():
+                    self.fetch(message, replies)
+                case link.Source() if message.key in self.fetching:
+                    replies.append(got := self.fetching.pop(message.key))
+                    self.held[got.key] = link.Held(got.key, 1, got.size, got.checksum, 0, False)
+                case link.Recall():
+                    if keys := [run.key for run in self.queue if run.key in message.keys]:
+                        self.queue = [run for run in self.queue if run.key not in keys]
+                        replies.append(link.Returned(keys))
+                case Ping():
+                    self.schedulers.learn(message.schedulers)
+        self.free_at = max(self.free_at, time.monotonic())
+        self.work(replies)
+
+    def fetch(self, wanted: link.Input | link.Acquire, replies: list[link.FromWorker]) -> None:
+        if wanted.key not in self.held and wanted.key not in self.fetching:
+            self.fetching[wanted.key] = link.Fetched(wanted.key, 1, wanted.checksum, wanted.size)
+            replies.append(link.Locate(wanted.key, wanted.checksum))
+
+    def work(self, replies: list[link.FromWorker]) -> None:
+        while self.running is None and (run := self.take_ready()):
+            if self.fleet.pace:
+                self.running = run
+                self.free_at += self.fleet.pace * run.steps  # so that late timers don't add up
+                asyncio.get_running_loop().call_later(self.free_at - time.monotonic(), self.ended)
+            else:
+                replies.append(self.finish(run))
+        if replies:
+            self.report(replies)
+
+    def take_ready(self) -> link.Run | None:
+        for at, run in enumerate(self.queue):
+            if not (self.fetching and any(each.key in self.fetching for each in run.inputs)):
+                return self.queue.pop(at)
+        return None
+
+    def ended(self) -> None:
+        assert self.running is not None
+        run, self.running = self.running, None
+        self.work([self.finish(run)])
+
+    def finish(self, run: link.Run) -> link.Done:
+        basis = basis_of(each.checksum for each in run.inputs)
+        seconds = max(self.fleet.pace * run.steps, LEAST_SECONDS)
+        done = link.Done(run.key, 1, MIB, as_checksum(run.key), basis, seconds)
+        if (b"summary" in run.payload or b"total" in run.payload) and b"fit" not in run.payload:
+            done.size, done.checksum, done.data = SUMMARY.size, SUMMARY_CHECKSUM, SUMMARY_BYTES
+        self.held[run.key] = link.Held(run.key, 1, done.size, done.checksum, basis, False)
+        self.recent.append((run.key, done.checksum, basis))
+        if run.group not in self.spent:
+            self.spent[run.group] = GroupTime(run.group, seconds, 0.0)
+        self.spent[run.group].running += seconds
+        return done
