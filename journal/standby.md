@@ -103,3 +103,5 @@ place, so a full disk went on taking rows while it refused every literal. A stan
 room, and the leader yields after 6 s to one that could take what it refused. That is inside the
 10 s for which a client waits, so the call succeeds: after 8 s on a full tmpfs, and after 8 s on a
 frozen ext4. The standby must have twice the leader's room besides, or like disks would take turns.
+The fault harness then found that a standby which started again on a full disk exited, since SQLite
+could not make its log. It now waits for the disk.

@@ -1,8 +1,16 @@
 """When a scheduler takes its own disk for stuck or full."""
 
+import resource
+from dataclasses import replace
+
+import pytest
+
 from slackwater.config.limits import MIB
+from slackwater.config.settings import SchedulerSettings
+from slackwater.runtime import StartError, scheduler_start
 from slackwater.runtime import disk as disks
 from slackwater.runtime.disk import Disk
+from slackwater.runtime.journal import Journal
 
 
 def test_a_disk_wants_a_better_one_while_a_write_hangs(tmp_path, monkeypatch):
@@ -20,3 +28,22 @@ def test_a_disk_that_refused_something_wants_more_room_than_its_like_has(tmp_pat
     assert disk.wants() > 2 * disk.room() > 0
     disk.free = 1_000 * MIB
     assert not disk.wants()
+
+
+def test_a_standby_that_starts_on_a_full_disk_waits_for_room(tmp_path, monkeypatch):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+
+    def make_room(*_):
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+    monkeypatch.setattr(scheduler_start, "RETRY_SECONDS", 0.0)
+    monkeypatch.setattr(scheduler_start.log, "error", make_room)
+    alone = SchedulerSettings(state_dir=str(tmp_path))
+    Journal(tmp_path).close()
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        with pytest.raises(StartError, match="can't be used"):
+            scheduler_start._open_journal(alone)
+        scheduler_start._open_journal(replace(alone, etcd="127.0.0.1")).close()
+    finally:
+        make_room()

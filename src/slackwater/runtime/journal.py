@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import errno
 import fcntl
 import logging
 import os
@@ -24,6 +25,7 @@ from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.disk import Disk
 from slackwater.runtime.literals import Literals, sync_folder
+from slackwater.runtime.recent import Recent
 
 log = logging.getLogger(__name__)
 
@@ -46,6 +48,10 @@ _SCHEMA = """
     );
     CREATE INDEX by_name ON entries (shelf, name);
 """
+
+
+class DiskFailing(StartError):
+    """The state folder's disk is full or failing, which may pass."""
 
 
 @dataclass(eq=False)
@@ -81,6 +87,7 @@ class Journal:
             resources.callback(os.close, self._written)
             self._commits = self._commits_synced = self._count_commits()
             self.literals = Literals(self._folder / "blobs", self.disk)
+            Recent(str(self._folder))  # takes its room now, and not at a takeover
             sync_folder(self._folder)
             with contextlib.suppress(PermissionError):  # a parent need not be readable
                 sync_folder(self._folder.parent)
@@ -105,7 +112,8 @@ class Journal:
         except BlockingIOError:
             raise self._refusal("is in use by another scheduler") from None
         except (OSError, sqlite3.OperationalError) as error:
-            raise self._refusal(f"can't be used: {error}") from error
+            refusal = self._refusal(f"can't be used: {error}")
+            raise (DiskFailing(*refusal.args) if _may_pass(error) else refusal) from error
         except sqlite3.DatabaseError as error:
             raise self._refusal(f"is damaged ({error}): move it away to start afresh") from error
 
@@ -309,6 +317,12 @@ class Journal:
     def _measure(self) -> None:
         self._measured = time.monotonic()
         self.disk.measure()
+
+
+def _may_pass(error: OSError | sqlite3.OperationalError) -> bool:
+    if isinstance(error, OSError):
+        return error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO)
+    return error.sqlite_errorcode & 0xFF in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR)
 
 
 def _pack_count(count: int) -> bytes:

@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import gc
+import logging
 import signal
+import time
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
@@ -16,11 +18,13 @@ from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.state.stored import Row
 from slackwater.net.listener import bind
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.journal import RETRY_SECONDS, DiskFailing, Journal
 from slackwater.runtime.policies import TimeLimit, load_policies
 from slackwater.runtime.scheduler import Scheduler, now
 from slackwater.runtime.serving import cannot_listen, end, stop_on_error
 from slackwater.runtime.standby import Standby
+
+log = logging.getLogger(__name__)
 
 
 def run_scheduler(
@@ -53,8 +57,22 @@ def run_scheduler(
         with contextlib.closing(leading):
             await Scheduler(settings, token, journal, machine, stopped, leading).run(ready)
 
-    with contextlib.closing(Journal(settings.state_dir)) as journal:
+    with contextlib.closing(_open_journal(settings)) as journal:
         uvloop.run(main(journal))
+
+
+def _open_journal(settings: SchedulerSettings) -> Journal:
+    """A standby waits for its disk: it may have just handed over because that is full."""
+    said = ""
+    while True:
+        try:
+            return Journal(settings.state_dir)
+        except DiskFailing as error:
+            if not settings.etcd:
+                raise
+            if said != (said := str(error)):
+                log.error("%s; trying again until it works", said)
+        time.sleep(RETRY_SECONDS)
 
 
 def _check_ports(settings: SchedulerSettings) -> None:
