@@ -12,7 +12,7 @@ from slackwater.system.imports import after_import
 from slackwater.system.kinship import adopt_orphans, die_with_parent
 from slackwater.task import worker as this_worker
 from slackwater.task.slot import Slot
-from slackwater.task.stopping import leave_stopping_to_the_worker, obey_stop_signals
+from slackwater.task.stopping import leave_stopping_to_the_worker, let_forks_obey_stop_signals
 
 
 def _keep_from_children(*descriptors: int) -> None:
@@ -32,7 +32,7 @@ def main(
     link: str, gate: str, arena: str, arena_bytes: str, spill_path: str, files: str, worker: str
 ) -> None:
     leave_stopping_to_the_worker()
-    os.register_at_fork(after_in_child=obey_stop_signals)
+    let_forks_obey_stop_signals()
     die_with_parent()
     if os.getppid() != int(worker):
         return

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import signal
+import threading
 from types import FrameType
 
 from slackwater import program
@@ -42,10 +43,28 @@ class Stopper:
 def leave_stopping_to_the_worker() -> None:
     """Uses handlers, not SIG_IGN, so that a task can still terminate its own children."""
     for number in _STOP_SIGNALS:
-        signal.signal(number, lambda *_: None)
+        signal.signal(number, _ignore)
         signal.siginterrupt(number, False)
 
 
-def obey_stop_signals() -> None:
-    for number in _STOP_SIGNALS:
-        signal.signal(number, signal.SIG_DFL)
+def let_forks_obey_stop_signals() -> None:
+    """The signals are blocked across a fork, or one sent to a newborn would meet our handler."""
+    thread = threading.local()
+
+    def block() -> None:
+        thread.blocked = signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)
+
+    def unblock() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, thread.blocked)
+
+    def obey() -> None:
+        for number in _STOP_SIGNALS:
+            if signal.getsignal(number) is _ignore:  # a handler of the task's own is inherited
+                signal.signal(number, signal.SIG_DFL)
+        unblock()
+
+    os.register_at_fork(before=block, after_in_parent=unblock, after_in_child=obey)
+
+
+def _ignore(number: int, frame: FrameType | None) -> None:
+    pass
