@@ -33,7 +33,7 @@ from slackwater.protocol.slots import (
     Shrink,
 )
 from slackwater.runtime.gate import Gate
-from slackwater.runtime.measures import process_tree, shared_memory
+from slackwater.runtime.measures import process_tree
 from slackwater.serialization import deserialize, serialize, unpack_exception
 from slackwater.system.linux import memfd_create
 from slackwater.task.environment import task_environment
@@ -60,6 +60,18 @@ def pickled(function):
         return serialize(function).tobytes()
     finally:
         cloudpickle.unregister_pickle_by_value(module)
+
+
+def shared_memory(pids):
+    """The pages of the files in /dev/shm that they have open."""
+    sizes = {}
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            for entry in os.scandir(f"/proc/{pid}/fd"):
+                with contextlib.suppress(OSError):
+                    if os.readlink(entry.path).startswith("/dev/shm/"):
+                        sizes[entry.stat().st_ino] = 512 * entry.stat().st_blocks
+    return sum(sizes.values())
 
 
 class Died(Exception):
@@ -159,7 +171,7 @@ class FakeWorker:
                 total += (
                     int(Path(f"/proc/{pid}/{file}").read_text().split(field)[1].split()[0]) << 10
                 )
-        return total + shared_memory(pids, in_maps=False)
+        return total + shared_memory(pids)
 
     def run(self, *steps, inputs=(), grant=4 * MIB, room=0, to_disk=False, staged=False):
         """Returns the value or the exception. The last message is in `end`."""

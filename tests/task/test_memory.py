@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import signal
 import subprocess
 import sys
 import threading
@@ -16,6 +17,8 @@ from task.fake_worker import CannotFit
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.protocol.base import Cause
+from slackwater.protocol.slots import Raised, Result
+from slackwater.runtime.guard import the_guard
 
 SIZE = 96 * MIB
 SAMPLED = 24 * MIB  # by which memory that no call announces may pass the limit
@@ -79,6 +82,39 @@ def map_from_c(file):
     ctypes.memset(address, 1, SIZE)
 
 
+def in_system_v():
+    libc = ctypes.CDLL(None)
+    libc.shmat.restype = ctypes.c_void_p
+    segment = libc.shmget(0, ctypes.c_size_t(SIZE), 0o600)
+    address = libc.shmat(segment, None, 0)
+    libc.shmctl(segment, 0, None)  # IPC_RMID, which takes effect when the process ends
+    touch((ctypes.c_ubyte * SIZE).from_address(address))
+
+
+def resized(file):
+    file.truncate(mmap.PAGESIZE)
+    with mmap.mmap(file.fileno(), 0) as block:
+        block.resize(SIZE)
+        touch(block)
+
+
+def without_ticks(function):
+    def call():
+        signal.signal(signal.SIGURG, signal.SIG_IGN)
+        function()
+
+    return call
+
+
+def in_a_reserve():
+    touch(memoryview(mmap.mmap(-1, 4 * GIB, mmap.MAP_PRIVATE))[:SIZE])
+
+
+def with_signals_blocked():
+    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    in_a_reserve()
+
+
 def growing_text():
     text = ""
     for _ in range(SIZE // 8192):
@@ -91,9 +127,7 @@ WAYS = {
     "realloc": growing_text,
     "threads": in_threads,
     "a thread's stack": on_a_stack,
-    "an allocator's reserve": lambda: touch(
-        memoryview(mmap.mmap(-1, 4 * GIB, mmap.MAP_PRIVATE))[:SIZE]
-    ),
+    "an allocator's reserve": in_a_reserve,
     "a fork": in_a_fork,
     "pages that a fork copies": lambda: copied_on_write(by_child=True),
     "pages that its parent copies": lambda: copied_on_write(by_child=False),
@@ -105,6 +139,18 @@ WAYS = {
     "a shared map made in C": lambda: in_a_file(map_from_c),
     "a file in memory": lambda: in_a_file(
         lambda f: [f.write(bytes(4096)) for _ in range(SIZE // 4096)]
+    ),
+    "one long write": lambda: in_a_file(lambda file: file.write(bytes(SIZE))),
+    # Only the guard sees the rest.
+    "writev": lambda: in_a_file(
+        lambda f: [os.writev(f.fileno(), [bytes(MIB)]) for _ in range(SIZE // MIB)]
+    ),
+    "a map that is resized": lambda: in_a_file(resized),
+    "System V memory": in_system_v,
+    "blocked signals": with_signals_blocked,
+    "a fork's copies, with no ticks": without_ticks(lambda: copied_on_write(by_child=True)),
+    "a fork that becomes a program without the gate": lambda: os.spawnve(
+        os.P_WAIT, sys.executable, [sys.executable, "-c", FILL], {}
     ),
 }
 
@@ -277,3 +323,66 @@ def test_heap_that_was_only_read_is_not_taken_to_be_warm(worker):
     worker.run(lambda: np.zeros(1))
     worker.run(task)
     assert worker.overshoot < MIB
+
+
+def test_shared_memory_that_is_mapped_many_times_is_charged_once(worker):
+    def fill_and_map_again(file):
+        file.truncate(SIZE)
+        maps = [mmap.mmap(file.fileno(), SIZE - skip, offset=skip) for skip in (0, 0, MIB, 2 * MIB)]
+        touch(maps[0])
+
+    assert worker.run(lambda: in_a_file(fill_and_map_again)) is None
+    assert max(need.wanted for need in worker.waits) < 1.5 * SIZE
+
+
+def test_a_stopped_task_goes_on_when_its_guard_has_been_replaced(worker):
+    worker.run(lambda: np.zeros(1))
+    worker.most = worker.held + 56 * MIB
+    with pytest.raises(CannotFit):
+        worker.run(with_signals_blocked)
+    the_guard()._process.kill()
+    the_guard()._process.wait()
+    the_guard().revive()
+    worker.most = 300 * MIB
+    worker.gate.allow(worker.most, tight=False)
+    while not isinstance(end := worker.receive(), Result | Raised):
+        pass
+    assert isinstance(end, Result)
+
+
+def test_a_fork_that_is_terminated_at_once_ends(worker):
+    def task():
+        # This runs in the child before it is told to obey: the worst moment for the signal.
+        libc = ctypes.CDLL(None)
+        terminate = ctypes.CFUNCTYPE(None)(lambda: libc.kill(os.getpid(), signal.SIGTERM) and None)
+        libc["__register_atfork"](None, None, terminate, None)
+        if (child := os.fork()) == 0:
+            os._exit(0)
+        return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+    assert worker.run(task) == -signal.SIGTERM
+
+
+def test_threads_of_an_unknown_library_forbid_forking_and_numpys_do_not(worker, tmp_path):
+    source = """#include <pthread.h>
+        int pause(void);
+        static void *idle(void *unused) { for (;;) pause(); }
+        void start(void) { pthread_t thread; pthread_create(&thread, 0, idle, 0); }"""
+    library = str(tmp_path / "libdriver.so")
+    command = ["cc", "-shared", "-fPIC", "-pthread", "-x", "c", "-", "-o", library]
+    subprocess.run(command, input=source, text=True, check=True)
+
+    def task():
+        from slackwater.task.forking import foreign_pool
+
+        os.environ["OPENBLAS_NUM_THREADS"] = "2"
+        __import__("numpy").ones((300, 300)) @ __import__("numpy").ones((300, 300))
+        before = foreign_pool()
+        ctypes.CDLL(library).start()
+        return before, foreign_pool()
+
+    assert worker.run(task) == ("", "libdriver.so")
+
+
+def test_programs_that_a_task_starts_may_have_a_heap_for_each_thread(worker):
+    assert "MALLOC_ARENA_MAX" not in worker.run(lambda: subprocess.getoutput("env"))

@@ -8,11 +8,14 @@ import ctypes
 import mmap
 import os
 from collections.abc import Callable
+from functools import cache
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.memory import LEAST_LOOSE, Holding, NeedMemory, Stage
-from slackwater.runtime.measures import anonymous_memory, process_tree, shared_memory
-from slackwater.system.gate_page import Member, Page
+from slackwater.runtime.guard import the_guard
+from slackwater.system.build import library
+from slackwater.system.folders import memory_devices
+from slackwater.system.gate_page import MOST_DEVICES, File, Page
 from slackwater.system.linux import memfd_create, wake_sleepers
 
 SPARE = MIB  # left to a process whose limit is lowered, so that reading an order needs no grant
@@ -33,13 +36,17 @@ class Gate:
         self.bell, self._bell_write_end = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         self._page = page = Page.from_buffer(self._map)
         self._answers = ctypes.addressof(page) + Page.answers.offset
-        self._surveyed = 0  # page.shared, when shared memory was last looked for
+        self._address = ctypes.c_void_p(ctypes.addressof(page))
+        self._native = _native()
         self.path = f"/proc/{os.getpid()}/fd/{self._file}"
         page.bell = f"/proc/{os.getpid()}/fd/{self.bell}".encode()
         page.limit, page.largest = limit, cap
-        page.memfd_device, page.arena_inode = os.fstat(arena).st_dev, os.fstat(arena).st_ino
-        with contextlib.suppress(FileNotFoundError):
-            page.shm_device = os.stat("/dev/shm").st_dev
+        page.arena, page.arena_inode = arena, os.fstat(arena).st_ino
+        devices = [os.fstat(arena).st_dev, *sorted(memory_devices())][:MOST_DEVICES]
+        page.memory_devices[: len(devices)] = devices
+        for at, log in enumerate(map(os.fstat, (1, 2))):  # which tasks inherit
+            page.foreign_files[at] = File(log.st_dev, log.st_ino)
+        the_guard().watch(self._file)
 
     @property
     def limit(self) -> int:
@@ -51,24 +58,31 @@ class Gate:
 
     @property
     def was_refused(self) -> bool:
-        return bool(self._page.refused)
+        return bool(self._page.refused or self.outgrew)
+
+    @property
+    def outgrew(self) -> int:
+        """What the tree held when the guard killed it to keep the cap, or 0."""
+        return int(self._page.outgrew)
 
     @property
     def touched(self) -> int:
-        page = self._page
-        own = sum(max(member.touched - _freed(member), 0) for member in self._members())
-        return int(own + page.shared + page.correction + page.foreign)
+        return int(self._native.slackwater_held(self._address))
 
     def close(self) -> None:
         """Lets go of any process that is spared, such as one that removes shared memory."""
         self.allow(_UNLIMITED, tight=False)
+        self._page.closed = 1
+        the_guard().forget(self._file)
         for descriptor in (self._file, self.bell, self._bell_write_end):
             os.close(descriptor)
 
     def begin_task(self, limit: int) -> None:
         page = self._page
         page.refused = page.peak = page.waited = page.stage = page.tight = 0
-        page.limit = limit
+        page.limit, page.in_task = limit, 1
+        if page.dozing:
+            the_guard().wake()
 
     def allow(self, limit: int, tight: bool) -> None:
         page = self._page
@@ -80,7 +94,7 @@ class Gate:
         page = self._page
         with contextlib.suppress(BlockingIOError):
             os.read(self.bell, 4096)
-        self._correct(pid, thoroughly=False)
+        self._native.slackwater_survey(self._address, False)
         need = NeedMemory(self._total(page.tight), self._total(True), Stage(page.stage), page.loose)
         if need.wanted <= page.limit:
             self.allow(page.limit, page.tight)
@@ -89,7 +103,7 @@ class Gate:
     def lower(self, pid: int, thoroughly: bool = False) -> Holding:
         """Takes back what the tree does not use. Unless `thoroughly`, the root has just rested."""
         page = self._page
-        self._correct(pid, thoroughly)
+        self._native.slackwater_survey(self._address, thoroughly)
         old = page.limit
         self.allow(min(self._total(page.tight) + SPARE, old), page.tight)
         # A process writes its figure and then reads the limit, so one of us sees the other's.
@@ -103,7 +117,8 @@ class Gate:
 
         def look(looks_left: int) -> None:
             if page.untidy and looks_left:
-                wake_sleepers(ctypes.addressof(page) + Page.spawns.offset)
+                page.trims += 1
+                wake_sleepers(ctypes.addressof(page) + Page.trims.offset)
                 loop.call_later(0.001, look, looks_left - 1)
                 return
             if page.untidy:
@@ -114,44 +129,14 @@ class Gate:
             page.untidy = 1
         look(TRIM_LOOKS)
 
-    def _members(self) -> list[Member]:
-        page = self._page
-        return [member for member in page.members[: page.count] if member.pid]
-
     def _total(self, tight: bool) -> int:
-        page = self._page
-        total: int = page.shared + page.correction + page.foreign
-        for member in self._members():
-            total += (member.least if tight else member.wanted) - _freed(member)
+        total: int = self._native.slackwater_total(self._address, tight)
         return total
 
-    def _correct(self, pid: int, thoroughly: bool) -> None:
-        """A process can't report what it frees before it sleeps, or that it has ended."""
-        page = self._page
-        if thoroughly or page.count > 1:
-            for member in self._members():
-                _measure(member)
-        made = page.shared
-        if thoroughly or made != self._surveyed or made + page.correction > MIB:
-            in_maps = made != self._surveyed or made + page.correction > 0
-            page.correction = shared_memory(list(process_tree(pid)), in_maps) - made
-            self._surveyed = made
 
-
-def _measure(member: Member) -> None:
-    """Notes how a process differs from its latest report. Its next report makes that void."""
-    turn, reported = member.turn, member.resident
-    if not (resident := anonymous_memory(member.pid)):
-        member.wanted = member.least = member.touched = member.freed = member.pid = 0
-    elif turn % 2 == 0:
-        freed = reported - resident
-        if freed < 0:  # growth counts if it was not announced, as when it is the kernel's doing
-            member.freed = min(freed + member.least - member.touched, 0)
-        else:
-            member.freed = min(max(freed - member.lent, 0), member.touched)
-        member.freed_in = turn
-
-
-def _freed(member: Member) -> int:
-    """To be read after the figure that it corrects."""
-    return member.freed if member.freed_in == member.turn else 0
+@cache
+def _native() -> ctypes.PyDLL:
+    """The gate's library, for its sums and surveys. Loaded like this, it wraps no call."""
+    native = ctypes.PyDLL(str(library("gate")))
+    native.slackwater_total.restype = native.slackwater_held.restype = ctypes.c_int64
+    return native

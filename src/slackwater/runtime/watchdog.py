@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from slackwater.config.limits import MIB
+from slackwater.runtime.guard import the_guard
 from slackwater.runtime.measures import ancestors, anonymous_memory, process_tree
 from slackwater.system import cgroups
 from slackwater.system.linux import trim_heap, use_one_heap
@@ -15,6 +16,7 @@ from slackwater.system.linux import trim_heap, use_one_heap
 TRIM_BYTES = 4 * MIB  # of unexplained growth, after which the worker gives free heap back
 TRIM_SECONDS = 1.0
 RETRIM_SECONDS = 5.0
+GUARD_BYTES = MIB  # the guard's process; it measures 0.6 MiB with 32 trees
 MEMBERSHIP_SECONDS = 5.0  # between looks at who else is in the worker's cgroup
 
 
@@ -29,7 +31,8 @@ class Watchdog:
         self._unexplained = (0, 0)  # at the last two looks
 
     def overhead(self, heap: int) -> int:
-        """The worker process beyond the ledger's `heap`, what nothing explains, and slack."""
+        """The worker process beyond `heap`, its guard, what nothing explains, and slack."""
+        the_guard().revive()
         held = anonymous_memory(os.getpid()) - heap
         self._trimmed = max(min(self._trimmed, held), self._least)
         # What the last trim could not free is in use, so it is tried again only seldom.
@@ -40,7 +43,7 @@ class Watchdog:
             self._next_trim = time.monotonic() + TRIM_SECONDS
             held = self._trimmed = anonymous_memory(os.getpid()) - heap
         # The counters are not read at one instant, so only what two looks agree on is believed.
-        return max(held, self._least) + min(self._unexplained) + self.slack
+        return max(held, self._least) + GUARD_BYTES + min(self._unexplained) + self.slack
 
     def compare_with_cgroup(self, tasks_and_arena: int) -> None:
         """Finds memory that is charged to the node and is no process's, such as /dev/shm's."""
@@ -52,7 +55,7 @@ class Watchdog:
         unexplained = 0
         if self._companions is not None:
             known = tasks_and_arena + sum(map(anonymous_memory, [os.getpid(), *self._companions]))
-            unexplained = max(cgroups.unreclaimable(self._cgroup) - known, 0)
+            unexplained = max(cgroups.unreclaimable(self._cgroup) - known - GUARD_BYTES, 0)
         self._unexplained = (self._unexplained[1], unexplained)
 
 

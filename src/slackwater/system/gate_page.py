@@ -6,6 +6,8 @@ import ctypes
 
 GATE_VARIABLE = "SLACKWATER_GATE"  # the page's path, for children
 MOST_MEMBERS = 1000
+MOST_DEVICES = 256
+MOST_FOREIGN_FILES = 64
 
 
 def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -13,15 +15,23 @@ def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
 
 
 class Member(ctypes.Structure):
-    _fields_ = _cells("pid wanted least resident touched lent turn freed freed_in")
+    _fields_ = _cells("pid wanted least resident touched lent faults present turn freed freed_in")
+
+
+class File(ctypes.Structure):
+    _fields_ = _cells("device inode")
 
 
 class Page(ctypes.Structure):
     _fields_ = (
-        *_cells("limit tight largest refused loose untidy peak waited stage shared"),
-        *_cells("correction foreign shm_device memfd_device arena_inode count"),
+        *_cells("limit tight largest refused loose untidy peak waited stage in_task"),
+        *_cells("shared correction surveyed in_maps foreign surge stopped outgrew dozing closed"),
+        *_cells("root arena arena_inode"),
+        ("memory_devices", ctypes.c_int64 * MOST_DEVICES),
+        ("foreign_files", File * MOST_FOREIGN_FILES),
+        *_cells("count"),
         ("answers", ctypes.c_int32),
-        ("spawns", ctypes.c_int32),
+        ("trims", ctypes.c_int32),
         ("bell", ctypes.c_char * 64),
         ("members", Member * MOST_MEMBERS),
     )

@@ -28,7 +28,6 @@ def task_environment(base: Mapping[str, str], share: int) -> dict[str, str]:
         "LD_PRELOAD": f"{_preloaded('gate')} {base.get('LD_PRELOAD', '')}".strip(),
         "PYTHONHASHSEED": "0",
         "ARROW_DEFAULT_MEMORY_POOL": "system",  # one heap for all, which can be trimmed
-        "MALLOC_ARENA_MAX": "1",
         "MALLOC_MMAP_THRESHOLD_": str(MODEST_HEAP[0]),
         "MALLOC_TRIM_THRESHOLD_": str(MODEST_HEAP[1]),
     }

@@ -31,19 +31,20 @@ PER_THREAD int inside;
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static struct member *me;
-static int64_t page_size, resident, outside_heap, heap_end, issued, measured_at;
+static int64_t page_size, resident, present, outside_heap, heap_end, issued, measured_at;
 static int64_t pending; /* allocated by malloc, and still untouched */
 static int64_t surge;   /* twice the latest growth that no allocation announced */
 /* Forks share pages, and each page is charged to the parent. Copying one changes no size, so
  * copies are estimated from page faults, and surveyed when the estimate is in the way. */
 static int64_t inherited; /* what this process still shares with its parent */
+static int64_t written_off; /* of that by estimate, which a survey may find to be shared still */
 static int64_t lent;      /* what it had when it last forked, */
 static int64_t replaced;  /* and how much of that it has since left to its forks */
 static int64_t doubt, faults, surveyed_faults, surveyed_at, survey_took, forked_at;
 static int64_t held_for_forks; /* shared memory that only this process is charged for */
 static int huge_pages_off;
 
-static int64_t now_us(void) {
+int64_t now_us(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
     return now.tv_sec * 1000000 + now.tv_nsec / 1000;
@@ -78,9 +79,9 @@ static void survey(void) {
             if (!strncmp(line, "Anonymous:", 10)) total += MIN(shared, atoll(line + 10));
         }
     syscall(SYS_close, file);
-    inherited = MIN(total << 10, inherited ? inherited + doubt : 0);
+    inherited = MIN(total << 10, inherited || !lent ? inherited + written_off : 0);
     replaced = MIN(replaced, MAX(lent - (total << 10), 0));
-    doubt = 0, surveyed_faults = faults;
+    doubt = written_off = 0, surveyed_faults = faults;
     survey_took = (surveyed_at = now_us()) - began;
 }
 
@@ -106,7 +107,7 @@ static int64_t count_copies(int64_t growth) {
     int64_t from_forks = MIN(copied + MAX(-growth, 0), lent - replaced);
     faults = usage.ru_minflt;
     inherited = MIN(inherited - from_parent, resident);
-    replaced += from_forks;
+    written_off += from_parent, replaced += from_forks;
     doubt += from_parent + from_forks;
     return MIN(copied, from_parent + from_forks);
 }
@@ -118,7 +119,7 @@ static void measure(int64_t allocated) {
         return;
     }
     int64_t growth = (statm[1] - statm[2]) * page_size - resident;
-    resident += growth;
+    resident += growth, present = statm[1] * page_size;
     if (copying) copying = MAX(copying - MAX(growth, 0), 0);
     /* The heap has holes, so what is allocated there is counted by block, not by address space. */
     int64_t end = is_root ? (int64_t)sbrk(0) : 0, mapped = statm[5] * page_size - end - outside_heap;
@@ -136,17 +137,21 @@ static void measure(int64_t allocated) {
     issued = credit = LEAST_CREDIT;
 }
 
-static int64_t total(void) {
-    int64_t sum = page->shared + page->correction + page->foreign, tight = page->tight;
-    for (struct member *each = page->members; each < page->members + page->count; each++) {
+/* What the worker must grant for the tree to go on. */
+EXPORT int64_t slackwater_total(struct page *tree, int tight) {
+    int64_t sum = tree->shared + tree->correction + tree->foreign + tree->surge;
+    for (struct member *each = tree->members; each < tree->members + tree->count; each++) {
         if (!each->pid) continue;
-        sum += tight ? each->least : each->wanted;
-        if (each->freed_in == each->turn) sum -= each->freed;
+        int64_t figure = tight ? each->least : each->wanted, touched = each->touched;
+        int64_t freed = each->freed_in == each->turn ? each->freed : 0;
+        sum += MAX(figure - MAX(freed, 0), touched - freed);
     }
     return sum;
 }
 
-int is_over(void) { return total() > page->limit; }
+static int64_t total(void) { return slackwater_total(page, page->tight); }
+
+static int is_over(void) { return total() > page->limit; }
 
 /* Whether enough is untouched to be worth only watching, once the worker has no more. */
 static int is_sampled(void) { return pending > page->largest / 32; }
@@ -159,13 +164,18 @@ static void publish(int64_t next) {
     me->resident = resident;
     me->touched = resident + held_for_forks - inherited;
     me->lent = lent - replaced;
+    me->faults = faults;
+    me->present = present;
     me->wanted = sure + unsure;
     me->least = sure + (is_sampled() ? MIN(unsure, FILL_A_TICK * MIN(threads, 8)) : unsure);
     me->turn++;
 }
 
 static int join(void) {
-    for (int64_t i = 0, pid = getpid(); !me && i < MOST_MEMBERS; i++) {
+    int64_t pid = me ? 0 : getpid();
+    for (int i = 0; !me && i < page->count; i++) /* the entry of the program that it was before */
+        if (page->members[i].pid == pid) me = &page->members[i];
+    for (int64_t i = 0; !me && i < MOST_MEMBERS; i++) {
         int64_t nobody = 0, count;
         if (!atomic_compare_exchange_strong(&page->members[i].pid, &nobody, pid)) continue;
         me = &page->members[i];
@@ -174,20 +184,23 @@ static int join(void) {
     return me != NULL;
 }
 
-void leave(void) {
-    if (!me || me->pid != getpid()) return; /* after vfork, the entry is the parent's */
-    me->pid = me->wanted = me->least = me->touched = 0;
+static void leave(void) {
+    if (me) me->pid = me->wanted = me->least = me->touched = me->resident = 0;
     me = NULL;
 }
 
-/* Returns when the worker has answered, or after a while, since a child may have ended. */
-void await_answer(void) {
-    int32_t answers = page->answers;
-    if (!is_over()) return;
-    int bell = syscall(SYS_openat, AT_FDCWD, page->bell, O_RDWR | O_NONBLOCK | O_CLOEXEC);
-    if (bell < 0 && errno == ENOENT) page->limit = INT64_MAX; /* the worker is gone */
+void ring_bell(struct page *tree) {
+    int bell = syscall(SYS_openat, AT_FDCWD, tree->bell, O_RDWR | O_NONBLOCK | O_CLOEXEC);
+    if (bell < 0 && errno == ENOENT) tree->limit = INT64_MAX; /* the worker is gone */
     syscall(SYS_write, bell, "", 1);
     syscall(SYS_close, bell);
+}
+
+/* Returns when the worker has answered, or after a while, since a child may have ended. */
+static void await_answer(void) {
+    int32_t answers = page->answers;
+    if (!is_over()) return;
+    ring_bell(page);
     int64_t began = now_us();
     syscall(SYS_futex, &page->answers, FUTEX_WAIT, answers, &(struct timespec){0, 1e8});
     page->waited += now_us() - began;
@@ -205,7 +218,7 @@ static int has_room(int64_t allocated, int64_t next) {
     }
     int64_t used = total();
     if (used > page->limit) return 0;
-    if (!page->untidy) page->peak = MAX(page->peak, used - page->loose - surge);
+    if (!page->untidy) page->peak = MAX(page->peak, used - page->loose - surge - page->surge);
     issued = MIN(LEAST_CREDIT + (page->limit - used) / 4, MOST_CREDIT);
     publish(next); /* before the check, as the worker lowers the limit before it reads */
     if (is_over()) issued = LEAST_CREDIT;
@@ -240,9 +253,9 @@ EXPORT void slackwater_rest(int task_has_ended) {
     inside = 1;
     pthread_mutex_lock(&lock);
     measure(0);
-    if (doubt > 2 * MOST_CREDIT && is_survey_due()) survey();
-    if (task_has_ended) pending = 0;
-    surge = 0;
+    if ((doubt > 2 * MOST_CREDIT || written_off > 2 * MIB) && is_survey_due()) survey();
+    if (task_has_ended) pending = page->in_task = 0;
+    surge = page->surge = 0;
     if (join()) publish(0);
     pthread_mutex_unlock(&lock);
     inside = 0;
@@ -260,7 +273,7 @@ EXPORT void slackwater_hold(int64_t size) { held_for_forks += size; }
 
 static void begin(void) {
     credit = issued = arriving = copying = held_for_forks = 0;
-    inherited = lent = replaced = doubt = faults = surveyed_faults = 0;
+    inherited = written_off = lent = replaced = doubt = faults = surveyed_faults = 0;
     measure(0);
     pending = surge = 0;
 }
@@ -273,7 +286,9 @@ static void before_fork(void) {
     faults = usage.ru_minflt;
     lent = resident + replaced;
     forked_at = now_us();
-    if (me) me->lent = resident;
+    if (!me) return;
+    me->faults = faults;
+    me->lent = resident;
 }
 
 static void after_fork(void) {
@@ -301,10 +316,12 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
     inside = 1;
     leave();
     page = (struct page *)next, is_root = as_root, page_size = getpagesize();
+    if (old && (old->shared + old->correction || old->foreign_files[2].device)) disown_shared_memory();
     if (old) munmap(old, sizeof *page);
     else begin(), start_ticking(), pthread_atfork(before_fork, NULL, after_fork);
-    if (as_root) start_lookout(), measure(0), pending = 0;
+    if (as_root) start_trimmer(), measure(0), pending = 0;
     inside = 0;
+    if (as_root && join()) publish(0), page->root = getpid();
     settle(0, 0);
     return page;
 }

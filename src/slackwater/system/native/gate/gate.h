@@ -5,9 +5,15 @@
  * worker that is stopped stops all growth. The worker's side is runtime/gate.py.
  *
  *   account.c   measures this process, and waits
- *   wrappers.c  libc's ways to take memory, and a timer for the ways that make no call
- *   heap.c      counts freed heap that is kept warm
- *   lookout.c   children that can't load this library, and the worker's requests to trim
+ *   wrappers.c  libc's ways to take memory
+ *   heap.c      counts freed heap that is kept warm, and gives it back on request
+ *   threads.c   a timer for the ways that make no call, and the names of threads
+ *
+ * All that can miss memory, or be switched off by the task. Two parts run outside the task, and
+ * catch the rest:
+ *
+ *   survey.c    measures a tree through /proc, for the worker and the guard
+ *   guard.c     a process of its own, which stops a tree that passes its limit
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -23,6 +29,8 @@
 #define MIB ((int64_t)1 << 20)
 #define LARGE (128 << 10) /* a block that is counted as loose once it is freed */
 #define MOST_MEMBERS 1000
+#define MOST_DEVICES 256
+#define MOST_FOREIGN_FILES 64
 
 /* libc's own function, or that of an allocator that was preloaded after this library. */
 #define NEXT(name) ({ \
@@ -39,10 +47,14 @@ struct member {
     cell resident; /* its anonymous memory when it last looked, */
     cell touched;  /* and the part that is not its parent's too */
     cell lent;     /* the part that its forks may share, which freeing would not give back */
+    cell faults;   /* its page faults then, if it shared anything, */
+    cell present;  /* and all that it had mapped in, files too */
     cell turn;     /* rises before and after those change */
-    cell freed;    /* set by the worker: what it has given back since, */
+    cell freed;    /* set by a survey: what it has given back since (or gained, if negative), */
     cell freed_in; /* which holds only during this turn */
 };
+
+struct file { int64_t device, inode; };
 
 struct page {
     cell limit;
@@ -54,15 +66,30 @@ struct page {
     cell peak;    /* of the total without it, */
     cell waited;  /* and microseconds spent waiting, since the latest task began */
     cell stage;   /* protocol.memory.Stage */
-    cell shared;  /* shared memory ever made */
-    cell correction; /* set by the worker: what is gone of that, and what only it has found */
-    cell foreign;    /* the lookout's children */
-    cell shm_device, memfd_device, arena_inode;
-    cell count;                      /* of members ever in use */
-    _Atomic int32_t answers, spawns; /* futexes */
-    char bell[64];                   /* the path of a pipe that the worker reads */
+    cell in_task;
+    cell shared;     /* shared memory ever mapped */
+    cell correction; /* set by a survey: what is gone of that, and what only it has found, */
+    cell surveyed;   /* `shared` as it was then, */
+    cell in_maps;    /* whether it found any in a map, */
+    cell foreign;    /* and the memory of processes that are not members */
+    cell surge;      /* set by the guard: what the tree may gain unannounced by its next look */
+    cell stopped;    /* the guard has stopped the tree */
+    cell outgrew;    /* what the tree held when the guard killed it */
+    cell dozing;     /* the guard must be woken when a task begins */
+    cell closed;     /* the worker has done with this page */
+    cell root;       /* the task process */
+    cell arena, arena_inode;           /* the first is the worker's descriptor */
+    cell memory_devices[MOST_DEVICES]; /* memfd's, the other file systems in memory, zeros */
+    struct file foreign_files[MOST_FOREIGN_FILES]; /* in memory, but not this tree's to pay for */
+    cell count;                       /* of members ever in use */
+    _Atomic int32_t answers, trims;   /* futexes */
+    char bell[64];                    /* the path of a pipe that the worker reads */
     struct member members[MOST_MEMBERS];
 };
+
+struct family { int count, pids[MOST_MEMBERS], parents[MOST_MEMBERS]; }; /* parents first */
+struct sizes { int64_t anonymous, present, mapped; }; /* `mapped` leaves out private, writable maps */
+struct holding { int64_t held, unannounced; }; /* the second counts only in how it changes */
 
 extern struct page *page;      /* NULL in a process that has no worker */
 extern cell credit;            /* what may be allocated before measuring again */
@@ -76,13 +103,19 @@ extern PER_THREAD int inside;  /* this thread is in the gate already */
 extern PER_THREAD int resolving;
 
 void settle(int64_t allocated, int64_t coming);
-int is_over(void);
-void await_answer(void);
-void leave(void);
+int64_t now_us(void);
+void ring_bell(struct page *tree);
 int read_numbers(const char *path, int64_t *numbers, int count);
 int is_in_heap(void *block);
 int64_t take_from_heap(void *block, int64_t size);
 void *zeroed(char *block, int64_t size);
 void start_ticking(void);
-void start_lookout(void);
-void alert_lookout(void);
+void start_trimmer(void);
+
+int is_memory_device(struct page *tree, int64_t device);
+struct sizes sizes_of(int pid);
+void list_family(int root, struct family *family);
+int64_t survey_processes(struct page *tree, struct family *family);
+void survey_shared(struct page *tree, struct family *family, int in_maps);
+struct holding holding_of(struct page *tree);
+void disown_shared_memory(void);

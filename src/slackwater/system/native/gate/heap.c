@@ -7,7 +7,10 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <malloc.h>
+#include <pthread.h>
+#include <signal.h>
 #include <string.h>
 #include <sys/mman.h>
 
@@ -71,4 +74,24 @@ EXPORT int malloc_trim(size_t pad) {
     int released = NEXT(malloc_trim)(pad);
     trimmed = 1;
     return released;
+}
+
+static void *keep_trimming(void *unused) {
+    inside = 1;
+    for (;;) {
+        int32_t trims = page->trims;
+        if (page->untidy) malloc_trim(0), page->untidy = 0;
+        syscall(SYS_futex, &page->trims, FUTEX_WAIT, trims, NULL);
+    }
+    return unused;
+}
+
+/* Starts a thread that gives loose heap back when the worker asks, whatever the task is doing. */
+void start_trimmer(void) {
+    pthread_t thread;
+    sigset_t all, old;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &old); /* the task's signals must not land on it */
+    pthread_create(&thread, NULL, keep_trimming, NULL);
+    pthread_sigmask(SIG_SETMASK, &old, NULL);
 }

@@ -1,31 +1,22 @@
 /* libc's ways to take memory, each of which returns only once there is room.
  *
- * A block is allocated first and settled afterwards, while it is still untouched. Pages that are
- * touched with no call (stacks, allocators' reserves, copies on write) are caught by a timer on
- * each thread's CPU time, which a busy machine can't delay.
+ * A block is allocated first and settled afterwards, while it is still untouched.
  */
 #include "gate.h"
 
 #include <errno.h>
 #include <fcntl.h>
 #include <malloc.h>
-#include <pthread.h>
-#include <signal.h>
-#include <spawn.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
-#include <time.h>
 
-#define TICK SIGURG            /* ignored by default, and next to unused */
 #define BATCH (64 << 10)       /* of credit, that a thread takes at once */
 #define MOST_COPIED (32 * MIB) /* realloc remaps a larger block, unless it is in the heap */
 
-static PER_THREAD size_t batch, written;
-static PER_THREAD int timer;
+static PER_THREAD size_t batch;
 PER_THREAD int resolving;
-static pthread_key_t ending;
 
 /* A child is not refused, as the task could take its failure for an answer. Its task is ended. */
 static int is_refused(size_t size) {
@@ -86,9 +77,9 @@ EXPORT void *realloc(void *block, size_t size) {
 
 static int is_in_memory(int file) {
     struct stat status;
-    if (!page || syscall(SYS_fstat, file, &status)) return 0;
-    if ((int64_t)status.st_dev == page->shm_device) return 1;
-    return (int64_t)status.st_dev == page->memfd_device && (int64_t)status.st_ino != page->arena_inode;
+    if (!page || syscall(SYS_fstat, file, &status) || !S_ISREG(status.st_mode)) return 0;
+    if (!is_memory_device(page, status.st_dev)) return 0;
+    return (int64_t)status.st_dev != page->memory_devices[0] || (int64_t)status.st_ino != page->arena_inode;
 }
 
 EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, off_t offset) {
@@ -108,111 +99,39 @@ EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, of
 }
 EXPORT extern __typeof__(mmap) mmap64 __attribute__((alias("mmap")));
 
-/* Files in memory. To keep small writes cheap, only the one that ends a batch is looked at. */
-#define WRITE(file, size, call) \
-    int64_t bytes = written += size; \
-    if (bytes < 4 * BATCH) return call; \
-    written = 0; \
-    if (!is_in_memory(file)) return call; \
-    settle(0, bytes); \
-    __auto_type outcome = call; \
-    page->shared += bytes; \
-    return outcome
+/* Neither a tick nor the guard can hold up a system call, so these are made in pieces. */
+#define IN_PIECES(piece, is_needed, call) \
+    size_t done = 0, part = size; \
+    if (size <= piece || !(is_needed)) return call; \
+    ssize_t more; \
+    do part = MIN(size - done, piece), more = call; \
+    while (more > 0 && (done += more) < size && (size_t)more == part); \
+    return done ? (ssize_t)done : more
 
+EXPORT ssize_t read(int file, void *data, size_t size) {
+    IN_PIECES(8 * MIB, 1, NEXT(read)(file, data + done, part));
+}
 EXPORT ssize_t write(int file, const void *data, size_t size) {
-    WRITE(file, size, NEXT(write)(file, data, size));
+    IN_PIECES(MIB, is_in_memory(file), NEXT(write)(file, data + done, part));
 }
 EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
-    WRITE(file, size, NEXT(pwrite)(file, data, size, at));
+    IN_PIECES(MIB, is_in_memory(file), NEXT(pwrite)(file, data + done, part, at + done));
+}
+static ssize_t put(const void *data, size_t size, FILE *stream) {
+    IN_PIECES(MIB, is_in_memory(fileno(stream)), NEXT(fwrite)(data + done, 1, part, stream));
 }
 EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) {
-    WRITE(fileno(stream), each * count, NEXT(fwrite)(data, each, count, stream));
-}
-EXPORT int posix_fallocate(int file, off_t at, off_t size) {
-    WRITE(file, size, NEXT(posix_fallocate)(file, at, size));
+    return each ? put(data, each * count, stream) / each : 0;
 }
 EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
-    if (size > 8 * MIB && is_in_memory(file)) size = 8 * MIB; /* callers ask for far too much */
-    WRITE(file, size, NEXT(sendfile)(file, source, at, size));
+    return NEXT(sendfile)(file, source, at, size > MIB && is_in_memory(file) ? MIB : size);
+}
+EXPORT int posix_fallocate(int file, off_t at, off_t size) {
+    int error = 0;
+    if (size > MIB && is_in_memory(file))
+        for (; !error && size > MIB; at += MIB, size -= MIB) error = NEXT(posix_fallocate)(file, at, MIB);
+    return error ? error : NEXT(posix_fallocate)(file, at, size);
 }
 EXPORT extern __typeof__(sendfile) sendfile64 __attribute__((alias("sendfile")));
 EXPORT extern __typeof__(pwrite) pwrite64 __attribute__((alias("pwrite")));
 EXPORT extern __typeof__(posix_fallocate) posix_fallocate64 __attribute__((alias("posix_fallocate")));
-
-/* No tick interrupts the kernel, so it may fill only so much of a buffer at once. */
-EXPORT ssize_t read(int file, void *buffer, size_t size) {
-    ssize_t done = 0, more;
-    do more = NEXT(read)(file, (char *)buffer + done, MIN(size - done, 8 * MIB));
-    while (more > 0 && (done += more) < size && more == 8 * MIB);
-    return done ? done : more;
-}
-
-static void on_tick(int number) { settle(0, 0); }
-
-static void end_thread(void *unused) {
-    threads--;
-    syscall(SYS_timer_delete, timer);
-}
-
-static void start_timer(void) {
-    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = TICK};
-    struct itimerspec often = {{0, 1e6}, {0, 1e6}}; /* the kernel looks at each of its own ticks */
-    sigset_t tick;
-    event._sigev_un._tid = syscall(SYS_gettid);
-    if (syscall(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &event, &timer)) timer = -1;
-    syscall(SYS_timer_settime, timer, 0, &often, NULL);
-    sigemptyset(&tick), sigaddset(&tick, TICK), pthread_sigmask(SIG_UNBLOCK, &tick, NULL);
-}
-
-void start_ticking(void) {
-    static int has_key;
-    struct sigaction action = {.sa_handler = on_tick, .sa_flags = SA_RESTART | SA_ONSTACK};
-    if (!has_key++) pthread_key_create(&ending, end_thread), NEXT(sigaction)(TICK, &action, NULL);
-    start_timer();
-}
-
-struct start { void *(*function)(void *), *argument; };
-
-static void *run_thread(void *given) {
-    struct start start = *(struct start *)given;
-    free(given);
-    threads++;
-    start_timer();
-    pthread_setspecific(ending, &ending);
-    return start.function(start.argument);
-}
-
-EXPORT int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*function)(void *),
-                          void *argument) {
-    struct start *start = page && !inside ? malloc(sizeof *start) : NULL;
-    if (!start) return NEXT(pthread_create)(thread, how, function, argument);
-    *start = (struct start){function, argument};
-    int error = NEXT(pthread_create)(thread, how, run_thread, start);
-    if (error) free(start);
-    return error;
-}
-
-/* A child that takes the signal for itself, as Go's programs do, is left to the lookout. */
-EXPORT int sigaction(int number, const struct sigaction *action, struct sigaction *old) {
-    int taken = number == TICK && action && action->sa_handler != SIG_DFL && page && !is_root;
-    if (taken && threads == 1) leave(), alert_lookout(), page = NULL;
-    return NEXT(sigaction)(number, action, old);
-}
-
-/* The next program may be unable to load this library. */
-#define EXECUTE(name, ...) \
-    if (page) leave(), alert_lookout(); \
-    return NEXT(name)(__VA_ARGS__)
-#define SPAWN(name) \
-    EXPORT int name(pid_t *pid, const char *path, const posix_spawn_file_actions_t *actions, \
-                    const posix_spawnattr_t *how, char *const words[], char *const variables[]) { \
-        if (page) alert_lookout(); \
-        return NEXT(name)(pid, path, actions, how, words, variables); }
-
-EXPORT int execv(const char *path, char *const words[]) { EXECUTE(execv, path, words); }
-EXPORT int execvp(const char *path, char *const words[]) { EXECUTE(execvp, path, words); }
-EXPORT int execve(const char *path, char *const words[], char *const variables[]) {
-    EXECUTE(execve, path, words, variables);
-}
-SPAWN(posix_spawn)
-SPAWN(posix_spawnp)

@@ -1,0 +1,197 @@
+/* The guard: a process beside the worker that holds each task process's tree to its limit.
+ *
+ * It needs nothing of the task or of the worker. It surveys every tree that is using the processor,
+ * and stops with SIGSTOP one that is about to pass its limit by growth that its gate did not
+ * announce. The worker sees that as any other wait for memory. No signal but SIGKILL ends a system
+ * call, so a tree that grows although it is stopped is killed if the node would pass its cap.
+ *
+ * The worker starts it by preloading this library into an interpreter that never gets to run, and
+ * sends it each tree's page on its standard input. See runtime/guard.py and journal/guard.md.
+ */
+#include "gate.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <time.h>
+
+#define LOOK_MS 4    /* a thread fills 8 MiB in this time at 2 GiB/s, which is the least slack */
+#define CLOSE_MS 1   /* while a tree grows unannounced */
+#define DOZE_MS 100  /* while no task runs, and nothing else has for this long */
+#define CALM_US 20000      /* without such growth, after which a tree is no longer watched closely */
+#define THOROUGH_US 200000 /* between searches for children and maps that nothing has hinted at */
+#define RING_US 100000     /* between reminders that a tree is stopped, as in the gate */
+#define LEAST_GROWTH (256 << 10)
+#define STORING 2 /* protocol.memory.Stage */
+
+struct tree {
+    struct tree *next;
+    struct page *page;
+    struct family family, halted;
+    struct holding last;
+    int64_t cpu, newest_pid, mapped; /* as they were at the last look, or search */
+    int64_t grew_at, searched_at, rang_at;
+    int answers, was_running;
+};
+
+static struct tree *trees;
+
+/* The processor time that these processes have used. No memory is made without any. */
+static int64_t cpu_time(struct family *family) {
+    int64_t sum = 0;
+    struct timespec used;
+    for (int i = 0; i < family->count; i++) /* clock_getcpuclockid's answer, without its system call */
+        if (!clock_gettime(~family->pids[i] * 8 + 2, &used)) sum += used.tv_sec * 1000000000 + used.tv_nsec;
+    return sum;
+}
+
+/* Changes whenever a process or thread starts. */
+static int64_t newest_pid(void) {
+    static int file = -1;
+    char text[128] = "";
+    if (file < 0) file = open("/proc/loadavg", O_RDONLY);
+    return pread(file, text, sizeof text - 1, 0) > 0 ? atoll(strrchr(text, ' ') ?: text) : 0;
+}
+
+static int64_t node_memory(struct page *any) {
+    char path[48];
+    struct stat arena = {0};
+    sprintf(path, "/proc/%d/fd/%d", getppid(), (int)any->arena);
+    stat(path, &arena);
+    int64_t sum = sizes_of(getppid()).anonymous + sizes_of(getpid()).anonymous + 512 * arena.st_blocks;
+    for (struct tree *each = trees; each; each = each->next) sum += holding_of(each->page).held;
+    return sum;
+}
+
+/* Parents stop first and go on last, so that none sees its child stop. */
+static void halt(struct tree *tree, int number) {
+    struct family *halted = &tree->halted;
+    list_family(tree->page->root, &tree->family);
+    tree->page->stopped = 1;
+    for (int i = 0; i < tree->family.count; i++) {
+        int pid = tree->family.pids[i], at = 0;
+        while (at < halted->count && halted->pids[at] != pid) at++;
+        if (at == MOST_MEMBERS) return;
+        halted->pids[at] = pid, halted->count = MAX(halted->count, at + 1);
+        kill(pid, number);
+    }
+}
+
+/* Some may have left the tree meanwhile, as its root's orphans do. */
+static void resume(struct tree *tree) {
+    if (!tree->halted.count) list_family(tree->page->root, &tree->halted); /* an earlier guard's */
+    while (tree->halted.count) kill(tree->halted.pids[--tree->halted.count], SIGCONT);
+    tree->page->stopped = 0;
+}
+
+static void survey(struct tree *tree, int64_t now) {
+    struct page *page = tree->page;
+    int64_t newest = newest_pid(), is_due = now > tree->searched_at + THOROUGH_US;
+    if (is_due || newest != tree->newest_pid || tree->family.count != 1) list_family(page->root, &tree->family);
+    int64_t mapped = survey_processes(page, &tree->family);
+    /* Reading maps is slow, and a large result is always stored through a new one. */
+    int in_maps = is_due || (mapped != tree->mapped && page->stage != STORING);
+    survey_shared(page, &tree->family, in_maps);
+    if (in_maps) tree->mapped = mapped, tree->searched_at = now;
+    tree->newest_pid = newest;
+}
+
+/* Returns whether the tree is running. */
+static int look(struct tree *tree, int64_t now) {
+    struct page *page = tree->page;
+    if (!page->root) return 0;
+    int64_t cpu = cpu_time(&tree->family);
+    /* The clock of a thread that is on a core moves only at the kernel's ticks. */
+    int is_running = cpu != tree->cpu || !tree->family.count;
+    int is_growing = now < tree->grew_at + CALM_US;
+    if (is_running || tree->was_running || is_growing) survey(tree, now);
+    tree->cpu = cpu, tree->was_running = is_running;
+
+    struct holding holding = holding_of(page);
+    int64_t growth = holding.held - tree->last.held;
+    int64_t unannounced = MIN(holding.unannounced - tree->last.unannounced, growth);
+    if (unannounced >= LEAST_GROWTH) {
+        page->surge = MIN(MAX(2 * unannounced, page->surge / 2), page->largest / 32);
+        tree->grew_at = now, is_growing = 1;
+    } else if (!is_growing && !page->stopped && page->surge) page->surge = 0;
+    if (unannounced <= 0 || unannounced >= LEAST_GROWTH) tree->last = holding; /* or it adds up */
+
+    /* The margin is lent to a process that is asked to give its loose heap back. */
+    int is_over = holding.held + (page->untidy ? 0 : page->surge) > page->limit;
+    if (page->stopped && !is_over) resume(tree);
+    else if (is_over && unannounced >= LEAST_GROWTH) {
+        if (page->stopped && holding.held > page->limit && node_memory(page) + page->surge > page->largest)
+            page->outgrew = holding.held;
+        halt(tree, page->outgrew ? SIGKILL : SIGSTOP);
+        tree->rang_at = 0;
+    }
+    if (page->stopped && (page->answers != tree->answers || now > tree->rang_at + RING_US)) {
+        tree->answers = page->answers, tree->rang_at = now;
+        ring_bell(page);
+    }
+    return is_running;
+}
+
+/* Takes one message: a new page, or a byte that only wakes the guard. 0 once the worker is gone. */
+static int receive(void) {
+    char byte, control[CMSG_SPACE(sizeof(int))] __attribute__((aligned(8)));
+    struct msghdr message = {.msg_iov = &(struct iovec){&byte, 1}, .msg_iovlen = 1,
+                             .msg_control = control, .msg_controllen = sizeof control};
+    if (recvmsg(0, &message, 0) <= 0) return 0;
+    if (!CMSG_FIRSTHDR(&message)) return 1;
+    int file;
+    memcpy(&file, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof file);
+    struct tree *tree = calloc(1, sizeof *tree);
+    tree->page = mmap(NULL, sizeof *page, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    close(file);
+    tree->last = holding_of(tree->page), tree->next = trees, trees = tree;
+    return 1;
+}
+
+static void forget(struct tree **link) {
+    struct tree *tree = *link;
+    if (tree->page->stopped) resume(tree);
+    munmap(tree->page, sizeof *page);
+    *link = tree->next;
+    free(tree);
+}
+
+/* Asks to run as soon as it wakes. The first needs Linux 6.12, and the second privileges. */
+static void hurry(void) {
+    struct { uint32_t size, policy; uint64_t flags; int32_t nice, priority; uint64_t slice, unused[2]; }
+        brief = {sizeof brief, .nice = getpriority(PRIO_PROCESS, 0), .slice = 100000};
+    syscall(SYS_sched_setattr, 0, &brief, 0);
+    setpriority(PRIO_PROCESS, 0, -20);
+}
+
+__attribute__((constructor)) static void keep_guard(void) {
+    if (!getenv("SLACKWATER_GUARD")) return;
+    prctl(PR_SET_NAME, "slackwater-guard");
+    signal(SIGINT, SIG_IGN), signal(SIGTERM, SIG_IGN), signal(SIGHUP, SIG_IGN);
+    hurry();
+    int64_t active_at = 0;
+    for (int wait = 0; poll(&(struct pollfd){0, POLLIN}, 1, wait) <= 0 || receive();) {
+        int64_t now = now_us(), is_quiet = now > active_at + 1000 * DOZE_MS;
+        wait = is_quiet ? DOZE_MS : LOOK_MS;
+        for (struct tree **link = &trees, *tree; (tree = *link);) {
+            if (tree->page->closed) {
+                forget(link);
+                continue;
+            }
+            tree->page->dozing = is_quiet; /* the worker sets `in_task` and then reads this */
+            if (look(tree, now) || tree->page->in_task) active_at = now, wait = MIN(wait, LOOK_MS);
+            if (now < tree->grew_at + CALM_US) wait = CLOSE_MS;
+            link = &tree->next;
+        }
+    }
+    while (trees) forget(&trees);
+    _exit(0);
+}

@@ -1,0 +1,223 @@
+/* Measures a task process's tree from outside, and corrects the figures on its page.
+ *
+ * A process can't report what it frees before it sleeps, that it has ended, or what its gate has
+ * missed. The worker and the guard both do this, with no lock, so that neither can hold up the
+ * other: each writes only what it has just measured.
+ */
+#include "gate.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#define PF_FORKNOEXEC 0x40
+#define LEAST_COPIED (8 * MIB) /* less is left to the gate, which can check its estimate */
+#define OURS "/memfd:slackwater-" /* the ledger has these already */
+#define SYSTEM_V ((int64_t)1 << 62) /* added to a segment's id, which could equal a file's inode */
+
+struct extent { struct file file; int64_t start, end; }; /* `start` is -1 for an open file's pages */
+struct history { int64_t has_executed, faults; };
+struct extents { struct extent *all; size_t count; };
+
+static int starts_with(const char *text, const char *start) { return !strncmp(text, start, strlen(start)); }
+
+int is_memory_device(struct page *tree, int64_t device) {
+    for (int i = 0; i < MOST_DEVICES && tree->memory_devices[i]; i++)
+        if (tree->memory_devices[i] == device) return 1;
+    return 0;
+}
+
+/* All 0 once it has ended. */
+struct sizes sizes_of(int pid) {
+    char path[32];
+    int64_t statm[6], unit = getpagesize();
+    sprintf(path, "/proc/%d/statm", pid);
+    if (!read_numbers(path, statm, 6)) return (struct sizes){0};
+    return (struct sizes){(statm[1] - statm[2]) * unit, statm[1] * unit, (statm[0] - statm[5]) * unit};
+}
+
+static struct history history_of(int pid) {
+    char path[32];
+    int64_t fields[7];
+    sprintf(path, "/proc/%d/stat", pid);
+    if (!read_numbers(path, fields, 7)) return (struct history){0};
+    return (struct history){!(fields[5] & PF_FORKNOEXEC), fields[6]};
+}
+
+void list_family(int root, struct family *family) {
+    char path[320];
+    family->count = root > 0, family->pids[0] = root, family->parents[0] = 0;
+    for (int at = 0, child; at < family->count; at++) {
+        sprintf(path, "/proc/%d/task", family->pids[at]);
+        DIR *threads = opendir(path);
+        for (struct dirent *thread; threads && (thread = readdir(threads));) {
+            sprintf(path, "/proc/%d/task/%s/children", family->pids[at], thread->d_name);
+            FILE *children = thread->d_name[0] == '.' ? NULL : fopen(path, "re");
+            while (children && family->count < MOST_MEMBERS && fscanf(children, "%d", &child) == 1)
+                family->parents[family->count] = family->pids[at], family->pids[family->count++] = child;
+            if (children) fclose(children);
+        }
+        if (threads) closedir(threads);
+    }
+}
+
+static int is_member(struct page *tree, int pid) {
+    for (int i = 0; i < tree->count; i++)
+        if (tree->members[i].pid == pid) return 1;
+    return 0;
+}
+
+/* Notes how a process differs from its latest report. Its next report makes that void. */
+static int64_t survey_member(struct page *tree, struct member *member) {
+    int64_t pid = member->pid, turn = member->turn, reported = member->resident, touched = member->touched;
+    if (pid <= 0) return 0;
+    struct sizes now = sizes_of(pid);
+    if (!now.anonymous && atomic_compare_exchange_strong(&member->pid, &pid, -1))
+        member->pid = member->wanted = member->least = member->touched = member->resident = member->freed = 0;
+    if (!now.anonymous || turn % 2 || !reported) return now.mapped;
+    int64_t freed = reported - now.anonymous, shares = MAX(reported - touched, 0) + member->lent;
+    if (freed > 0) freed = MIN(MAX(freed - member->lent, 0), touched);
+    if (shares) {
+        struct history history = history_of(pid);
+        /* Copying a shared page changes no size, so it shows only as a fault that nothing explains. */
+        int64_t copied = (history.faults - member->faults) * getpagesize() - MAX(now.present - member->present, 0);
+        if (copied > LEAST_COPIED) freed -= MIN(copied, shares);
+        /* A fork that has become a program without the gate shares nothing any longer. */
+        if (reported > touched && history.has_executed && pid != tree->root) freed = touched - now.anonymous;
+    }
+    if (turn == member->turn) {
+        member->freed = freed;
+        member->freed_in = turn;
+    }
+    return now.mapped;
+}
+
+/* Returns a figure that changes whenever one of the processes maps or unmaps shared memory. */
+int64_t survey_processes(struct page *tree, struct family *family) {
+    int64_t foreign = 0, mapped = 0;
+    for (int i = 0; i < tree->count; i++) mapped += survey_member(tree, &tree->members[i]);
+    for (int i = 1; i < family->count; i++) {
+        int pid = family->pids[i], parent = family->parents[i];
+        if (is_member(tree, pid)) continue;
+        /* A member's fork is about to join, or, after vfork, shows its parent's memory. */
+        int is_fork = !history_of(pid).has_executed;
+        struct sizes own = sizes_of(pid);
+        int64_t parents = is_fork ? sizes_of(parent).anonymous : 0;
+        if (is_fork && !parents) parents = sizes_of(tree->root).anonymous; /* it was forked twice */
+        else if (!is_member(tree, parent)) parents = 0;
+        foreign += MAX(own.anonymous - parents, 0), mapped += own.mapped;
+    }
+    tree->foreign = foreign;
+    return mapped;
+}
+
+static void add(struct page *tree, struct extents *found, struct extent extent) {
+    for (struct file *each = tree->foreign_files; each < tree->foreign_files + MOST_FOREIGN_FILES; each++)
+        if (!memcmp(each, &extent.file, sizeof *each)) return;
+    struct extent *all = realloc(found->all, (found->count + 1) * sizeof extent);
+    if (all) found->all = all, all[found->count++] = extent;
+}
+
+static void find_open(struct page *tree, int pid, struct extents *found) {
+    char path[32], name[sizeof OURS] = "";
+    sprintf(path, "/proc/%d/fd", pid);
+    DIR *files = opendir(path);
+    for (struct dirent *entry; files && (entry = readdir(files));) {
+        struct statx file; /* unlike stat, this can be told never to ask a file server */
+        struct stat link;
+        if (entry->d_name[0] == '.') continue;
+        if (statx(dirfd(files), entry->d_name, AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &file)) continue;
+        struct file which = {makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino};
+        if (!S_ISREG(file.stx_mode) || !is_memory_device(tree, which.device)) continue;
+        if (readlinkat(dirfd(files), entry->d_name, name, sizeof name - 1) < 0 || !strcmp(name, OURS)) continue;
+        if (fstatat(dirfd(files), entry->d_name, &link, AT_SYMLINK_NOFOLLOW) || !(link.st_mode & S_IWUSR)) continue;
+        add(tree, found, (struct extent){which, -1, 512 * file.stx_blocks});
+    }
+    if (files) closedir(files);
+}
+
+static void find_mapped(struct page *tree, int pid, struct extents *found) {
+    char path[32], *line = NULL;
+    size_t room = 0;
+    sprintf(path, "/proc/%d/maps", pid);
+    FILE *maps = fopen(path, "re");
+    while (maps && getline(&line, &room, maps) > 0) {
+        unsigned long start, end, offset, major, minor, inode;
+        char *name = strstr(line, " rw-s ") ? strchr(line, '/') : NULL;
+        if (!name || starts_with(name, OURS)) continue;
+        /* In a container /dev is a tmpfs, but a device's map is not its memory. */
+        if (starts_with(name, "/dev/") && !starts_with(name, "/dev/shm/") && !starts_with(name, "/dev/zero")) continue;
+        if (sscanf(line, "%lx-%lx %*s %lx %lx:%lx %lu", &start, &end, &offset, &major, &minor, &inode) < 6) continue;
+        struct file which = {makedev(major, minor), inode + (starts_with(name, "/SYSV") ? SYSTEM_V : 0)};
+        if (is_memory_device(tree, which.device)) add(tree, found, (struct extent){which, offset, offset + end - start});
+    }
+    if (maps) fclose(maps);
+    free(line);
+}
+
+static int by_file_and_start(const void *one, const void *other) {
+    const struct extent *a = one, *b = other;
+    return memcmp(&a->file, &b->file, sizeof a->file) ?: (a->start > b->start) - (a->start < b->start);
+}
+
+/* A file counts once, for its pages or for all of it that is mapped writable, whichever is more. */
+void survey_shared(struct page *tree, struct family *family, int in_maps) {
+    struct extents found = {0};
+    int64_t made = tree->shared, total = 0, any_mapped = 0;
+    in_maps |= tree->in_maps || made != tree->surveyed;
+    for (int i = 0; i < family->count; i++) {
+        find_open(tree, family->pids[i], &found);
+        if (in_maps) find_mapped(tree, family->pids[i], &found);
+    }
+    if (found.count) qsort(found.all, found.count, sizeof *found.all, by_file_and_start);
+    for (struct extent *at = found.all, *first; (first = at) < found.all + found.count;) {
+        int64_t pages = 0, mapped = 0, end = 0;
+        for (; at < found.all + found.count && !memcmp(&at->file, &first->file, sizeof at->file); at++)
+            if (at->start < 0) pages = at->end;
+            else if (at->end > end) mapped += at->end - MAX(at->start, end), end = at->end;
+        total += MAX(pages, mapped), any_mapped |= mapped;
+    }
+    free(found.all);
+    if (in_maps) tree->in_maps = any_mapped > 0;
+    tree->correction = total - made;
+    tree->surveyed = made;
+}
+
+/* For a fork that has just become a task process: its parent pays for what it has inherited. */
+void disown_shared_memory(void) {
+    struct extents found = {0};
+    find_open(page, getpid(), &found), find_mapped(page, getpid(), &found);
+    for (size_t i = 0, at = 2; i < found.count && at < MOST_FOREIGN_FILES; i++)
+        page->foreign_files[at++] = found.all[i].file;
+    free(found.all);
+}
+
+/* What the tree really holds, by its members' reports and the latest survey. */
+struct holding holding_of(struct page *tree) {
+    int64_t unannounced = tree->correction + tree->foreign, held = unannounced + tree->shared;
+    for (struct member *each = tree->members; each < tree->members + tree->count; each++) {
+        if (!each->pid) continue;
+        int64_t figure = tree->tight ? each->least : each->wanted, touched = each->touched;
+        touched -= each->freed_in == each->turn ? each->freed : 0;
+        held += MAX(touched, 0), unannounced += MAX(touched - figure, 0);
+    }
+    return (struct holding){held, unannounced};
+}
+
+EXPORT int64_t slackwater_held(struct page *tree) { return holding_of(tree).held; }
+
+/* The worker's survey. Unless `thoroughly`, the root has just reported, and may be all there is. */
+EXPORT void slackwater_survey(struct page *tree, int thoroughly) {
+    struct family family;
+    int has_shared = tree->shared != tree->surveyed || tree->shared + tree->correction > 0;
+    int has_others = tree->foreign > 0;
+    for (int i = 0; i < tree->count; i++) has_others |= tree->members[i].pid && tree->members[i].pid != tree->root;
+    if (!(thoroughly || has_shared || has_others)) return;
+    list_family(tree->root, &family);
+    survey_processes(tree, &family);
+    if (thoroughly || has_shared) survey_shared(tree, &family, 0);
+}

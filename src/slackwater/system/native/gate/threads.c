@@ -1,0 +1,96 @@
+/* Gives each thread a timer, and a name that tells whether a fork would miss it.
+ *
+ * Pages that are touched with no call (stacks, allocators' reserves, copies on write) are caught
+ * by a timer on each thread's CPU time, which a busy machine can't delay. A task that blocks its
+ * signal or takes it over, as Go's runtime does, is left to the guard.
+ */
+#include "gate.h"
+
+#include <link.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <time.h>
+
+#define TICK SIGURG /* ignored by default, and next to unused */
+
+/* Parts of the names of the libraries that start their threads again in a fork, or have them ended
+ * before it (see task/forking.py). libstdc++ starts Arrow's, in builds that don't include it. */
+static const char *const FORKABLE[] = {"libpython", "blas", "libgomp", "libomp", "libiomp",
+                                       "libarrow.", "libstdc++"};
+
+static PER_THREAD int timer;
+static pthread_key_t ending;
+
+static void on_tick(int number) { settle(0, 0); }
+
+static void end_thread(void *unused) {
+    threads--;
+    syscall(SYS_timer_delete, timer);
+}
+
+static void start_timer(void) {
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = TICK};
+    struct itimerspec often = {{0, 1e6}, {0, 1e6}}; /* the kernel looks at each of its own ticks */
+    sigset_t tick;
+    event._sigev_un._tid = syscall(SYS_gettid);
+    if (syscall(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &event, &timer)) timer = -1;
+    syscall(SYS_timer_settime, timer, 0, &often, NULL);
+    sigemptyset(&tick), sigaddset(&tick, TICK), pthread_sigmask(SIG_UNBLOCK, &tick, NULL);
+}
+
+void start_ticking(void) {
+    static int has_key;
+    struct sigaction action = {.sa_handler = on_tick, .sa_flags = SA_RESTART | SA_ONSTACK};
+    if (!has_key++) pthread_key_create(&ending, end_thread), sigaction(TICK, &action, NULL);
+    start_timer();
+}
+
+struct start { void *(*function)(void *), *argument; };
+
+static void *run_thread(void *given) {
+    struct start start = *(struct start *)given;
+    free(given);
+    threads++;
+    start_timer();
+    pthread_setspecific(ending, &ending);
+    return start.function(start.argument);
+}
+
+struct origin { uintptr_t function; const char *name; };
+
+static int find_library(struct dl_phdr_info *library, size_t size, void *given) {
+    struct origin *origin = given;
+    for (const ElfW(Phdr) *part = library->dlpi_phdr; part < library->dlpi_phdr + library->dlpi_phnum; part++)
+        if (part->p_type == PT_LOAD && origin->function - library->dlpi_addr - part->p_vaddr < part->p_memsz) {
+            origin->name = strrchr(library->dlpi_name, '/'); /* the interpreter itself has no path */
+            return 1;
+        }
+    return 0;
+}
+
+/* The library that a thread's function is in, or NULL if a fork can do without the thread. */
+static const char *unforkable_origin(void *function) {
+    struct origin origin = {(uintptr_t)function, NULL};
+    dl_iterate_phdr(find_library, &origin); /* dladdr would wait for any dlopen that is under way */
+    if (!origin.name) return NULL;
+    for (size_t i = 0; i < sizeof FORKABLE / sizeof *FORKABLE; i++)
+        if (strstr(origin.name, FORKABLE[i])) return NULL;
+    return origin.name + 1;
+}
+
+EXPORT int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*function)(void *),
+                          void *argument) {
+    struct start *start = page && !inside ? malloc(sizeof *start) : NULL;
+    if (!start) return NEXT(pthread_create)(thread, how, function, argument);
+    *start = (struct start){function, argument};
+    char own_name[16];
+    const char *name = is_root ? unforkable_origin(function) : NULL;
+    if (name) prctl(PR_GET_NAME, own_name), prctl(PR_SET_NAME, name); /* for the thread to inherit */
+    int error = NEXT(pthread_create)(thread, how, run_thread, start);
+    if (name) prctl(PR_SET_NAME, own_name);
+    if (error) free(start);
+    return error;
+}

@@ -1,0 +1,46 @@
+"""Memory that the gate can't hold up is kept under the cap by the guard."""
+
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from slackwater.bench.audit import process_tree
+from slackwater.client.errors import TaskMemoryError
+from slackwater.system import folders
+from tests.cluster.rig import MIB, Rig, eventually
+
+
+def guards(rig):
+    found = []
+    for pid in process_tree(rig.pids["0"]):
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/cmdline").read_bytes() == b"slackwater-guard\0":
+                found.append(pid)
+    return found
+
+
+def test_one_long_system_call_cannot_pass_the_cap_even_after_the_guard_was_killed(tmp_path):
+    def read_at_once(mib):
+        import mmap
+
+        with open(tmp_path / "holes", "w+b") as file:
+            file.truncate(mib * MIB)
+            return os.preadv(file.fileno(), [mmap.mmap(-1, mib * MIB, mmap.MAP_PRIVATE)], 0)
+
+    with Rig(1) as rig:
+        (first,) = guards(rig)
+        os.kill(first, signal.SIGKILL)
+        eventually(lambda: set(guards(rig)) - {first}, 10)
+        assert rig.on("0", read_at_once, 150).result() == 150 * MIB
+        with pytest.raises(TaskMemoryError):
+            rig.on("0", read_at_once, 600).result()
+
+
+def test_an_overlay_is_in_memory_if_its_pages_cannot_be_dropped(monkeypatch):
+    overlays = {os.stat(each).st_dev for each in ("/dev/shm", "/var/tmp")}
+    monkeypatch.setattr(folders, "_devices", lambda *kinds: overlays if "overlay" in kinds else ())
+    assert folders.is_in_memory("/dev/shm")
+    assert not folders.is_in_memory("/var/tmp")
