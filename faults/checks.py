@@ -77,7 +77,9 @@ def _memory(record: Record) -> Iterator[Violation]:
         if peak > cap:
             held = f"{peak / MIB:.1f} MiB of {cap / MIB:g}"
             when = record.when(record.passed_cap.get(name, math.inf))
-            yield Violation("over-cap", f"{name} held {held}, by {when}")
+            yield Violation(
+                "over-cap", f"{name} held {held}, by {when}: {record.excesses.get(name)}"
+            )
 
 
 def _executions(record: Record) -> Iterator[Violation]:

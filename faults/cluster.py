@@ -17,7 +17,7 @@ from faults.plan import SCHEDULER
 from faults.processes import Launcher, Process
 from faults.record import Record, Said
 from faults.router import Router
-from slackwater.bench.audit import Audit
+from slackwater.bench.audit import Audit, Usage
 from slackwater.protocol.workers import Register
 
 SHORT_GRACE = "--client-grace=3"
@@ -74,7 +74,7 @@ class Cluster:
         self.processes[name] = process
         self.spawn(self._await_exit(process))
         self._audited[process.child.pid] = name
-        await self._peaks([process.child.pid], self.nodes[name].memory_limit)
+        await self._usage([process.child.pid], self.nodes[name].memory_limit)
 
     async def kill(self, name: str) -> None:
         self.network.addresses.pop(name, None)
@@ -103,9 +103,11 @@ class Cluster:
         if self.router:
             self.router.close()
         with self._audit, self._auditor:
-            for pid, peak in (await self._peaks()).items():
+            usage = await self._usage()
+            for pid, peak in usage.peaks.items():
                 node = self.nodes[self._audited[pid]]
                 self.record.peaks.append((node.name, peak, node.memory_limit))
+            self.record.excesses = {self._audited[p]: text for p, text in usage.excesses.items()}
         for end in ends:
             if isinstance(end, Exception):
                 raise end
@@ -114,12 +116,12 @@ class Cluster:
         """Notes when a node was first seen over its cap, so that the trace can say what it ran."""
         while True:
             await asyncio.sleep(0.25)
-            for pid, peak in (await self._peaks()).items():
+            for pid, peak in (await self._usage()).peaks.items():
                 if peak > self.nodes[name := self._audited[pid]].memory_limit:
                     self.record.passed_cap.setdefault(name, time.monotonic())
 
-    async def _peaks(self, new: Iterable[int] = (), cap: int = 0) -> dict[int, int]:
-        return (await asyncio.wrap_future(self._auditor.submit(self._audit.watch, new, cap))).peaks
+    async def _usage(self, new: Iterable[int] = (), cap: int = 0) -> Usage:
+        return await asyncio.wrap_future(self._auditor.submit(self._audit.watch, new, cap))
 
     async def _await_exit(self, process: Process) -> None:
         status = await process.child.wait()

@@ -125,6 +125,7 @@ class Record:
     warned: Counter[int] = field(default_factory=Counter)  # of second starts, by key
     peaks: list[tuple[str, int, int]] = field(default_factory=list)  # node, peak and cap
     passed_cap: dict[str, float] = field(default_factory=dict)  # by when
+    excesses: dict[str, str] = field(default_factory=dict)  # in which processes
     logs: dict[str, str] = field(default_factory=dict)
     view_seconds: list[float] = field(default_factory=list)
     witnessed: list[Call] = field(default_factory=list)

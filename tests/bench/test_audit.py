@@ -69,6 +69,7 @@ def test_no_sample_is_skipped_while_a_node_could_be_over_its_cap(spike, monkeypa
         do(spike)
         sampler.sample(pid, asked=False)
         assert sampler.usage.nodes_over(sampler.caps[pid])
+        assert str(pid) in sampler.usage.excesses[pid]
 
 
 def test_a_node_that_only_seems_over_its_cap_is_read_while_stopped(monkeypatch):
@@ -131,6 +132,14 @@ def test_nodes_can_join_and_die():
         with node() as (pid, _):
             audit.watch([pid])
         assert audit.usage().peaks[pid] > MIB
+
+
+def test_a_dead_node_s_id_is_no_longer_watched():
+    sampler = _Sampler(count_roots=True)
+    with node() as (pid, _):
+        sampler.caps[pid] = 100 * MIB
+    sampler.sample(pid, asked=False)
+    assert not sampler.caps
 
 
 def test_loopback_traffic_is_seen():

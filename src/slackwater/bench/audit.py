@@ -38,6 +38,7 @@ class Usage(msgspec.Struct):
 
     at_start: dict[int, int] = {}  # each node's memory when first seen
     peaks: dict[int, int] = {}
+    excesses: dict[int, str] = {}  # what each node that passed its cap held at its peak
     disk_written: int = 0  # to files, whether or not it has reached the device
     disk_read: int = 0  # from the device, so not what the page cache served
     read_by_calls: int = 0  # from anywhere, by read(2) and its kin but not recv(2)
@@ -117,6 +118,13 @@ def memory_of(pids: Sequence[int], exact: bool = True) -> int:
     return anonymous + max(most_mapped, sum(files.values()))
 
 
+def _describe(pid: int) -> str:
+    kibs = read_counters(f"/proc/{pid}/smaps_rollup", "Pss_Anon")
+    kibs |= read_counters(f"/proc/{pid}/status", "RssAnon", "RssShmem")
+    kibs["shared files"] = sum(_open_shared_files(pid).values()) // KIB
+    return f"{pid} {_read(f'/proc/{pid}/comm').strip()} {kibs} KiB"
+
+
 @contextlib.contextmanager
 def _stopped(root: int) -> Iterator[list[int]]:
     """Gives a node's processes while none runs. One that someone else had stopped stays so."""
@@ -135,8 +143,11 @@ def _stopped(root: int) -> Iterator[list[int]]:
 
 
 def _is_running(pid: int) -> bool:
-    state = _read(f"/proc/{pid}/stat").rpartition(") ")[2][:1]
-    return state in ("R", "S", "D")
+    return _state(pid) in ("R", "S", "D")
+
+
+def _state(pid: int) -> str:
+    return _read(f"/proc/{pid}/stat").rpartition(") ")[2][:1]
 
 
 def _signal(pid: int, number: signal.Signals) -> None:
@@ -200,6 +211,8 @@ class _Sampler:
         if memory > max(cap, peak):
             with _stopped(root) as still:
                 memory = memory_of(still[first:])
+                if cap and memory > max(cap, peak):
+                    self.usage.excesses[root] = "; ".join(map(_describe, still[first:]))
         self.usage.at_start.setdefault(root, memory)
         self.usage.peaks[root] = max(memory, peak)
 
@@ -214,6 +227,8 @@ class _Sampler:
             growth = max(0, count - self.last_counts.setdefault((root, counter), count))
             self.last_counts[root, counter] += growth
             setattr(usage, field, getattr(usage, field) + growth)
+        if not _state(root):  # its id may soon be a stranger's, which must not be read or stopped
+            del self.caps[root]
 
     def serve(self) -> None:
         """Answers each line of new nodes' caps with the usage so far, until the input ends."""
@@ -222,7 +237,7 @@ class _Sampler:
             if not (line := sys.stdin.readline() if asked else "{}"):
                 return
             self.caps |= msgspec.json.decode(line, type=dict[int, int])
-            for root in self.caps:
+            for root in list(self.caps):
                 self.sample(root, bool(asked))
             if asked:
                 self.usage.loopback = loopback_bytes() - self.loopback_at_start
