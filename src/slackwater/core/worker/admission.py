@@ -74,9 +74,12 @@ class Admission:
     @property
     def foreseen(self) -> int:
         """What running tasks, and those about to start, are expected to take on top of that."""
-        running = [each for each in self._slots.all if each.task]
-        growth = sum([each.expected - each.held for each in running if each.expected > each.held])
-        free = max(self._slots.count - len(running), 0)
+        growth, free = 0, self._slots.count
+        for slot in self._slots.all:
+            if slot.task is not None:
+                free -= free > 0
+                if slot.expected > slot.held:
+                    growth += slot.expected - slot.held
         return growth + sum([task.scratch for task in self.queue[:free]])
 
     def advance(self, count: int | None = None) -> None:
@@ -147,13 +150,11 @@ class Admission:
     def _fits_beside_running(self, task: Task, slot: Process) -> bool:
         """Whether this task and the running ones could all reach their expected peaks at once."""
         slots, usable, now = self._slots, self._ledger.usable, self._store.now
-        if not (running := [each for each in slots.all if each.task]):
-            return True
         expected = task.expected_growth(task.is_crowded(slots.share))
         expected += slots.pool.sharing.foreseen(task, slot) + usable * (
             task.ousted >= OUSTED_BEFORE_ALONE
         )
-        if expected <= slots.small_grant:
+        if expected <= slots.small_grant or not (running := [s for s in slots.all if s.task]):
             return True
         inputs = {copy.key: copy.size for each in running for copy in each.pinned}
         inputs.update((each.key, each.size) for each in task.resident_inputs)

@@ -128,7 +128,7 @@ class Grants:
             else:
                 slot.waiting_since = slot.waiting_since or store.now
                 line.append(slot)
-        return sorted(line, key=_rank)
+        return line and sorted(line, key=_rank)
 
     def _pay_for_forks(self, parent: Process, need: NeedMemory) -> None:
         """A fork counts as its parent's for a moment, although its own slot has reserved for it."""

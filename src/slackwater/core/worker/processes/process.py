@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field
-from enum import Enum
+from enum import StrEnum
 
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.processes.accounts import Account
@@ -12,7 +12,7 @@ from slackwater.core.worker.records import Task
 from slackwater.protocol.slots import Context, NeedInputs, NeedOutput
 
 
-class State(Enum):
+class State(StrEnum):
     STARTING = "starting"
     IDLE = "idle"
     RUNNING = "running"  # a task
