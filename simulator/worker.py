@@ -106,7 +106,7 @@ class Worker(Peer):
 
     def slot_ended(self, index: int) -> None:
         del self.slots[index]
-        self.report(slot_effects.Ended(index))
+        self.report(events.Ended(index))
 
     def serve(self, transfer: Transfer) -> None:
         if self.blocked:

@@ -5,7 +5,7 @@ import pytest
 from slackwater.config.limits import MIB
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.restarts import Reason
-from slackwater.core.worker.slot_effects import End, Ended, Start, Tell
+from slackwater.core.worker.slot_effects import End, Start, Tell
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import Cause, Output
 from slackwater.protocol.libraries import Importing
@@ -45,7 +45,7 @@ class Busy(Node):
         while changes := self.take(End | Start):
             for each in changes:
                 if isinstance(each, End):
-                    self.tell(Ended(each.slot))
+                    self.tell(events.Ended(each.slot))
                 elif self.machine.slots.tree.by_index.get(each.slot) in self.machine.slots.everyone:
                     self.comes_up(each.slot, FRESH if each.parent is None else 2)
 
@@ -198,7 +198,7 @@ def test_a_fork_is_not_held_up_by_the_tasks_that_wait_for_its_predecessors_memor
     node.comes_up(4, 2)
     assert node.grows(1, 100) and node.grows(0, 788)
     node.says(1, Holding(100 * MIB, 0), process.Result(1, CHECKSUM, 0.1, b"x"))
-    node.tell(Ended(1))
+    node.tell(events.Ended(1))
     assert node.take(Start)[-1] == Start(5, parent=4)
     assert node.grows(0, 883) and node.machine.ledger.available < MIB
     node.says(4, NeedMemory(3 * MIB, 3 * MIB))
@@ -274,3 +274,16 @@ def test_a_task_that_could_not_wait_starts_again_once_results_are_spilled():
     assert node.running == [1] and node.has(1, 900)
     node.tell(events.SlotDied(1, -9, outgrew=990 * MIB))
     assert node.take(Erred)[0].failure.cause is Cause.MEMORY
+
+
+def test_a_waiting_task_that_holds_little_is_not_ousted_in_vain():
+    node = Busy(slots=3)
+    for key in (1, 2, 3):
+        node.run(key)
+    for slot in (0, 1):
+        assert node.grows(slot, 480)
+        node.now += 0.6
+    for slot, size in [(2, 60), (0, 700), (1, 700)] * 2:
+        if node.running == [1, 2, 3]:
+            node.grows(slot, size)
+    assert node.running == [1, 3]

@@ -34,7 +34,6 @@ from slackwater.protocol.slots import (
     Raised,
     Result,
     ToSlot,
-    Unforkable,
 )
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
@@ -176,10 +175,7 @@ class SlotDriver:
         if isinstance(message, Result) and (output := slot.output) and output.offset >= 0:
             ends = (output.offset + whole_pages(size) for size in (message.size, output.size))
             self._arena.separate(*ends)  # from the space that the result did not need
-        if isinstance(message, Unforkable):
-            self._report(effects.Spoilt(index, message.repeat))
-        else:
-            self._report(events.SlotSaid(index, message))
+        self._report(events.SlotSaid(index, message))
         self._step()
 
     def _slot_died(self, index: int, code: int) -> None:
@@ -223,7 +219,7 @@ class SlotDriver:
         def gone(_: object) -> None:
             del self._processes[index]
             if not self._closed:
-                self._report(effects.Ended(index))
+                self._report(events.Ended(index))
                 self._step()
 
         if process := self._processes.get(index):

@@ -32,9 +32,6 @@ SETTLED_SECONDS = 10.0  # a task that has run this long is then taken to need wh
 
 
 class Outcomes(Endings, Protocol):
-    def end(self, task: Task, cause: Cause | None) -> None:
-        """Fails a queued task that will never fit here, or with no cause gives it back."""
-
     def describe(self, key: int) -> None:
         """Asks for the whole of a Run that came in outline."""
 

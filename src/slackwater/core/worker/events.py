@@ -5,7 +5,6 @@ from __future__ import annotations
 from msgspec import Struct
 
 from slackwater.core.worker.effects import Copy
-from slackwater.core.worker.slot_effects import SlotEvent
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot
@@ -124,7 +123,13 @@ class SlotDied(Struct, gc=False):
     outgrew: int = 0  # what it held, if it was killed for growth that could not be made to wait
 
 
+class Ended(Struct, gc=False):
+    """Answers an End."""
+
+    slot: int
+
+
 LinkEvent = Found | Connected | Disconnected | Terminated | ToWorker
 ClockEvent = Tick | Heartbeat | Rates | Measured
 CopyEvent = Written | Loaded | Checked | Received | Requested | Sent | FoundDamaged | ReadBack
-Event = LinkEvent | ClockEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | SlotEvent
+Event = LinkEvent | ClockEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended

@@ -20,6 +20,7 @@ from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
+from slackwater.protocol.base import Cause
 from slackwater.protocol.memory import Allow, NeedMemory, Stage
 
 DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read it back
@@ -29,7 +30,7 @@ HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still 
 
 
 class Endings(Protocol):
-    """The ways in which a running task can be stopped. Each replaces its process."""
+    """What can become of a task that waits for memory. A running one loses its process."""
 
     def oust(self, slot: Process) -> None:
         """It must give way to other tasks, and start again later."""
@@ -39,6 +40,12 @@ class Endings(Protocol):
 
     def abort_stale(self, slot: Process) -> None:
         """One of its inputs is out of date."""
+
+    def end(self, task: Task, cause: Cause | None) -> None:
+        """Fails a queued task that will never fit here, or with no cause gives it back."""
+
+    def crowd_out(self, task: Task, reason: str) -> None:
+        """Refuses a queued or running task for want of room, so that other workers are tried."""
 
 
 class Grants:
@@ -55,7 +62,7 @@ class Grants:
     def __init__(self, store: Store, slots: Slots, reclaimer: Reclaimer, endings: Endings) -> None:
         self.waiting_since = 0.0  # of the first in line, if `advance` left it waiting
         self._first: Process | None = None  # the latest to be left waiting for running tasks
-        self._first_since = self._first_started = 0.0
+        self._first_since = 0.0
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
@@ -73,7 +80,7 @@ class Grants:
             served = [slot for slot in line[1:] if self._serve_out_of_turn(slot, when)]
             if when is When.NEVER:
                 if not served:
-                    self._break_deadlock(line, line[-1] if len(line) > 1 else None)
+                    self._break_deadlock(line, self._last(line) if len(line) > 1 else None)
             elif when is When.AFTER_TASKS and not served and (victim := self._victim(line)):
                 self._break_deadlock(line, victim)
             else:
@@ -82,33 +89,30 @@ class Grants:
 
     def _waited(self, slot: Process) -> float:
         """As the first in line, for running tasks, and with nothing granted."""
-        is_first = slot is self._first and slot.started == self._first_started
+        is_first = slot is self._first and slot.started <= self._first_since
         return self._store.now - self._first_since if is_first else 0.0
+
+    def _last(self, line: list[Process]) -> Process:
+        """The youngest, but ousting one that holds little would only start it again in vain."""
+        large = [each for each in line[1:] if _weight(each) > self._ledger.usable // 16]
+        return (line if line[-1].task is None else list(filter(_may_oust, large)) or line)[-1]
 
     def _victim(self, line: list[Process]) -> Process | None:
         """The task to oust, if the line should wait no longer for those that are working."""
         first = line[0]
         if not (waited := self._waited(first)):
-            self._first, self._first_since, self._first_started = (
-                first,
-                self._store.now,
-                first.started,
-            )
+            self._first, self._first_since = first, self._store.now
         if waited <= PATIENCE_SECONDS or first.task is None:
             return first if waited > MOST_WAIT_SECONDS else None
         working, available = self._slots.working(), self._ledger.available
         short = min(s.hunger.least - s.allowance - available if s.hunger else 0 for s in line)
-        waiting = [each for each in line if each.task and not each.task.run.once]
-        if len(line) > 1 and waiting and short > sum(map(_weight, working)):
-            return line[-1] if line[-1].task is None else waiting[-1]
+        last = self._last(line)
+        is_hopeless = last is not first and short > sum(map(_weight, working))
+        if is_hopeless and (last.task is None or _may_oust(last)):
+            return last
         large = [each for each in working if _weight(each) > max(short, self._slots.share) // 2]
-        large = [
-            each
-            for each in large
-            if each.task and not (each.task.run.once or each.task.run.sets_up)
-        ]
-        large = [each for each in large if each in self._slots.all]
-        if (victim := max(waiting + large, key=_age, default=None)) is None:
+        victim = max(filter(_may_oust, [first, last, *large]), key=_age, default=None)
+        if victim is None:
             return None
         lost = self._first_since - victim.started
         return victim if waited > min(max(lost, LEAST_WAIT_SECONDS), MOST_WAIT_SECONDS) else None
@@ -316,6 +320,10 @@ class Grants:
     def _answer(self, slot: Process, granted: process.Granted) -> None:
         slot.need = slot.waiting_since = None
         self._slots.tell(slot, granted)
+
+
+def _may_oust(slot: Process) -> bool:
+    return slot.task is not None and not (slot.task.run.once or slot.task.run.sets_up)
 
 
 def _weight(slot: Process) -> int:

@@ -17,7 +17,6 @@ from slackwater.core.worker.effects import Copy, Effect, Exit, Send
 from slackwater.core.worker.enrolment import Enrolment
 from slackwater.core.worker.ledger import Ledger, NarrowLedger
 from slackwater.core.worker.pausing import Pausing
-from slackwater.core.worker.slot_effects import Ended, Spoilt
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
@@ -91,9 +90,9 @@ class WorkerMachine:
                 self._tasks.slot_said(event.slot, event.message)
             case Run():
                 store.eviction.owned(event.key, event.user, event.weight)
-                self._tasks.handle(event)
+                self._tasks.accept(event)
             case Recall():
-                self._tasks.handle(event)
+                self._tasks.recall(event)
             case link.Free():
                 for key, number in event.copies:
                     store.free(key, number)
@@ -177,7 +176,7 @@ class WorkerMachine:
                 self.store.damaged_on_disk(event.copy)
             case events.SlotDied():
                 self._tasks.died(event)
-            case File() | ForgetFile() | Ended() | Spoilt():
+            case File() | ForgetFile() | events.Ended():
                 self.slots.handle(event)
             case events.Connected():
                 self._connecting = event

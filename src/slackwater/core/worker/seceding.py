@@ -7,10 +7,10 @@ memory, and the deepest tasks go first, since their end lets the most waiting on
 from __future__ import annotations
 
 from collections import Counter
-from typing import Protocol
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import Admission
+from slackwater.core.worker.grants import Endings
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
@@ -22,17 +22,6 @@ from slackwater.protocol.workers import FromWorker
 LEFT_BEHIND = 16 * MIB  # by earlier tasks in a waiting task's process: more is worth a restart
 PATIENCE_SECONDS = 3.0  # for which waiting tasks may keep memory from others
 RELIEF_SECONDS = 0.5  # for what one task gave up to reach the others
-
-
-class Endings(Protocol):
-    def oust(self, slot: Process) -> None:
-        """It must give way to other tasks, and start again later."""
-
-    def end(self, task: Task, cause: None) -> None:
-        """Gives a queued task back."""
-
-    def crowd_out(self, task: Task, reason: str) -> None:
-        """Refuses a queued or running task for want of room, so that other workers are tried."""
 
 
 class Seceding:

@@ -1,4 +1,4 @@
-"""What a worker's state machine asks of its task processes, and what only Slots hears back."""
+"""What a worker's state machine asks of its task processes."""
 
 from __future__ import annotations
 
@@ -44,16 +44,4 @@ class Uninstall(Struct, gc=False):
     folder: str
 
 
-class Ended(Struct, gc=False):
-    slot: int
-
-
-class Spoilt(Struct, gc=False):
-    """A parent has said that it is Unforkable."""
-
-    slot: int
-    repeat: bytes
-
-
-SlotEvent = Ended | Spoilt
 SlotEffect = Tell | Start | End | Interrupt | Install | Uninstall

@@ -6,6 +6,7 @@ from typing import Any
 
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.events import Ended
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.files import Files
 from slackwater.core.worker.processes.pool import Pool
@@ -14,7 +15,7 @@ from slackwater.core.worker.processes.tree import FRESH_PROCESS as FRESH_PROCESS
 from slackwater.core.worker.processes.tree import Tree
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import Reason
-from slackwater.core.worker.slot_effects import Ended, Interrupt, SlotEvent, Spoilt
+from slackwater.core.worker.slot_effects import Interrupt
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import session_of
@@ -98,7 +99,7 @@ class Slots:
         slot.interrupted = slot.task
         self._effects.append(Interrupt(slot.index))
 
-    def handle(self, event: File | ForgetFile | SlotEvent) -> None:
+    def handle(self, event: File | ForgetFile | Ended) -> None:
         match event:
             case File():
                 self.files.add(event)
@@ -111,8 +112,6 @@ class Slots:
                 self.unpin(slot)
                 self.drop_output(slot)
                 self.pool.ended(slot)
-            case Spoilt():
-                self._setup.spoilt(event.repeat)
 
     def connected(self, settings: WorkerSettings, address: str) -> None:
         self.files.forget_all()

@@ -58,12 +58,6 @@ class Tasks:
         self._outbox = outbox
         self._out_of_room = out_of_room
 
-    def handle(self, message: link.Run | link.Recall) -> None:
-        if isinstance(message, link.Run):
-            self.accept(message)
-        else:
-            self.recall(message)
-
     def slot_said(self, index: int, message: process.FromSlot | FromGate) -> None:
         slot = self._slots.at(index)
         match message:
@@ -97,6 +91,8 @@ class Tasks:
                     self.restart(task, Reason.MOVED, has_run=False)
             case process.InputsCopied():
                 self._slots.unpin(slot)
+            case process.Unforkable():
+                self._slots.pool.setup.spoilt(message.repeat)
             case process.Secede():
                 self.seceding.said(slot, message)
 
