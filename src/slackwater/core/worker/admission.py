@@ -233,7 +233,8 @@ class Admission:
         slot.move(State.RUNNING)
         slot.task, slot.started = task, self._store.now
         slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
-        slot.tight, slot.counted_at, slot.left_behind = False, None, slot.growth
+        slot.tight, slot.left_behind = False, slot.growth
+        slot.counted_at = slot.stuck_since = None
         slot.output = Copy(run.key, output, 0, offset=offset) if output else None
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
         spare = (ledger.untouched if hint else ledger.available) // (2 * slots.count)

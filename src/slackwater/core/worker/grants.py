@@ -61,8 +61,6 @@ class Grants:
 
     def __init__(self, store: Store, slots: Slots, reclaimer: Reclaimer, endings: Endings) -> None:
         self.waiting_since = 0.0  # of the first in line, if `advance` left it waiting
-        self._first: Process | None = None  # the latest to be left waiting for running tasks
-        self._first_since = 0.0
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
@@ -87,11 +85,6 @@ class Grants:
                 return when
         return When.NOW
 
-    def _waited(self, slot: Process) -> float:
-        """As the first in line, for running tasks, and with nothing granted."""
-        is_first = slot is self._first and slot.started <= self._first_since
-        return self._store.now - self._first_since if is_first else 0.0
-
     def _last(self, line: list[Process]) -> Process:
         """The youngest, but ousting one that holds little would only start it again in vain."""
         large = [each for each in line[1:] if _weight(each) > self._ledger.usable // 16]
@@ -99,22 +92,25 @@ class Grants:
 
     def _victim(self, line: list[Process]) -> Process | None:
         """The task to oust, if the line should wait no longer for those that are working."""
-        first = line[0]
-        if not (waited := self._waited(first)):
-            self._first, self._first_since = first, self._store.now
+        first, now = line[0], self._store.now
+        first.stuck_since = first.stuck_since or now
+        waited = now - first.stuck_since
         if waited <= PATIENCE_SECONDS or first.task is None:
             return first if waited > MOST_WAIT_SECONDS else None
         working, available = self._slots.working(), self._ledger.available
         short = min(s.hunger.least - s.allowance - available if s.hunger else 0 for s in line)
         last = self._last(line)
-        is_hopeless = last is not first and short > sum(map(_weight, working))
+        # One that has run far longer than the victim is not likely to end in time.
+        oldest = now - LEAST_WAIT_SECONDS - 2 * (now - last.started)
+        coming = sum(_weight(each) for each in working if each.started > oldest)
+        is_hopeless = last is not first and short > coming
         if is_hopeless and (last.task is None or _may_oust(last)):
             return last
         large = [each for each in working if _weight(each) > max(short, self._slots.share) // 2]
         victim = max(filter(_may_oust, [first, last, *large]), key=_age, default=None)
         if victim is None:
             return None
-        lost = self._first_since - victim.started
+        lost = first.stuck_since - victim.started
         return victim if waited > min(max(lost, LEAST_WAIT_SECONDS), MOST_WAIT_SECONDS) else None
 
     def _line(self) -> list[Process]:
@@ -200,7 +196,7 @@ class Grants:
         if wanted <= slot.expected or need.wanted <= slot.allowance or need.stage is Stage.STORING:
             return False
         claims, growing = 0, False
-        if self._waited(slot) > LEAST_WAIT_SECONDS / 2:
+        if now - (slot.stuck_since or now) > LEAST_WAIT_SECONDS / 2:
             return False
         for each in self._slots.everyone:
             if each is slot:
@@ -236,11 +232,10 @@ class Grants:
             if not slot.memory.grow(need.wanted + extra - slot.allowance):
                 return False
             slot.counted_at = None
-            self._first = None if slot is self._first else self._first
             self._slots.tell(slot, Allow(slot.allowance, slot.tight))
         slot.note_growth(need, self._store.now)
         if slot.need is None:
-            slot.waiting_since = None
+            slot.waiting_since = slot.stuck_since = None
         return True
 
     def _tighten(self, slot: Process) -> None:
@@ -318,7 +313,7 @@ class Grants:
         return short or 0
 
     def _answer(self, slot: Process, granted: process.Granted) -> None:
-        slot.need = slot.waiting_since = None
+        slot.need = slot.waiting_since = slot.stuck_since = None
         self._slots.tell(slot, granted)
 
 

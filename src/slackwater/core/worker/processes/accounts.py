@@ -22,6 +22,7 @@ class Account:
     grew_at: float = float("-inf")  # when that task last passed both `peak` and `expected`
     hunger: NeedMemory | None = None  # it is waiting for this
     waiting_since: float | None = None  # for memory, inputs or room for a result
+    stuck_since: float | None = None  # as the first in line, for tasks to end, with no grant
     tight: bool = False  # it has been told that there is no more
     recounting: bool = False  # a Recount is on its way
     counted_at: float | None = None  # None once it has been granted more
