@@ -287,3 +287,16 @@ def test_a_waiting_task_that_holds_little_is_not_ousted_in_vain():
         if node.running == [1, 2, 3]:
             node.grows(slot, size)
     assert node.running == [1, 3]
+
+
+def test_an_ousted_task_does_not_start_again_in_the_room_that_it_left():
+    node = Busy(slots=4)
+    for slot in range(4):
+        node.run(slot + 1)
+        assert node.grows(slot, 220)
+        node.now += 0.6
+    for _ in range(80):
+        node.wait(0.1)
+        node.grows(0, 700)
+        node.settle()
+    assert node.running == [1, 2] and node.has(0, 700) and len(node.take(Output)) == 2

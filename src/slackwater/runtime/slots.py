@@ -182,7 +182,8 @@ class SlotDriver:
         if not (self._processes[index].has_spoken or self._has_forked) and code >= 0:
             raise StartError(f"a task process could not start (exit code {code})")
         self.recorder.note(logging.WARNING, f"a task process ended with code {code}")
-        self._report(events.SlotDied(index, code, self._processes[index].gate.was_refused))
+        gate = self._processes[index].gate
+        self._report(events.SlotDied(index, code, gate.was_refused, gate.outgrew))
         self._step()
 
     def _install(self, file: effects.Install) -> None:

@@ -261,6 +261,8 @@ class Grants:
         elif victim.task is None:
             self._slots.end(victim)
         else:
+            if hunger := line[0].hunger:  # or else the victim might start again in that room
+                line[0].expected = max(line[0].expected, hunger.wanted)
             self._endings.oust(victim)
 
     def _serve_output(self, slot: Process, task: Task, size: int) -> When:
