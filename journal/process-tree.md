@@ -32,7 +32,8 @@ and 15 s. It is skipped if the end of the tasks that may end soon would not be e
   happens when all are told to trim their heaps. One wait lasted 25 s. Now each task has its own.
 - Ousting the youngest picked small tasks, which freed nothing. It now passes over them.
 - An ousted task started again at once in the room that it had left, because only what the first in
-  line held was counted. Four tasks on one SQLite lock took 19 s in two runs of three, not 10.
+  line held was counted. Four tasks on one SQLite lock took 19 s in two runs of three.
+  They now take 10 or 11 s in four runs of six, and 20 s in the others, which were not traced.
 - An ousted task is expected to need twice what it asked for, which can pass the cap. It then waited
   for an idle worker, and so for the long task after all. It is now tried after 2 s.
 
