@@ -79,6 +79,12 @@ def describe_values(values):
     return repr(dtype), categories, list(map(repr, values.array))
 
 
+def describe_block(block):
+    # NumPy's pickle of a masked array drops its byte order, so storing one anywhere does too.
+    dtype = block.dtype.newbyteorder("=") if np.ma.isMaskedArray(block) else block.dtype
+    return type(block), dtype, block.shape, repr(block.tolist())
+
+
 def describe_frame(frame):
     index, table = frame.index, frame.to_frame() if frame.ndim == 1 else frame
     return {
@@ -243,4 +249,4 @@ def test_arrays(seed):
         # In several steps, Dask would also round such blocks through each step's types.
         return x.rechunk(new, method="tasks", threshold=1000 if mixed else None)
 
-    check(build, lambda block: (type(block), block.dtype, block.shape, repr(block.tolist())))
+    check(build, describe_block)
