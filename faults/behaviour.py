@@ -48,9 +48,7 @@ def stateful(job: Job) -> Answer:
     draw = _drawer(seed)
     plain = job.client.map(draw, indices, pure=False)
     found = job.client.gather([*plain, *(job.submit(draw, index) for index in indices)])
-    return digest_of(found), lambda: digest_of(
-        [(seed, [index], [index]) for index in indices] * 2
-    )
+    return digest_of(found), lambda: digest_of([(seed, [index], [index]) for index in indices] * 2)
 
 
 def _model(entries: int, seed: int) -> dict[str, dict[str, Any]]:
