@@ -67,7 +67,7 @@ class StandIn:
         machine, port = divmod(number, WORKERS_A_MACHINE)
         self.address = f"127.1.{machine // 250}.{machine % 250 + 1}:{port + 1}"
         self.fleet, self.number = fleet, number
-        self.schedulers = Schedulers(fleet.scheduler)
+        self.schedulers = Schedulers(fleet.scheduler, as_worker=True)
         self.held: dict[int, link.Held] = {}
         self.recent: deque[link.Made] = deque(maxlen=64)
         self.fetching: dict[int, link.Fetched] = {}

@@ -140,7 +140,7 @@ def test_one_users_clients_share_one_turn_to_submit(play, monkeypatch):
         for channel in links.values():
             await expect(channel, clients.Ack(0))
         monkeypatch.setattr(driver, "HEAVY_SECONDS", -1)
-        monkeypatch.setattr(running.scheduler, "_unread_for", lambda: 60)  # the length of a rest
+        monkeypatch.setattr(driver.WorkerLinks, "waited", 60)  # the length of a rest
         for number, channel in links.items():
             keys = range(number << 32, (number << 32) + driver.BULK_TASKS + 1)
             tasks = [clients.TaskSpec(key, "task", 0, [], b"") for key in keys]

@@ -10,7 +10,7 @@ import os
 import socket
 import struct
 import termios
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Protocol, TypeVar, cast
 
 import msgspec
@@ -94,6 +94,10 @@ class Channel(asyncio.BufferedProtocol):
         """Encodes and queues one frame. Does nothing once the channel is closed."""
         payload = _encode(message)
         self.write(_LENGTH.pack(len(payload)) + payload)
+
+    def send_each(self, messages: Iterable[object]) -> None:
+        """Queues a frame for each, in one write."""
+        self.write(b"".join([_LENGTH.pack(len(each)) + each for each in map(_encode, messages)]))
 
     def write(self, data: bytes) -> None:
         """Queues raw bytes. Does nothing once the channel is closed."""

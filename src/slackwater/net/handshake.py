@@ -37,6 +37,7 @@ TICKET = struct.Struct("<Q")
 class Flags(IntFlag):
     WANTS_TLS = 1
     HAS_TICKET = 2
+    IS_WORKER = 4  # on a control link, which the scheduler may then hand to a link process
 
 
 class Purpose(IntEnum):
@@ -74,12 +75,13 @@ def _proof(token: str, role: bytes, transcript: bytes) -> bytes:
 
 
 async def introduce(
-    channel: Channel, address: str, token: str, purpose: Purpose, force_tls: bool
+    channel: Channel, address: str, token: str, purpose: Purpose, force_tls: bool, as_worker: bool
 ) -> None:
     """The connecting end's part."""
     wants_tls = force_tls or not is_local(channel)
     ticket = ticket_of(token)
     flags = Flags.WANTS_TLS * wants_tls | Flags.HAS_TICKET * bool(ticket)
+    flags |= Flags.IS_WORKER * as_worker
     preamble = PREAMBLE.pack(MAGIC, PROTOCOL_VERSION, purpose, flags, os.urandom(NONCE_BYTES))
     channel.write(preamble)
     greeting = await channel.receive_exactly(GREETING.size)
@@ -125,6 +127,7 @@ class Applicant:
         self.purpose = Purpose(purpose)
         self.needs_tls = bool(flags & Flags.WANTS_TLS) or not is_local(channel)
         self._has_ticket = bool(flags & Flags.HAS_TICKET)
+        self.is_worker = bool(flags & Flags.IS_WORKER) and not self._has_ticket  # or so it says
 
     async def check(self, certificate: Certificate | None) -> None:
         """Returns only if the peer proves that it knows the token."""

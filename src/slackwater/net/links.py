@@ -35,6 +35,7 @@ async def connect(
     *,
     force_tls: bool = False,
     patience: float = 0.0,
+    as_worker: bool = False,
 ) -> Channel:
     """Makes one attempt. `force_tls` encrypts even a link that stays on this machine.
 
@@ -47,7 +48,7 @@ async def connect(
             _, channel = await loop.create_connection(Channel, host, port)
             limit.reschedule(deadline + patience)
             try:
-                await introduce(channel, address, token, purpose, force_tls)
+                await introduce(channel, address, token, purpose, force_tls, as_worker)
             except BaseException:
                 channel.abort()
                 raise

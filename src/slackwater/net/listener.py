@@ -34,9 +34,11 @@ _UNUSED_SECONDS = 2.0
 
 class Listener:
     def __init__(
-        self, sock: socket.socket, token: str, handle: Handler, max_connections: int
+        self, sock: socket.socket, token: str, handle: Handler, max_connections: int, port: int = 0
     ) -> None:
-        self.port: int = sock.getsockname()[1]
+        self.port: int = port or sock.getsockname()[1]
+        # Is offered each worker's connection with its preamble, and closes those that it takes.
+        self.divert: Callable[[Channel, bytes], Awaitable[None]] | None = None
         self._socket = sock
         self._token = token
         self._handle = handle
@@ -71,12 +73,16 @@ class Listener:
     def _closed(self) -> bool:
         return self._socket.fileno() < 0
 
+    def _arrival(self) -> tuple[socket.socket, bytes]:
+        """The next connection, and its preamble if that has been read."""
+        return self._socket.accept()[0], b""
+
     async def _accept(self) -> None:
         # Not `create_server`, which can't leave connections waiting in the kernel's backlog.
         readable = asyncio.Event()
         while True:
             try:
-                sock, _ = self._socket.accept()
+                sock, preamble = self._arrival()
             except BlockingIOError:
                 readable.clear()
                 self._loop.add_reader(self._socket, readable.set)
@@ -88,9 +94,9 @@ class Listener:
                     idle.close()  # it may be short of descriptors
                 await asyncio.sleep(0.5)
             else:
-                await self._seat(sock)
+                await self._seat(sock, preamble)
 
-    async def _seat(self, sock: socket.socket) -> None:
+    async def _seat(self, sock: socket.socket, preamble: bytes) -> None:
         guest = Guest()
         try:
             await self._strangers.take(guest)
@@ -98,16 +104,16 @@ class Listener:
             sock.close()
             self._strangers.leave(guest)
             raise
-        task = self._loop.create_task(self._serve(guest, sock))
+        task = self._loop.create_task(self._serve(guest, sock, preamble))
         self._tasks[task] = guest
         task.add_done_callback(self._tasks.pop)
 
-    async def _serve(self, guest: Guest, sock: socket.socket) -> None:
+    async def _serve(self, guest: Guest, sock: socket.socket, preamble: bytes) -> None:
         try:
             channel = guest.channel = await wrap(sock)
             if not self._closed:
                 async with asyncio.timeout(HANDSHAKE_SECONDS):
-                    purpose = await self._admit(guest, channel)
+                    purpose = await self._admit(guest, channel, preamble)
                 await self._handle(channel, purpose)
         except WrongVersion as error:
             if self._loop.time() >= self._quiet_until:  # anyone can cause this
@@ -123,10 +129,15 @@ class Listener:
             for seats in (self._strangers, self._tls_strangers, self._members):
                 seats.leave(guest)
 
-    async def _admit(self, guest: Guest, channel: Channel) -> Purpose:
+    async def _admit(self, guest: Guest, channel: Channel, preamble: bytes) -> Purpose:
         self._strangers.limit_stay(guest, _SILENT_TICKS)
-        applicant = Applicant(channel, self._token, await channel.receive_exactly(PREAMBLE.size))
+        preamble = preamble or await channel.receive_exactly(PREAMBLE.size)
+        applicant = Applicant(channel, self._token, preamble)
         self._strangers.limit_stay(guest, _PROVING_TICKS)
+        if applicant.is_worker and self.divert is not None:
+            await self.divert(channel, preamble)
+            if channel.closed:
+                raise ConnectionError("it was handed over")
         if applicant.needs_tls:
             await self._tls_strangers.take(guest)
             self._tls_strangers.limit_stay(guest, _PROVING_TICKS)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+from functools import partial
 
 from msgspec.msgpack import Decoder
 
@@ -22,7 +23,8 @@ _NAME = Decoder(str)
 class Schedulers:
     """Only the leader listens. It names its standbys, so one that is added later is found too."""
 
-    def __init__(self, addresses: str) -> None:
+    def __init__(self, addresses: str, as_worker: bool = False) -> None:
+        self._connect = partial(connect, as_worker=as_worker)
         self._given = addresses.split(",")
         self._learnt: list[str] = []
         self._name = ""  # what the leader calls itself, which may not be how it was reached
@@ -62,7 +64,9 @@ class Schedulers:
             while not winner.done():
                 try:
                     patience = CROWD_SECONDS if purpose is Purpose.PROBE else 0.0
-                    channel = await connect(address, token, purpose, timeout, patience=patience)
+                    channel = await self._connect(
+                        address, token, purpose, timeout, patience=patience
+                    )
                 except OSError as error:
                     unanswered.discard(address)
                     # Another cluster may have taken over an address that was only learnt.

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from slackwater.protocol import clients, tasks, workers
 from slackwater.protocol.base import Message
@@ -15,7 +15,7 @@ MANY_FREES = 1_000
 _LARGE = frozenset({tasks.File, clients.Failed, clients.Refused, clients.Answer, Part})
 
 
-def frames_of(mail: list[Message]) -> Iterator[list[Message]]:
+def frames_of(mail: Sequence[Message]) -> Iterator[Sequence[Message]]:
     start = 0
     for end, message in enumerate(mail, 1):
         if (

@@ -8,11 +8,10 @@ import gc
 import logging
 import resource
 import time
-from collections import OrderedDict
 from collections.abc import Callable
 from functools import partial
 from math import inf
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 from weakref import WeakValueDictionary
 
 from msgspec.msgpack import Decoder
@@ -30,11 +29,13 @@ from slackwater.observe.access import dashboard_key
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output, Ping, Rejected
+from slackwater.protocol.trunk import Mail, Setup
 from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
 from slackwater.runtime.crashes import noting_crashes
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
+from slackwater.runtime.link_process import HELLO_SECONDS, MOST_CONNECTIONS
 from slackwater.runtime.liveness import watch_for_ended
 from slackwater.runtime.mail import frames_of
 from slackwater.runtime.polling import Polling
@@ -42,14 +43,13 @@ from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
 from slackwater.runtime.serving import Errands, cannot_listen, end, listen_or_refuse
 from slackwater.runtime.sidecars import serve_sidecar
+from slackwater.runtime.switchboard import PING_SECONDS
+from slackwater.runtime.worker_links import WorkerLinks
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-MOST_CONNECTIONS = 16_384
 SPARE_DESCRIPTORS = 64  # at least, for files and data links; clients can't take these
-HELLO_SECONDS = 60.0
-PING_SECONDS = 2.0
 CLIENT_SILENCE_PINGS = 15
 HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as it took
 BULK_TASKS = 100  # in a frame, past which a user's clients take turns, and so share one rest
@@ -60,7 +60,6 @@ MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
 
 _EPOCH = time.time() - time.monotonic()
 _HELLO = Decoder(tuple[workers.Inventory | workers.Register | clients.ClientHello])
-_FROM_WORKER = Decoder(list[workers.FromWorker])
 
 
 def now() -> float:
@@ -94,11 +93,9 @@ class Scheduler:
             leading.confirm = self._written
         self._errands = Errands()
         self._polling = Polling()
-        self._workers: set[Channel] = set()
+        self._workers = WorkerLinks(self._hear_worker, self._wake, self._refusal)
         self._silence: dict[Channel, float] = {}  # of each client, in pings
         self._turns = WeakValueDictionary[str, asyncio.Lock]()  # by user
-        self._unread: OrderedDict[Channel, float] = OrderedDict()  # since when reports have waited
-        self._mailed: set[Channel] = set()  # workers, since their last turn for a ping
         self._unpinged: list[Channel] = []
         self._schedulers: list[str] = []  # as peers have been told
         self._now = now()
@@ -134,10 +131,13 @@ class Scheduler:
             listener = await listen_or_refuse(
                 host, settings.port, self._token, self._serve, MOST_CONNECTIONS
             )
+            stack.callback(self._workers.close)
             stack.callback(listener.close)
             if self._leading:
                 stack.callback(self._leading.stop_marking)
             listener.use_certificate(certificate)
+            self._workers.setup = Setup(self._token, certificate, listener.port, self._name, 0)
+            listener.divert = self._workers.divert
             self._errands.start(
                 watch_for_ended(
                     partial(self._handle, events.FindSuspects()),
@@ -155,6 +155,13 @@ class Scheduler:
         self._wake()
         return self._machine.handle(event, self._now)
 
+    def _hear_worker(self, event: Event[None]) -> None:
+        self._machine.handle(event, self._now)
+
+    @property
+    def _name(self) -> str:
+        return self._leading.address if self._leading else ""
+
     def _ask(self, verb: str, arguments: dict[str, Any]) -> Any:
         return self._handle(events.Inspect(verb, arguments))
 
@@ -163,7 +170,7 @@ class Scheduler:
             if purpose is Purpose.DATA:
                 return await self._relay.serve(channel)
             if purpose is Purpose.PROBE:  # and then it may go on as a control link
-                channel.send(self._leading.address if self._leading else "")
+                channel.send(self._name)
             if purpose is Purpose.SIDECAR:
                 if self._handle(events.CheckTicket(channel.ticket)):
                     await serve_sidecar(channel)
@@ -174,49 +181,32 @@ class Scheduler:
                 return
             async with asyncio.timeout(HELLO_SECONDS):
                 (hello,) = await channel.receive(_HELLO)
-            if refusal := self._refusal(channel, isinstance(hello, clients.ClientHello)):
-                channel.send([refusal])
-                return
-            if self._schedulers:
-                channel.send([Ping(self._schedulers)])
             if isinstance(hello, clients.ClientHello):
                 await self._serve_client(channel, hello)
+            elif channel.ticket:
+                channel.send([Rejected("a worker needs the cluster's own token, not a user's")])
             else:
-                await self._serve_worker(channel, hello)
+                await self._workers.board.serve(channel, hello)
         except Exception as error:
             if isinstance(error, OSError):
                 raise
             end(self._stopped, error)
 
-    def _refusal(self, channel: Channel, is_client: bool) -> Rejected | None:
+    def _refusal(self, is_client: bool = False) -> Rejected | None:
         if self._leading and not self._leading.is_certain:  # what it knows may be out of date
             return Rejected("it may have been replaced by a standby", final=False)
-        if channel.ticket and not is_client:
-            return Rejected("a worker needs the cluster's own token, not a user's")
         limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         spare = max(SPARE_DESCRIPTORS, limit // 8) // (1 if is_client else 2)
-        if len(self._workers) + len(self._silence) >= limit - spare:
+        if len(self._workers.open) + len(self._silence) >= limit - spare:
             text = f"its limit of {limit} open files allows no more connections (see ulimit -n)"
             return Rejected(text, final=False)
         return None
 
-    async def _serve_worker(self, channel: Channel, hello: workers.FromWorker) -> None:
-        def arrived() -> None:
-            self._wake()
-            self._unread.setdefault(channel, self._now)
-
-        self._workers.add(channel)
-        self._handle(events.WorkerSpoke(channel, [hello]))
-        await channel.watch(arrived)
-        self._unread.pop(channel, None)
-        if not self._stopped.done():
-            self._wake()
-            self._read(channel)
-            self._handle(events.Closed(channel))
-        self._workers.remove(channel)
-        self._mailed.discard(channel)
-
     async def _serve_client(self, channel: Channel, hello: clients.ClientHello) -> None:
+        if refusal := self._refusal(is_client=True):
+            return channel.send([refusal])
+        if self._schedulers:
+            channel.send([Ping(self._schedulers)])
         try:
             await self._hear_client(channel, [hello])
             user = self._handle(events.FindUser(channel))
@@ -240,7 +230,7 @@ class Scheduler:
         if messages and type(messages[-1]) is clients.Collect:
             self._polling.client_waits()
         if (spent := time.thread_time() - began) > HEAVY_SECONDS:
-            await asyncio.sleep(spent + max(self._backlog, self._unread_for()))
+            await asyncio.sleep(spent + max(self._backlog, self._workers.waited))
 
     def _wake(self) -> None:
         """Deciding waits until all that arrives in this turn of the loop is in."""
@@ -251,18 +241,13 @@ class Scheduler:
 
     def _step(self) -> None:
         """Reads and answers a few workers at a time, so that no turn of the loop is long."""
-        unread = self._unread
         self._awake = False
         if self._stopped.done():
             return
-        deadline = time.monotonic() + READING_SECONDS
-        while unread:
-            self._read(unread.popitem(last=False)[0])
-            if time.monotonic() > deadline:
-                break
-        ready = self._machine.ready(self._now, behind=bool(unread))
-        self._perform(ready)
-        if unread or ready.again_in == 0:
+        self._workers.read(time.monotonic() + READING_SECONDS)
+        behind = self._workers.has_news
+        self._perform(ready := self._machine.ready(self._now, behind))
+        if behind or ready.again_in == 0:
             self._wake()
         elif ready.again_in is not None and self._alarm is None:
             # The loop's timers count whole milliseconds, and may ring early.
@@ -272,28 +257,11 @@ class Scheduler:
         self._alarm = None
         self._wake()
 
-    def _read(self, channel: Channel) -> None:
-        for messages in channel.frames(_FROM_WORKER):
-            self._machine.handle(events.WorkerSpoke(channel, messages), self._now)
-
-    def _unread_for(self) -> float:
-        return next((now() - since for since in self._unread.values()), 0.0)
-
     def _perform(self, ready: Ready) -> None:
         self._backlog = ready.backlog
         if ready.recent:
             self._recent.add(ready.recent)
-        for channel, mail in ready.mail:
-            if channel in self._workers:
-                self._mailed.add(channel)
-            elif channel.closed:
-                continue
-            elif channel.unsent > MOST_UNSENT:
-                mail = [message for message in mail if not isinstance(message, Output)]
-            for frame in frames_of(mail):
-                channel.send(frame)
-        for channel in ready.close:
-            channel.close()
+        self._post(ready)
         if ready.write is not None and self._leading:
             self._leading.write(ready.write.number, ready.write.rows)
         elif ready.write is not None:
@@ -312,6 +280,25 @@ class Scheduler:
             kind = Deposed if self._leading else StartError
             end(self._stopped, kind("another scheduler has taken over this cluster"))
 
+    def _post(self, ready: Ready) -> None:
+        """A worker's link is a number, and a client's is its channel."""
+        to_workers = []
+        for link, mail in ready.mail:
+            if type(link) is int:
+                to_workers.append(Mail(link, cast("list[workers.ToWorker]", mail)))
+            elif not link.closed:
+                if link.unsent > MOST_UNSENT:
+                    mail = [message for message in mail if not isinstance(message, Output)]
+                for frame in frames_of(mail):
+                    link.send(frame)
+        for link in ready.close:
+            if type(link) is int:
+                to_workers.append(Mail(link, last=True))
+            else:
+                link.close()
+        if to_workers:
+            self._workers.send(to_workers)
+
     def _report_storage(self) -> None:
         error = self._journal.error or (self._leading.error if self._leading else "")
         self._handle(events.DiskState(self._journal.free, error))
@@ -328,8 +315,8 @@ class Scheduler:
             if self._leading:
                 self._announce(self._leading.address, self._leading.view())
             self._now = began = now()
-            late = max(began - due, self._unread_for())
-            self._handle(events.Tick(self._unread, late, self._tick_took))
+            late = max(began - due, self._workers.waited)
+            self._handle(events.Tick(self._workers.tick(), late, self._tick_took))
             self._tick_took = now() - began
             self._ping(number % round(PING_SECONDS / TICK_SECONDS))
             gc.collect(0)  # frees cancel out of the threshold, so the young could pile up unseen
@@ -344,19 +331,17 @@ class Scheduler:
         self._handle(events.StandbyState(standbys))
         if (named := [address, *sorted(standbys.in_step + standbys.behind)]) != self._schedulers:
             self._schedulers = named
-            for channel in (*self._workers, *self._silence):
+            self._workers.announce(Ping(named))
+            for channel in self._silence:
                 channel.send([Ping(named)])
 
     def _ping(self, turn: int) -> None:
-        """Pings a share of the peers, so that none goes two rounds without hearing something."""
+        """Pings a share of the clients, and gives up on those that have long been silent."""
         if turn == 0:
-            self._unpinged = [*self._workers, *self._silence]
+            self._unpinged = list(self._silence)
         for channel in self._unpinged[turn :: round(PING_SECONDS / TICK_SECONDS)]:
-            if channel in self._mailed:
-                self._mailed.remove(channel)
-                continue
-            channel.send([Ping()])
             if channel in self._silence:
+                channel.send([Ping()])
                 self._silence[channel] += 1
                 if self._silence[channel] > CLIENT_SILENCE_PINGS:
                     channel.abort()

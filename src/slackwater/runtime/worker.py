@@ -83,7 +83,7 @@ class Worker:
     """Reports what happens to the machine, and carries out what it decides. It decides nothing."""
 
     def __init__(self, scheduler: str, settings: WorkerSettings, token: str) -> None:
-        self._schedulers = schedulers = Schedulers(scheduler)
+        self._schedulers = schedulers = Schedulers(scheduler, as_worker=True)
         self._settings = settings
         self._token = token
         self._loop = asyncio.get_running_loop()
@@ -104,7 +104,6 @@ class Worker:
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
-        self._silent_ticks = 0
         self._keeps_results = True
         self._report(events.Found(*spill.find_leftovers()))
 
@@ -151,7 +150,7 @@ class Worker:
                 log.debug("waiting for the scheduler: %s", error)
             else:
                 self._unsent.clear()
-                self._channel, self._silent_ticks = channel, 0
+                self._channel = channel
                 self._gathering.address = address = self._address(channel)
                 self._act_on(events.Connected(address, process_id, known))
                 await channel.pump(_TO_WORKER, self._hear)
@@ -173,7 +172,7 @@ class Worker:
         return contact_of(contact, host, self._listener.port)
 
     def _hear(self, messages: list[link.ToWorker]) -> None:
-        now, self._silent_ticks = time.monotonic(), 0
+        now = time.monotonic()
         for message in messages:
             if isinstance(message, link.WorkerWelcome):
                 self._listener.use_certificate(message.certificate)
@@ -193,6 +192,7 @@ class Worker:
         self._send()
 
     async def _keep_time(self) -> None:
+        heard, silent_ticks = 0.0, 0
         while True:
             await asyncio.sleep(TICK_SECONDS)
             spill = self._spill
@@ -200,9 +200,12 @@ class Worker:
             self._slots.tick()
             spill.catalogue.flush()
             self._act_on(events.Tick())
-            self._silent_ticks += 1
-            if self._channel is not None and self._silent_ticks > SILENT_TICKS:
-                self._channel.abort()
+            if (channel := self._channel) is not None:
+                # Any byte counts, since on a busy link one frame may take long.
+                silent_ticks = silent_ticks + 1 if channel.last_heard == heard else 0
+                heard = channel.last_heard
+                if silent_ticks > SILENT_TICKS:
+                    channel.abort()
 
     def _is_congested(self) -> bool:
         return self._channel is not None and self._channel.unsent > MOST_UNSENT

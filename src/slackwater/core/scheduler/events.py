@@ -59,14 +59,15 @@ class ClientSpoke(Event[None]):
 @dataclass(slots=True)
 class Closed(Event[None]):
     link: Link
+    by_own_fault: bool = False  # the driver lost it, so its worker is likely to call again
 
 
 @dataclass(slots=True)
 class Tick(Event[None]):
     """Due about every TICK_SECONDS."""
 
-    unread: Collection[Link] = ()  # whose reports have arrived, and wait for the driver
-    late: float = 0.0  # seconds, for which this tick or one of those has waited
+    heard: Collection[Link] = ()  # whose workers are not silent, though no report may have come
+    late: float = 0.0  # seconds, for which this tick or a report has waited
     last_took: float = 0.0  # seconds that the previous tick took to handle
 
 

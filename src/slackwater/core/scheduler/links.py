@@ -75,14 +75,13 @@ class Links:
     def closed(self, event: Closed) -> None:
         self._newcomers.pop(event.link, None)
         if worker := self.workers.get(event.link):
-            self._engine.worker_left(worker)  # it may be kept on record for a while
+            self._engine.worker_left(worker, event.by_own_fault)  # it may stay on record
         elif session := self.sessions.pop(event.link, None):
             del self._link_of[session]
             self._clients.leave(session)
 
-    def excuse_silence(self, unread: Iterable[Link]) -> None:
-        for worker in filter(None, map(self.workers.get, unread)):
-            self._engine.membership.hear(worker)
+    def excuse_silence(self, heard: Iterable[Link]) -> None:
+        self._engine.membership.hear_all(filter(None, map(self.workers.get, heard)))
 
     def cycle(self, elapsed: float) -> None:
         for link, newcomer in list(self._newcomers.items()):

@@ -177,7 +177,7 @@ class SchedulerMachine:
         cluster.longest_stall = max(cluster.longest_stall, event.late)
         waited = max(event.late, self.engine.placement.longest_wait(cluster.now))
         cluster.lag = 0.8 * cluster.lag + 0.2 * min(waited, 1)
-        self.links.excuse_silence(event.unread)
+        self.links.excuse_silence(event.heard)
         self.engine.tick()
         self.questions.pursue()
         self.coordination.tick()

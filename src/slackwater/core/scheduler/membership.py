@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.replicas.transfers import Transfers
@@ -65,6 +65,13 @@ class Membership:
 
     def hear(self, worker: Worker) -> None:
         worker.heard, self._heard_any = self.listening, True
+
+    def hear_all(self, workers: Iterable[Worker]) -> None:
+        """Stands for a heartbeat from each that tells nothing new."""
+        for worker in workers:
+            worker.heard, self._heard_any = self.listening, True
+            if worker.alive and not worker.open:
+                self._update_open(worker)
 
     def silence(self, worker: Worker) -> float:
         """About how long ago it was heard, whether or not any other has been."""
@@ -190,12 +197,14 @@ class Membership:
         elif not was_open:
             self._placement.opened(worker)
 
-    def link_closed(self, worker: Worker) -> None:
+    def link_closed(self, worker: Worker, by_own_fault: bool) -> None:
         """Its results are lost at once, unless it is likely to be back with them."""
         now = self._cluster.now
         self._note_contact()
         # One that was retiring reconnects, or restarts with its results in its spill file.
-        if worker.alive and ((worker.retiring and worker.held) or now < self._patient_until):
+        will_return = by_own_fault or (worker.retiring and worker.held) or now < self._patient_until
+        if worker.alive and will_return:
+            worker.heard = self.listening
             self._expected_back[worker] = now + self._cluster.settings.worker_timeout
         else:
             self.leave(worker, "its connection closed")

@@ -1,0 +1,34 @@
+"""The trunk: one connection from the scheduler to a link process, for all that process's links."""
+
+from __future__ import annotations
+
+from slackwater.protocol.base import Record
+from slackwater.protocol.workers import FromWorker, ToWorker
+
+
+class Setup(Record):
+    """The first frame down."""
+
+    token: str
+    certificate: bytes
+    port: int  # on which the links were accepted
+    name: str  # what this scheduler calls itself, if it has standbys
+    first_link: int  # the number to give the first; no two links ever have the same
+
+
+class Mail(Record):
+    """Each further frame down. One for no link only shows that the scheduler's loop is turning."""
+
+    link: int = 0
+    messages: list[ToWorker] = []
+    last: bool = False  # the link is closed after it
+
+
+class Reports(Record):
+    """A frame up: what has happened on some links, in the order of its fields."""
+
+    sent: float  # on the machine's monotonic clock
+    opened: list[int] = []
+    spoke: list[tuple[int, list[FromWorker]]] = []
+    heard: list[int] = []  # have lately sent some bytes, whether or not those said anything new
+    closed: list[int] = []

@@ -1,0 +1,99 @@
+"""A process beside the scheduler that does the handshakes, TLS and framing of workers' links."""
+
+from __future__ import annotations
+
+import asyncio
+import gc
+import logging
+import os
+import signal
+import socket
+import sys
+
+import uvloop
+from msgspec.msgpack import Decoder
+
+from slackwater.net.channel import Channel, wrap
+from slackwater.net.handover import HandedOver
+from slackwater.net.handshake import Purpose
+from slackwater.protocol.trunk import Mail, Setup
+from slackwater.protocol.workers import Inventory, Register
+from slackwater.runtime.switchboard import BEAT_SECONDS, PING_SECONDS, Switchboard
+
+MOST_CONNECTIONS = 16_384
+HELLO_SECONDS = 60.0
+TRUNK_FRAME_BYTES = (1 << 32) - 1  # it has parts of many frames, or all one worker's mail
+# Each turn of the scheduler has a fixed cost. So after passing on several workers' reports, this
+# gathers the next for a while. A lone task's report is never held. See journal/link-processes.md.
+GATHER_SECONDS_A_LINK, MOST_GATHER_SECONDS = 0.002, 0.01
+# A scheduler that has not turned for a while may be busy, or frozen and replaced. Pings are then
+# so far apart that workers look for another leader, and so close that none gives up on this one.
+STALLED_SECONDS, STALLED_PING_SECONDS = 1.0, 8.0
+
+_SETUP, _MAIL = Decoder(Setup), Decoder(Mail)
+_HELLO = Decoder(tuple[Inventory | Register])
+
+
+class LinkProcess:
+    def __init__(self, trunk: Channel, setup: Setup) -> None:
+        self._trunk = trunk
+        self._setup = setup
+        self._loop = asyncio.get_running_loop()
+        self._news = asyncio.Event()
+        self._board = Switchboard(setup.first_link, self._news.set)
+
+    async def run(self, chute: socket.socket) -> None:
+        """Returns when the scheduler has gone."""
+        setup = self._setup
+        listener = HandedOver(chute, setup.token, self._serve, MOST_CONNECTIONS, setup.port)
+        listener.use_certificate(setup.certificate)
+        async with asyncio.TaskGroup() as group:
+            duties = group.create_task(self._pass_on()), group.create_task(self._beat())
+            await self._trunk.pump(_MAIL, lambda mail: self._board.send([mail]), TRUNK_FRAME_BYTES)
+            for duty in duties:
+                duty.cancel()
+
+    async def _serve(self, channel: Channel, purpose: Purpose) -> None:
+        if purpose is Purpose.PROBE:
+            channel.send(self._setup.name)
+        async with asyncio.timeout(HELLO_SECONDS):
+            (hello,) = await channel.receive(_HELLO)
+        await self._board.serve(channel, hello)
+
+    async def _pass_on(self) -> None:
+        board, trunk = self._board, self._trunk
+        while True:
+            await self._news.wait()
+            self._news.clear()
+            links = 0
+            while board.has_news:
+                while trunk.unsent:  # however long the scheduler is busy
+                    await asyncio.sleep(MOST_GATHER_SECONDS)
+                is_beat, reports = board.beat_due, board.take()
+                if is_beat or reports.spoke or reports.closed:
+                    trunk.send(reports)
+                links += len(reports.spoke)
+            if links > 1:
+                await asyncio.sleep(min(GATHER_SECONDS_A_LINK * (links - 1), MOST_GATHER_SECONDS))
+
+    async def _beat(self) -> None:
+        while True:
+            await asyncio.sleep(BEAT_SECONDS)
+            is_stalled = self._loop.time() - self._trunk.last_heard > STALLED_SECONDS
+            self._board.beat(STALLED_PING_SECONDS if is_stalled else PING_SECONDS)
+
+
+async def _main(trunk_end: socket.socket, chute: socket.socket) -> None:
+    trunk = await wrap(trunk_end)
+    await LinkProcess(trunk, await trunk.receive(_SETUP)).run(chute)
+    os._exit(0)  # which closes every link at once
+
+
+if __name__ == "__main__":
+    for number in (signal.SIGINT, signal.SIGTERM):  # to its group: the scheduler will end it
+        signal.signal(number, signal.SIG_IGN)
+    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    gc.freeze()
+    ends = [socket.socket(fileno=int(each)) for each in sys.argv[1:]]
+    ends[1].setblocking(False)
+    uvloop.run(_main(*ends))

@@ -1,0 +1,127 @@
+"""Keeps workers' control links: reads and pings them, and passes on only what is news."""
+
+from __future__ import annotations
+
+import time
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from itertools import count
+from math import inf
+
+from msgspec.msgpack import Decoder
+
+from slackwater.config.limits import KIB
+from slackwater.net.channel import Channel
+from slackwater.protocol.base import Ping
+from slackwater.protocol.trunk import Mail, Reports
+from slackwater.protocol.workers import FromWorker, Health
+from slackwater.runtime.mail import frames_of
+
+BEAT_SECONDS = 0.25
+PING_SECONDS = 2.0
+MOST_BYTES = 8 * KIB  # of workers' frames, past which no further link is read for one Reports
+
+_FROM_WORKER = Decoder(list[FromWorker])
+
+
+@dataclass(slots=True, eq=False)
+class _Line:
+    number: int
+    channel: Channel
+    mailed: float  # when
+    news: list[FromWorker]  # read, and not yet taken
+    health: Health | None = None  # the latest
+    is_new: bool = True
+    ended: bool = False
+
+
+class Switchboard:
+    """Frames wait in their channels until `take`, so a worker that floods fills only its own."""
+
+    def __init__(self, first_link: int, wake: Callable[[], None]) -> None:
+        """`wake` is called when there is something to take."""
+        self._wake = wake
+        self._numbers = count(first_link)
+        self._lines: dict[int, _Line] = {}
+        self._unread: OrderedDict[_Line, float] = OrderedDict()  # since when
+        self._heard: set[int] = set()
+        self.beat_due = False
+        self._bytes_read = 0
+
+    @property
+    def has_news(self) -> bool:
+        return bool(self._unread) or self.beat_due
+
+    @property
+    def waiting_since(self) -> float:
+        return next(iter(self._unread.values()), inf)
+
+    async def serve(self, channel: Channel, hello: FromWorker) -> None:
+        """Returns once the link has closed."""
+        line = _Line(next(self._numbers), channel, time.monotonic(), [hello])
+
+        def arrived() -> None:
+            if line not in self._unread:
+                self._unread[line] = time.monotonic()
+                self._wake()
+
+        self._lines[line.number] = line
+        await channel.watch(arrived)
+        self._read(line)
+        line.ended = True
+        arrived()
+
+    def take(self) -> Reports:
+        reports, self._bytes_read = Reports(time.monotonic()), 0
+        while self._unread and self._bytes_read < MOST_BYTES:
+            line, _ = self._unread.popitem(last=False)
+            self._read(line)
+            self._report(line, reports)
+        if self.beat_due:
+            reports.heard = [*self._heard, *(line.number for line in self._unread)]
+            self.beat_due, self._heard = False, set()
+        return reports
+
+    def _read(self, line: _Line) -> None:
+        for messages in line.channel.frames(self):
+            for message in messages:
+                if type(message) is Health:
+                    if message == line.health:
+                        continue
+                    line.health = message
+                line.news.append(message)
+
+    def _report(self, line: _Line, reports: Reports) -> None:
+        if line.is_new:
+            line.is_new = False
+            reports.opened.append(line.number)
+        if line.news:
+            reports.spoke.append((line.number, line.news))
+            line.news = []
+        else:
+            self._heard.add(line.number)
+        if line.ended:
+            reports.closed.append(line.number)
+            del self._lines[line.number]
+
+    def decode(self, frame: memoryview) -> list[FromWorker]:
+        self._bytes_read += len(frame)
+        return _FROM_WORKER.decode(frame)
+
+    def send(self, mail: Iterable[Mail]) -> None:
+        now = time.monotonic()
+        for each in mail:
+            if (line := self._lines.get(each.link)) is not None:
+                line.mailed = now
+                for frame in frames_of(each.messages):
+                    line.channel.send(frame)
+                if each.last:
+                    line.channel.close()
+
+    def beat(self, ping_seconds: float = PING_SECONDS) -> None:
+        """Due every BEAT_SECONDS."""
+        due = time.monotonic() + BEAT_SECONDS - ping_seconds
+        self.send([Mail(n, [Ping()]) for n, line in self._lines.items() if line.mailed < due])
+        self.beat_due = True
+        self._wake()

@@ -1,0 +1,224 @@
+"""The scheduler's end of workers' links: it keeps a few itself, and link processes the rest."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterable
+from math import inf
+from operator import attrgetter
+
+from msgspec.msgpack import Decoder
+from msgspec.structs import replace
+
+from slackwater.core.scheduler.events import Closed, Event, WorkerSpoke
+from slackwater.core.scheduler.machine import TICK_SECONDS
+from slackwater.net.channel import Channel, wrap
+from slackwater.net.handover import hand_over, make_chute
+from slackwater.protocol.base import Ping, Rejected
+from slackwater.protocol.trunk import Mail, Reports, Setup
+from slackwater.runtime.link_process import TRUNK_FRAME_BYTES
+from slackwater.runtime.switchboard import BEAT_SECONDS, Switchboard
+from slackwater.system.cgroups import usable_cores
+
+log = logging.getLogger(__name__)
+
+FEW_WORKERS = 32  # whose links it keeps itself, so a small cluster starts no process and has no hop
+MOST_PROCESSES = 4  # which keep up with 2,000 workers
+NUMBER_BITS = 40  # of a link's number, below those that say who keeps it
+# Counted in the scheduler's ticks, so that its own stall is not taken for a link process's.
+BEAT_TICKS = round(BEAT_SECONDS / TICK_SECONDS)
+LATE_TICKS = 2 * BEAT_TICKS  # after which nothing is known of its workers, so none is blamed
+HUNG_TICKS = 40 * BEAT_TICKS  # after which it is ended, before its workers give up on their links
+
+_REPORTS = Decoder(Reports)
+_WAITING_SINCE = attrgetter("waiting_since")
+
+
+class _Trunk:
+    """One link process."""
+
+    def __init__(self, setup: Setup, wake: Callable[[], None]) -> None:
+        self.number = setup.first_link >> NUMBER_BITS
+        self.quiet_ticks = 0
+        self.waiting_since = inf
+        self.ended = False
+        self._wake = wake
+        self._channel: Channel | None = None
+        (ours, theirs), (self.chute, lower) = socket.socketpair(), make_chute()
+        with theirs, lower:
+            ends = theirs.fileno(), lower.fileno()
+            command = [sys.executable, "-P", "-m", "slackwater.runtime.link_process"]
+            self.process = subprocess.Popen(
+                [*command, *map(str, ends)], stdin=subprocess.DEVNULL, pass_fds=ends
+            )
+        self._watching = asyncio.create_task(self._watch(ours, setup))
+
+    @property
+    def has_news(self) -> bool:
+        return self.waiting_since < inf
+
+    async def _watch(self, ours: socket.socket, setup: Setup) -> None:
+        self._channel = await wrap(ours)
+        self._channel.send(setup)
+        await self._channel.watch(self._arrived)
+        self.ended = True
+        self._arrived()
+
+    def _arrived(self) -> None:
+        self.quiet_ticks, self.waiting_since = 0, min(self.waiting_since, time.monotonic())
+        self._wake()
+
+    def take(self) -> Reports | None:
+        assert self._channel is not None
+        reports = next(self._channel.frames(_REPORTS, TRUNK_FRAME_BYTES), None)
+        self.waiting_since = inf if reports is None else reports.sent
+        return reports
+
+    def send(self, mail: Iterable[Mail]) -> None:
+        if self._channel is not None:
+            self._channel.send_each(mail)
+
+    def close(self) -> None:
+        self._watching.cancel()
+        self.chute.close()
+        if self._channel is not None:
+            self._channel.abort()
+        self.process.kill()
+        self.process.wait()
+
+
+class WorkerLinks:
+    """Links are known by their numbers. What is said on one comes in order, and then its close."""
+
+    def __init__(
+        self,
+        handle: Callable[[Event[None]], None],
+        wake: Callable[[], None],
+        refusal: Callable[[], Rejected | None],
+    ) -> None:
+        """`wake` is called when there is news to `read`, and `refusal` for each new link."""
+        self.setup = Setup("", b"", 0, "", 0)  # for link processes; due before the first `divert`
+        self.board = Switchboard(1, wake)
+        self.open: set[int] = set()
+        self._handle = handle
+        self._wake = wake
+        self._refusal = refusal
+        self._announcement: Ping | None = None
+        self._kept: set[Channel] = set()
+        self._heard: list[int] = []
+        # By the upper bits of their links' numbers.
+        self._keepers: dict[int, Switchboard | _Trunk] = {0: self.board}
+        self._most_trunks = max(min(usable_cores() // 2, MOST_PROCESSES), 1)
+        self._started = self._diverted = self._ticks = 0
+
+    @property
+    def has_news(self) -> bool:
+        return any(keeper.has_news for keeper in self._keepers.values())
+
+    @property
+    def _trunks(self) -> list[_Trunk]:
+        return [each for each in self._keepers.values() if isinstance(each, _Trunk)]
+
+    @property
+    def waited(self) -> float:
+        """For how long the oldest news has."""
+        since = min(each.waiting_since for each in self._keepers.values())
+        return max(time.monotonic() - since, 0.0)
+
+    async def divert(self, channel: Channel, preamble: bytes) -> None:
+        """Hands a worker's new connection to a link process and closes it here, or leaves it."""
+        self._kept = {each for each in self._kept if not each.closed}
+        if len(self._kept) < FEW_WORKERS:
+            return self._kept.add(channel)
+        if len(self._trunks) < self._most_trunks:
+            self._started += 1
+            setup = replace(self.setup, first_link=self._started << NUMBER_BITS)
+            try:
+                self._keepers[self._started] = _Trunk(setup, self._wake)
+            except OSError as error:
+                return log.warning("can't start a link process: %s", error)
+        self._diverted += 1
+        trunk = self._trunks[self._diverted % len(self._trunks)]
+        await hand_over(channel, preamble, trunk.chute)
+
+    def read(self, deadline: float) -> None:
+        """Hands on the oldest news first, until there is no more or the time is up."""
+        while True:
+            keeper = min(self._keepers.values(), key=_WAITING_SINCE)
+            if not keeper.has_news:
+                return
+            if (reports := keeper.take()) is not None:
+                self._hand_on(reports)
+            elif isinstance(keeper, _Trunk) and keeper.ended:
+                self._bury(keeper)
+            if time.monotonic() > deadline:
+                return
+
+    def _hand_on(self, reports: Reports) -> None:
+        handle, is_open = self._handle, self.open
+        for link in reports.opened:
+            if refusal := self._refusal():
+                self.send([Mail(link, [refusal], last=True)])
+                continue
+            is_open.add(link)
+            if self._announcement is not None:
+                self.send([Mail(link, [self._announcement])])
+        for link, messages in reports.spoke:
+            if link in is_open:
+                handle(WorkerSpoke(link, messages))
+        self._heard += reports.heard
+        for link in reports.closed:
+            is_open.discard(link)
+            handle(Closed(link))
+
+    def _bury(self, trunk: _Trunk) -> None:
+        del self._keepers[trunk.number]
+        trunk.close()
+        links, status = self._links_of(trunk.number), trunk.process.returncode
+        log.warning("a link process ended (%d), so %d workers must reconnect", status, len(links))
+        for link in links:
+            self.open.remove(link)
+            self._handle(Closed(link, by_own_fault=True))
+
+    def announce(self, ping: Ping) -> None:
+        """To every worker, and to each that joins."""
+        self._announcement = ping
+        self.send([Mail(link, [ping]) for link in self.open])
+
+    def _links_of(self, trunk: int) -> list[int]:
+        return [link for link in self.open if link >> NUMBER_BITS == trunk]
+
+    def send(self, mail: list[Mail]) -> None:
+        sorted_mail: dict[int, list[Mail]] = {}
+        for each in mail:
+            sorted_mail.setdefault(each.link >> NUMBER_BITS, []).append(each)
+        for number, some in sorted_mail.items():
+            if keeper := self._keepers.get(number):
+                keeper.send(some)
+
+    def tick(self) -> list[int]:
+        """Returns the links that can't be called silent since the last tick."""
+        heard, self._heard = self._heard, []
+        self._ticks += 1
+        is_beat = self._ticks % BEAT_TICKS == 0
+        if is_beat:
+            self.board.beat()
+        for trunk in self._trunks:
+            trunk.quiet_ticks += not trunk.has_news
+            if is_beat:
+                trunk.send([Mail()])
+                if trunk.quiet_ticks >= LATE_TICKS:
+                    heard += self._links_of(trunk.number)
+                if trunk.quiet_ticks >= HUNG_TICKS:
+                    trunk.process.kill()
+        return heard
+
+    def close(self) -> None:
+        for trunk in self._trunks:
+            del self._keepers[trunk.number]
+            trunk.close()

@@ -1,0 +1,192 @@
+"""Workers' links, kept by the scheduler itself or by real link processes."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import struct
+import time
+
+import pytest
+import uvloop
+from msgspec.msgpack import Decoder, encode
+
+from slackwater import Client, LocalCluster
+from slackwater.core.scheduler.events import Closed, WorkerSpoke
+from slackwater.core.scheduler.machine import TICK_SECONDS
+from slackwater.net.certificate import make_certificate
+from slackwater.net.links import Purpose, WrongToken, connect, listen
+from slackwater.protocol import workers
+from slackwater.protocol.base import Ping, Rejected
+from slackwater.protocol.trunk import Mail, Setup
+from slackwater.runtime import worker_links
+from slackwater.runtime.worker_links import WorkerLinks
+from tests.deploy.processes import descendants, eventually, is_running
+
+TOKEN = "a token for tests"
+HELLO = workers.Register("w", "w:1", 1, 1, 1 << 30, {}, [], [], [], workers.Health())
+TO_WORKER = Decoder(list[workers.ToWorker])
+
+
+class Desk:
+    """Stands in for the deciding part."""
+
+    async def start(self):
+        self.events, self.heard, self.refusal = [], [], None
+        self.links = WorkerLinks(self.events.append, lambda: None, lambda: self.refusal)
+        self.listener = await listen("127.0.0.1", 0, TOKEN, self.serve, max_connections=100)
+        self.listener.use_certificate(certificate := make_certificate())
+        self.links.setup = Setup(TOKEN, certificate, self.listener.port, "leader:1", 0)
+        self.listener.divert = self.links.divert
+
+    async def serve(self, channel, purpose):
+        (hello,) = await channel.receive(Decoder(list[workers.Register]))
+        await self.links.board.serve(channel, hello)
+
+    async def dial(self, purpose=Purpose.CONTROL, token=TOKEN):
+        address = f"127.0.0.1:{self.listener.port}"
+        return await connect(address, token, purpose, 30, force_tls=True, as_worker=True)
+
+    async def join(self):
+        (channel := await self.dial()).send([HELLO])
+        before = set(self.links.open)
+        await self.until(lambda: self.links.open - before)
+        self.events.clear()
+        return channel, *self.links.open - before
+
+    async def until(self, condition):
+        async with asyncio.timeout(20):
+            while not condition():
+                await asyncio.sleep(TICK_SECONDS)
+                self.links.read(time.monotonic() + 1)
+                self.heard += self.links.tick()
+
+    def said(self, link):
+        spoke = (each for each in self.events if type(each) is WorkerSpoke and each.link == link)
+        return [message for each in spoke for message in each.messages]
+
+    @property
+    def process(self):
+        (trunk,) = self.links._trunks
+        return trunk.process
+
+
+@pytest.fixture
+def play(monkeypatch):
+    async def main(story):
+        await (desk := Desk()).start()
+        with contextlib.closing(desk.links), contextlib.closing(desk.listener):
+            await story(desk)
+
+    monkeypatch.setattr(worker_links, "FEW_WORKERS", 0)
+    monkeypatch.setattr(worker_links, "MOST_PROCESSES", 1)
+    return lambda story: uvloop.run(main(story))
+
+
+@pytest.mark.parametrize("kept", [0, 10])
+def test_all_that_is_news_comes_in_order_and_then_the_close(play, monkeypatch, kept):
+    async def story(desk):
+        channel, link = await desk.join()
+        calm, paused = workers.Health(), workers.Health(paused="full")
+        reports = [workers.Declined(key) for key in range(50_000)]  # more than any buffer holds
+        for message in (calm, calm, *reports, paused, paused, calm):
+            channel.send([message])
+        channel.close()
+        await desk.until(lambda: Closed(link) in desk.events[-1:])
+        assert desk.said(link) == [calm, *reports, paused, calm]
+        assert bool(desk.links._trunks) == (not kept)
+
+    monkeypatch.setattr(worker_links, "FEW_WORKERS", kept)
+    play(story)
+
+
+def test_mail_comes_before_the_close_and_a_refused_worker_is_not_heard(play):
+    async def story(desk):
+        channel, link = await desk.join()
+        desk.links.send([Mail(link, [workers.Keep(1)]), Mail(link, [workers.Stop()], last=True)])
+        await channel.pump(TO_WORKER, (mail := []).extend)
+        assert [each for each in mail if each != Ping()] == [workers.Keep(1), workers.Stop()]
+        desk.refusal = Rejected("no room")
+        (channel := await desk.dial(Purpose.PROBE)).send([HELLO])
+        await desk.until(lambda: channel.closed)
+        assert await channel.receive(Decoder(str)) == "leader:1"
+        assert await channel.receive(TO_WORKER) == [desk.refusal]
+        assert WorkerSpoke not in map(type, desk.events)
+        with pytest.raises(WrongToken):
+            await desk.dial(token="another cluster's")
+
+    play(story)
+
+
+def test_any_byte_is_a_sign_of_life_and_garbage_closes_only_its_own_link(play, monkeypatch):
+    async def story(desk):
+        (slow, slow_link), (bad, bad_link) = await desk.join(), await desk.join()
+        _, silent_link = await desk.join()
+        bad.send("garbage")
+        await desk.until(lambda: Closed(bad_link) in desk.events)
+        frame = encode([workers.Declined(1)])
+        slow.write(struct.pack("<I", len(frame)))
+        await desk.until(lambda: slow_link in desk.heard)
+        desk.heard.clear()
+        slow.write(frame[:1])
+        await desk.until(lambda: slow_link in desk.heard)
+        assert silent_link not in desk.heard
+        slow.write(frame[1:])
+        await desk.until(lambda: desk.said(slow_link) == [workers.Declined(1)])
+
+    monkeypatch.setattr(worker_links, "LATE_TICKS", 10**6)
+    play(story)
+
+
+def test_a_link_process_that_hangs_blames_no_worker_and_is_replaced(play, monkeypatch):
+    async def story(desk):
+        channel, link = await desk.join()
+        (hung := desk.process).send_signal(signal.SIGSTOP)
+        monkeypatch.setattr(worker_links, "HUNG_TICKS", 2 * worker_links.LATE_TICKS)
+        await desk.until(lambda: Closed(link, by_own_fault=True) in desk.events)
+        assert link in desk.heard and hung.returncode == -signal.SIGKILL
+        monkeypatch.setattr(worker_links, "HUNG_TICKS", 10**6)
+        await desk.until(lambda: channel.closed)
+        assert (await desk.join())[1] != link
+
+    play(story)
+
+
+def test_a_link_process_ends_with_its_scheduler(play):
+    async def story(desk):
+        channel, _ = await desk.join()
+        process = desk.process
+        desk.links._trunks[0]._channel.abort()
+        await channel.watch(lambda: None)
+        assert await asyncio.to_thread(process.wait, 20) == 0
+
+    play(story)
+
+
+def test_a_link_process_that_dies_costs_only_a_reconnection():
+    async def story(cluster, client):
+        address, token = cluster.scheduler_address, cluster.token
+        seats = [
+            await connect(address, token, Purpose.CONTROL, as_worker=True)
+            for _ in range(worker_links.FEW_WORKERS)
+        ]
+        cluster.scale(1)
+        kept = client.submit(os.urandom, 1 << 20)
+        value = kept.result()
+        (link_process,) = descendants(cluster.scheduler_process.pid)
+        running = client.map(time.sleep, [0.1] * 5, pure=False)
+        os.kill(link_process, signal.SIGKILL)
+        client.gather(running)
+        assert client.submit(bytes.hex, kept).result() == value.hex()
+        totals = client.ask("status")["totals"]
+        assert totals["workers_lost"] == totals["tasks_recomputed"] == 0
+        assert not any(seat.closed for seat in seats)
+        return descendants(cluster.scheduler_process.pid)
+
+    with (
+        LocalCluster(n_workers=0, threads_per_worker=1, memory_limit="256MiB") as cluster,
+        Client(cluster, set_as_default=False) as client,
+    ):
+        successors = uvloop.run(story(cluster, client))
+    assert successors
+    eventually(lambda: not any(map(is_running, successors)))
