@@ -199,8 +199,8 @@ class Soak:
             self.faults.append(f"a node held {self.peak // MIB} MiB")
 
     def compare_ledgers(self, client):
-        """Cancelled tasks may still be unwinding, and heartbeats lag, so it looks for a while."""
-        deadline = time.monotonic() + 10
+        """It looks for a while: cancelled tasks unwind, and idle processes shrink after 10 s."""
+        deadline = time.monotonic() + 15
         while True:
             time.sleep(1)
             workers = client.scheduler_info()["workers"].values()

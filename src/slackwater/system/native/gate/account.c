@@ -253,7 +253,8 @@ EXPORT void slackwater_rest(int task_has_ended) {
     inside = 1;
     pthread_mutex_lock(&lock);
     measure(0);
-    if ((doubt > 2 * MOST_CREDIT || written_off > 2 * MIB) && is_survey_due()) survey();
+    /* Outside a task it has been asked to shrink, and has the time to check even a small doubt. */
+    if ((doubt > 2 * MOST_CREDIT && is_survey_due()) || (!page->in_task && written_off > MIB)) survey();
     if (task_has_ended) pending = page->in_task = 0;
     surge = page->surge = 0;
     if (join()) publish(0);
