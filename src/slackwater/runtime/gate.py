@@ -58,7 +58,7 @@ class Gate:
 
     @property
     def was_refused(self) -> bool:
-        return bool(self._page.refused or self.outgrew)
+        return bool(self._page.refused)
 
     @property
     def outgrew(self) -> int:
@@ -82,6 +82,7 @@ class Gate:
         page.refused = page.peak = page.waited = page.stage = page.tight = 0
         page.limit, page.in_task = limit, 1
         if page.dozing:
+            page.dozing = 0
             the_guard().wake()
 
     def allow(self, limit: int, tight: bool) -> None:

@@ -16,7 +16,7 @@ from slackwater.system.linux import trim_heap, use_one_heap
 TRIM_BYTES = 4 * MIB  # of unexplained growth, after which the worker gives free heap back
 TRIM_SECONDS = 1.0
 RETRIM_SECONDS = 5.0
-GUARD_BYTES = MIB  # the guard's process; it measures 0.6 MiB with 32 trees
+GUARD_BYTES = 3 * MIB // 2  # the guard's process, which measures 1.3 MiB
 MEMBERSHIP_SECONDS = 5.0  # between looks at who else is in the worker's cgroup
 
 

@@ -322,6 +322,7 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
     else begin(), start_ticking(), pthread_atfork(before_fork, NULL, after_fork);
     if (as_root) start_trimmer(), measure(0), pending = 0;
     inside = 0;
+    for (int i = 0; as_root && i < 63; i++) page->first_files |= (int64_t)(fcntl(i, F_GETFD) >= 0) << i;
     if (as_root && join()) publish(0), page->root = getpid();
     settle(0, 0);
     return page;

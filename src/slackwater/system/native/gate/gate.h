@@ -78,6 +78,7 @@ struct page {
     cell dozing;     /* the guard must be woken when a task begins */
     cell closed;     /* the worker has done with this page */
     cell root;       /* the task process */
+    cell first_files; /* a bit for each descriptor that it began with */
     cell arena, arena_inode;           /* the first is the worker's descriptor */
     cell memory_devices[MOST_DEVICES]; /* memfd's, the other file systems in memory, zeros */
     struct file foreign_files[MOST_FOREIGN_FILES]; /* in memory, but not this tree's to pay for */
@@ -104,6 +105,7 @@ extern PER_THREAD int resolving;
 
 void settle(int64_t allocated, int64_t coming);
 int64_t now_us(void);
+EXPORT int64_t slackwater_total(struct page *tree, int tight);
 void ring_bell(struct page *tree);
 int read_numbers(const char *path, int64_t *numbers, int count);
 int is_in_heap(void *block);
@@ -116,6 +118,6 @@ int is_memory_device(struct page *tree, int64_t device);
 struct sizes sizes_of(int pid);
 void list_family(int root, struct family *family);
 int64_t survey_processes(struct page *tree, struct family *family);
-void survey_shared(struct page *tree, struct family *family, int in_maps);
+void survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly);
 struct holding holding_of(struct page *tree);
 void disown_shared_memory(void);

@@ -12,6 +12,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -23,11 +24,14 @@
 #include <sys/stat.h>
 #include <time.h>
 
-#define LOOK_MS 4    /* a thread fills 8 MiB in this time at 2 GiB/s, which is the least slack */
+#define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
+#define LOOK_MS 4    /* so 8 MiB between two looks, which is the least slack */
+#define MOST_CROWDING 6 /* by which that time is stretched while tasks queue for cores */
+#define MOST_UNSEEN_MS 20 /* of a tree's processor time, however much room it has */
 #define CLOSE_MS 1   /* while a tree grows unannounced */
 #define DOZE_MS 100  /* while no task runs, and nothing else has for this long */
 #define CALM_US 20000      /* without such growth, after which a tree is no longer watched closely */
-#define THOROUGH_US 200000 /* between searches for children and maps that nothing has hinted at */
+#define THOROUGH_US 200000 /* between searches for children and files that nothing has hinted at */
 #define RING_US 100000     /* between reminders that a tree is stopped, as in the gate */
 #define LEAST_GROWTH (256 << 10)
 #define STORING 2 /* protocol.memory.Stage */
@@ -37,12 +41,14 @@ struct tree {
     struct page *page;
     struct family family, halted;
     struct holding last;
-    int64_t cpu, newest_pid, mapped; /* as they were at the last look, or search */
+    int64_t cpu, surveyed_cpu, newest_pid, mapped; /* as they were at the last look, or search */
     int64_t grew_at, searched_at, rang_at;
+    int64_t ran, queued, crowding; /* the last is how many times slower it runs for queueing */
     int answers, was_running;
 };
 
 static struct tree *trees;
+static int runnable, newest_pid; /* of the whole machine; the second changes when anything starts */
 
 /* The processor time that these processes have used. No memory is made without any. */
 static int64_t cpu_time(struct family *family) {
@@ -53,12 +59,20 @@ static int64_t cpu_time(struct family *family) {
     return sum;
 }
 
-/* Changes whenever a process or thread starts. */
-static int64_t newest_pid(void) {
+static void read_load(void) {
     static int file = -1;
     char text[128] = "";
     if (file < 0) file = open("/proc/loadavg", O_RDONLY);
-    return pread(file, text, sizeof text - 1, 0) > 0 ? atoll(strrchr(text, ' ') ?: text) : 0;
+    if (pread(file, text, sizeof text - 1, 0) > 0) sscanf(text, "%*s %*s %*s %d/%*d %d", &runnable, &newest_pid);
+}
+
+static void measure_crowding(struct tree *tree) {
+    char path[32];
+    int64_t times[2];
+    sprintf(path, "/proc/%d/schedstat", (int)tree->page->root);
+    if (!read_numbers(path, times, 2) || times[0] < tree->ran + 2 * LOOK_MS * 1000000) return;
+    tree->crowding = 1 + (times[1] - tree->queued) / (times[0] - tree->ran);
+    tree->ran = times[0], tree->queued = times[1];
 }
 
 static int64_t node_memory(struct page *any) {
@@ -92,16 +106,26 @@ static void resume(struct tree *tree) {
     tree->page->stopped = 0;
 }
 
-static void survey(struct tree *tree, int64_t now) {
+/* Surveys a tree that has run, unless it can't have filled the room that it has. */
+static void survey(struct tree *tree, int64_t now, int is_urgent) {
     struct page *page = tree->page;
-    int64_t newest = newest_pid(), is_due = now > tree->searched_at + THOROUGH_US;
-    if (is_due || newest != tree->newest_pid || tree->family.count != 1) list_family(page->root, &tree->family);
+    int is_due = now > tree->searched_at + THOROUGH_US;
+    if (is_due || newest_pid != tree->newest_pid) {
+        int count = tree->family.count;
+        list_family(page->root, &tree->family);
+        tree->newest_pid = newest_pid, is_urgent |= count != tree->family.count;
+    }
+    int64_t room = page->limit - slackwater_total(page, page->tight), used = tree->cpu - tree->surveyed_cpu;
+    /* Twice the rate, for huge pages. A process that has ended takes its time with it. */
+    int64_t safe_ms = MIN(room / (2 * FILL_A_MS), MOST_UNSEEN_MS);
+    if (!is_urgent && !is_due && used >= 0 && used < safe_ms * 1000000) return;
+    tree->surveyed_cpu = tree->cpu;
     int64_t mapped = survey_processes(page, &tree->family);
     /* Reading maps is slow, and a large result is always stored through a new one. */
-    int in_maps = is_due || (mapped != tree->mapped && page->stage != STORING);
-    survey_shared(page, &tree->family, in_maps);
-    if (in_maps) tree->mapped = mapped, tree->searched_at = now;
-    tree->newest_pid = newest;
+    int in_maps = mapped != tree->mapped && page->stage != STORING;
+    survey_shared(page, &tree->family, in_maps, is_due);
+    if (in_maps) tree->mapped = mapped;
+    if (is_due) tree->searched_at = now, measure_crowding(tree);
 }
 
 /* Returns whether the tree is running. */
@@ -109,11 +133,11 @@ static int look(struct tree *tree, int64_t now) {
     struct page *page = tree->page;
     if (!page->root) return 0;
     int64_t cpu = cpu_time(&tree->family);
+    int is_running = cpu != tree->cpu || !tree->family.count, is_growing = now < tree->grew_at + CALM_US;
+    tree->cpu = cpu;
     /* The clock of a thread that is on a core moves only at the kernel's ticks. */
-    int is_running = cpu != tree->cpu || !tree->family.count;
-    int is_growing = now < tree->grew_at + CALM_US;
-    if (is_running || tree->was_running || is_growing) survey(tree, now);
-    tree->cpu = cpu, tree->was_running = is_running;
+    if (is_running || tree->was_running || is_growing) survey(tree, now, is_growing);
+    tree->was_running = is_running;
 
     struct holding holding = holding_of(page);
     int64_t growth = holding.held - tree->last.held;
@@ -177,17 +201,22 @@ __attribute__((constructor)) static void keep_guard(void) {
     prctl(PR_SET_NAME, "slackwater-guard");
     signal(SIGINT, SIG_IGN), signal(SIGTERM, SIG_IGN), signal(SIGHUP, SIG_IGN);
     hurry();
+    cpu_set_t cores;
+    int core_count = sched_getaffinity(0, sizeof cores, &cores) ? CPU_SETSIZE : CPU_COUNT(&cores);
     int64_t active_at = 0;
     for (int wait = 0; poll(&(struct pollfd){0, POLLIN}, 1, wait) <= 0 || receive();) {
         int64_t now = now_us(), is_quiet = now > active_at + 1000 * DOZE_MS;
-        wait = is_quiet ? DOZE_MS : LOOK_MS;
+        read_load();
+        int awake = LOOK_MS * MIN(MAX(runnable / core_count, 1), MOST_CROWDING);
+        wait = is_quiet ? DOZE_MS : awake;
         for (struct tree **link = &trees, *tree; (tree = *link);) {
             if (tree->page->closed) {
                 forget(link);
                 continue;
             }
             tree->page->dozing = is_quiet; /* the worker sets `in_task` and then reads this */
-            if (look(tree, now) || tree->page->in_task) active_at = now, wait = MIN(wait, LOOK_MS);
+            if (look(tree, now) || tree->page->in_task) active_at = now;
+            if (active_at == now || !is_quiet) wait = MIN(wait, MIN(awake, LOOK_MS * MAX(tree->crowding, 1)));
             if (now < tree->grew_at + CALM_US) wait = CLOSE_MS;
             link = &tree->next;
         }

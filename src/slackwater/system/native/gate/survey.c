@@ -122,14 +122,14 @@ static void add(struct page *tree, struct extents *found, struct extent extent) 
     if (all) found->all = all, all[found->count++] = extent;
 }
 
-static void find_open(struct page *tree, int pid, struct extents *found) {
+static void find_open(struct page *tree, int pid, int64_t skipped, struct extents *found) {
     char path[32], name[sizeof OURS] = "";
     sprintf(path, "/proc/%d/fd", pid);
     DIR *files = opendir(path);
     for (struct dirent *entry; files && (entry = readdir(files));) {
         struct statx file; /* unlike stat, this can be told never to ask a file server */
         struct stat link;
-        if (entry->d_name[0] == '.') continue;
+        if (entry->d_name[0] == '.' || skipped >> MIN(atoi(entry->d_name), 63) & 1) continue;
         if (statx(dirfd(files), entry->d_name, AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &file)) continue;
         struct file which = {makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino};
         if (!S_ISREG(file.stx_mode) || !is_memory_device(tree, which.device)) continue;
@@ -165,12 +165,14 @@ static int by_file_and_start(const void *one, const void *other) {
 }
 
 /* A file counts once, for its pages or for all of it that is mapped writable, whichever is more. */
-void survey_shared(struct page *tree, struct family *family, int in_maps) {
+void survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly) {
     struct extents found = {0};
     int64_t made = tree->shared, total = 0, any_mapped = 0;
+    /* Looking at a descriptor is slow, and the root's first ones seldom come to be other files. */
+    int64_t skipped = thoroughly || made + tree->correction ? 0 : tree->first_files;
     in_maps |= tree->in_maps || made != tree->surveyed;
     for (int i = 0; i < family->count; i++) {
-        find_open(tree, family->pids[i], &found);
+        find_open(tree, family->pids[i], i ? 0 : skipped, &found);
         if (in_maps) find_mapped(tree, family->pids[i], &found);
     }
     if (found.count) qsort(found.all, found.count, sizeof *found.all, by_file_and_start);
@@ -190,7 +192,7 @@ void survey_shared(struct page *tree, struct family *family, int in_maps) {
 /* For a fork that has just become a task process: its parent pays for what it has inherited. */
 void disown_shared_memory(void) {
     struct extents found = {0};
-    find_open(page, getpid(), &found), find_mapped(page, getpid(), &found);
+    find_open(page, getpid(), 0, &found), find_mapped(page, getpid(), &found);
     for (size_t i = 0, at = 2; i < found.count && at < MOST_FOREIGN_FILES; i++)
         page->foreign_files[at++] = found.all[i].file;
     free(found.all);
@@ -219,5 +221,5 @@ EXPORT void slackwater_survey(struct page *tree, int thoroughly) {
     if (!(thoroughly || has_shared || has_others)) return;
     list_family(tree->root, &family);
     survey_processes(tree, &family);
-    if (thoroughly || has_shared) survey_shared(tree, &family, 0);
+    if (thoroughly || has_shared) survey_shared(tree, &family, 0, 1);
 }
