@@ -98,7 +98,7 @@ class Kept:
         if value is CHEAP:
             return False
         kept = _Value(value, Watch(value), generators, placed.size >= LARGE_VALUE, time.monotonic())
-        kept.watch.sees_all &= outside.files() <= files  # a descriptor looks like any number
+        kept.watch.sees_all &= outside.files() <= files
         self._values[self._name(placed)] = kept
         return True
 

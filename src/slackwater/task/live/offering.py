@@ -13,7 +13,7 @@ from slackwater.system.collector import collector_paused
 from slackwater.task import forking
 from slackwater.task.allowance import Allowance
 from slackwater.task.link import Link
-from slackwater.task.live import heap, outside
+from slackwater.task.live import heap
 from slackwater.task.live.kept import Kept
 
 
@@ -42,8 +42,7 @@ def load_reused(
                 first.import_code()  # or else each fork would
                 kept.prime()
             allowance.rest(task_has_ended=False)
-            forkable = bool(costly) and forking.can_fork_after_tasks()
-            offer = Loaded(costly, fresh, forkable and not outside.has_shared_maps())
+            offer = Loaded(costly, fresh, bool(costly) and forking.can_fork_after_tasks())
             if isinstance(link.exchange(offer), Hold):
                 kept.bequeath(inputs)
                 gc.freeze()
