@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import asyncio
+import errno
+import os
 import socket
 
 from slackwater.net.channel import Channel
@@ -32,6 +34,8 @@ class HandedOver(Listener):
 
     def _arrival(self) -> tuple[socket.socket, bytes]:
         preamble, descriptors, _, _ = socket.recv_fds(self._socket, PREAMBLE.size, 1)
+        if not preamble:
+            raise BlockingIOError  # for good: the other process has ended, and this one will
         if not descriptors:
-            raise ConnectionError("it is out of descriptors, or the other process has ended")
+            raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
         return socket.socket(fileno=descriptors[0]), preamble

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from typing import Any
 
@@ -20,6 +20,9 @@ from slackwater.protocol.clients import Answer, Ask, ToClient
 from slackwater.protocol.parts import in_parts
 
 PURSUIT_SECONDS_A_WORKER = 1e-4  # about ten times what one step of an order costs
+# Between two answers that describe every worker, for each past the first few: about 100 times
+# what it adds to the cost of one. See journal/link-processes.md.
+SURVEY_SECONDS_A_WORKER, FEW_WORKERS = 5e-4, 100
 MOST_INSPECTIONS = 16  # unfinished ones, from the dashboard
 INTERNAL_ERROR = "the scheduler could not answer"
 _FOR_OPERATORS = (q.Retire, q.SetUser)
@@ -56,6 +59,7 @@ class Questions:
         self._reports = reports
         self._pending: list[_Pending] = []
         self._inspections: dict[str, Order] = {}
+        self._surveys: dict[type, tuple[float, object]] = {}  # the latest, with when one is next due
         self._pursued = self._cluster.now
 
     def ask(self, asker: Asker, ask: Ask) -> None:
@@ -137,16 +141,33 @@ class Questions:
         answer = self._answer(asker, question)
         return (yield from answer) if isinstance(answer, Generator) else answer
 
+    def _survey(self, asker: Asker, question: q.Question, take: Callable[[], object]) -> Order:
+        """However many ask, and however often, each waits for the next look and all share it.
+
+        The dashboard has no session and can't wait, but it keeps an answer for about as long.
+        """
+        cluster, surveys, kind = self._cluster, self._surveys, type(question)
+        if len(cluster.workers) <= FEW_WORKERS or not asker.session.number:
+            return take()
+        before = surveys.setdefault(kind, (0.0, None))
+        while surveys[kind] is before and cluster.now < before[0]:
+            yield
+        if surveys[kind] is before:
+            rest = SURVEY_SECONDS_A_WORKER * (len(cluster.workers) - FEW_WORKERS)
+            surveys[kind] = cluster.now + rest, take()
+        return surveys[kind][1]
+
     def _answer(self, asker: Asker, question: q.Question) -> object:
         """The answer, or a generator that is resumed until it returns one."""
         cluster, reports = self._cluster, self._reports
         match question:
             case q.Status():
-                return reports.status()
+                return self._survey(asker, question, reports.status)
             case q.Workers(names, awaited):
                 reports.demand.expect(awaited)
-                found = cluster.workers.values() if names is None else self._named(names)
-                return [reports.describe(worker) for worker in found]
+                if names is None:
+                    return self._survey(asker, question, reports.workers)
+                return [reports.describe(worker) for worker in self._named(names)]
             case q.WhoHas(keys):
                 holders = (each and each.holders for each in map(cluster.result, keys))
                 return [[worker.address for worker in each or ()] for each in holders]
@@ -157,7 +178,7 @@ class Questions:
             case q.Report(job):
                 return reports.report(job)
             case q.Processing():
-                return reports.processing()
+                return self._survey(asker, question, reports.processing)
             case q.Probe(workers=names):
                 probed = cluster.workers.values() if names is None else self._named(names)
                 return self._engine.probes.ask(question, list(probed), asker.session)

@@ -194,6 +194,9 @@ class Reports:
             raise OrderFailed(f"no job is named {name!r}")
         return job
 
+    def workers(self) -> list[dict[str, Any]]:
+        return list(map(self.describe, self._cluster.workers.values()))
+
     def describe(self, worker: Worker) -> dict[str, Any]:
         return {**asdict(worker.health), **asdict(self._worker_view(worker))} | {
             "versions": worker.versions,
