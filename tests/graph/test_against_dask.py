@@ -2,10 +2,13 @@
 
 import os
 
+import dask
 import numpy as np
 import pandas as pd
 import pytest
 
+from slackwater.dask_compat.delayeds import optimise_delayed
+from tests.graph import layered_jobs
 from tests.graph import rewritten_jobs as jobs
 from tests.graph.plain_dask import answers_of
 
@@ -46,3 +49,13 @@ def check(ours, theirs):
 def test_a_seeded_job_gives_plain_dasks_answer(client, folder, expected, seed):
     with client.as_current():
         check(jobs.run(seed, folder), expected[seed])
+
+
+def test_seeded_layers_give_plain_dasks_answers(machine):
+    seeds = range(4 * len(SEEDS))
+    expected = answers_of(layered_jobs, seeds)
+    seeds = [seed for seed in seeds if not isinstance(expected[seed], str)]
+    assert len(seeds) > 0.9 * len(expected)
+    with dask.config.set(scheduler=machine.get, delayed_optimize=optimise_delayed):
+        for seed in seeds:
+            check(layered_jobs.run(seed), expected[seed])

@@ -16,6 +16,7 @@ from dask.core import flatten
 from dask.task_spec import Alias
 from dask.utils import key_split
 
+from slackwater.dask_compat import delayeds
 from slackwater.dask_compat.names import mark_for, unmarked
 
 Futures = Mapping[Any, Any]
@@ -62,6 +63,11 @@ class _Outputs:
         self.sources.update(zip(renamed, keys, strict=True))
         return lambda futures: rebuild({key: futures[key] for key in renamed}, *arguments)
 
+    def plan(self, parts: list[Any], builders: list[Builder]) -> Plan:
+        graph = _Union(*parts)  # type: ignore[no-untyped-call]
+        vars(graph)["sources"] = self.sources  # as an operand, it would be hashed
+        return Plan(graph, list(self.sources), builders)
+
     def _renamed(self, name: str) -> str:
         return f"{unmarked(name)}-{mark_for(name + self.run)}"
 
@@ -90,6 +96,13 @@ class _Union(Expr):
 
 def plan(collections: list[Any], optimize_graph: bool, persist: bool) -> Plan:
     """Collections are optimised together where Dask can, so that they share their work."""
+    if delayeds.are_plain(collections):
+        outputs = _Outputs()
+        made = [
+            outputs.persisted(each, [each.key]) if persist else outputs.computed([each.key])
+            for each in collections
+        ]
+        return outputs.plan([delayeds.expression_of(collections)], made)
     families: dict[bool, dict[int, Any]] = {}
     for index, collection in enumerate(collections):
         expr = collections_to_expr(collection, optimize_graph)
@@ -111,6 +124,4 @@ def plan(collections: list[Any], optimize_graph: bool, persist: bool) -> Plan:
             else:  # optimising may have changed its partitions, but Dask keeps its old label
                 label = key_split(collections[index].expr._name)
                 builders[index] = outputs.persisted(new_collection(expr), keys, label)
-    graph = _Union(*parts)  # type: ignore[no-untyped-call]
-    vars(graph)["sources"] = outputs.sources  # as an operand, it would be hashed
-    return Plan(graph, list(outputs.sources), [builders[index] for index in sorted(builders)])
+    return outputs.plan(parts, [builders[index] for index in sorted(builders)])

@@ -10,6 +10,7 @@ from dask.core import flatten
 from dask.utils import ensure_dict
 
 from slackwater.dask_compat.exchanges import declaring
+from slackwater.dask_compat.expansion import culled, expanding
 from slackwater.dask_compat.private import Expr, HLGExpr
 from slackwater.graph.columns import fuse_columns
 
@@ -18,7 +19,7 @@ Annotations = dict[str, dict[Hashable, Any]]
 
 def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, Any], Annotations]:
     """Optimising loses annotations, so annotated collections are run as they were written."""
-    with declaring():
+    with declaring(), expanding():
         graph = ensure_dict(expr.__dask_graph__(), copy=True)
     fuse_columns(expr, graph, wanted)
     annotations: Annotations = {}
@@ -26,11 +27,11 @@ def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, A
         written = part.hlg
         if not any(layer.annotations for layer in written.layers.values()):
             continue
-        needed = ensure_dict(written.cull(set(flatten(part.__dask_keys__()))))
+        needed = culled(written, part.__dask_keys__())
         graph.update(needed)
         for layer in written.layers.values():
             for name, value in (layer.annotations or {}).items():
-                for key in layer.get_output_keys() & needed.keys():
+                for key in filter(needed.__contains__, layer.get_output_keys()):
                     annotations.setdefault(name, {})[key] = value(key) if callable(value) else value
     return graph, annotations
 

@@ -1,0 +1,127 @@
+"""Makes the tasks of a layered graph that its outputs need, from the outputs backwards."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable
+from itertools import count
+from typing import Any
+
+from dask._task_spec import List, convert_legacy_task
+from dask.blockwise import Blockwise
+from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+from dask.task_spec import DataNode, GraphNode, Task, TaskRef
+
+from slackwater.dask_compat.expansion.patterns import expand, name_of_pattern
+from slackwater.dask_compat.expansion.templates import Graph, Template, blank, make_task
+
+
+def is_known(graph: Any) -> bool:
+    """Any other layer may have its own way to cull, so its graph is left to Dask."""
+    return isinstance(graph, HighLevelGraph) and all(
+        isinstance(layer, MaterializedLayer) or type(layer) is Blockwise or name_of_pattern(layer)
+        for layer in graph.layers.values()
+    )
+
+
+def needed_tasks(graph: HighLevelGraph, wanted: Iterable[Hashable]) -> Graph:
+    """None of them is a legacy tuple. A key that the graph lacks is left for its user to miss."""
+    return _Culling(graph).run(wanted)
+
+
+class _Culling:
+    def __init__(self, graph: HighLevelGraph) -> None:
+        self._written: Graph = {}  # the tasks that exist already
+        self._patterns: dict[Any, Any] = {}  # by name, each after those that it takes from
+        for layer in graph.layers.values():
+            if name := name_of_pattern(layer):
+                self._patterns[name] = layer
+            else:
+                self._written.update(layer.mapping if type(layer) is MaterializedLayer else layer)
+        if len(self._patterns) > 1:
+            layers = (graph.layers.get(name) for name in graph._toposort_layers())
+            ordered = dict.fromkeys(filter(None, map(name_of_pattern, layers)))
+            self._patterns = ordered | self._patterns
+        self._unreached = self._written.copy()
+        self._waiting: list[Hashable] = []
+        self._asked: defaultdict[Any, list[Any]] = defaultdict(list)  # by a pattern's name
+        self._templates: dict[tuple[int, Any], Template] = {}
+        self._shared_names = {key[0] for key in self._written if type(key) is tuple and key}
+
+    def __contains__(self, key: Any) -> bool:
+        return key in self._written or self._has_pattern(key)
+
+    def _has_pattern(self, key: Any) -> bool:
+        return type(key) is tuple and len(key) > 0 and key[0] in self._patterns
+
+    def run(self, wanted: Iterable[Hashable]) -> Graph:
+        self._waiting += wanted
+        made: Graph = {}
+        self._follow_written()
+        while self._asked:  # once, unless the layers' dependencies are incomplete
+            for name, layer in reversed(self._patterns.items()):
+                if keys := sorted(set(self._asked.pop(name, ())).difference(made)):
+                    made |= expand(layer, keys, self._need)
+                    self._follow_written()
+        for key in self._unreached:
+            del self._written[key]
+        made |= self._written
+        return made
+
+    def _need(self, name: Hashable, keys: Iterable[Hashable]) -> None:
+        is_pattern = name in self._patterns and name not in self._shared_names
+        (self._asked[name] if is_pattern else self._waiting).extend(keys)
+
+    def _follow_written(self) -> None:
+        waiting, written, unreached = self._waiting, self._written, self._unreached
+        while waiting:
+            key: Any = waiting.pop()
+            if (node := unreached.pop(key, unreached)) is not unreached:
+                if not isinstance(node, GraphNode):
+                    node = written[key] = self._modern(key, node)
+                waiting += node.dependencies
+            elif self._has_pattern(key) and key not in written:
+                self._asked[key[0]].append(key)
+
+    def _modern(self, key: Any, legacy: Any) -> GraphNode:
+        """A reduction's steps, which are a function and nested lists of keys, get templates."""
+        if type(legacy) is tuple and len(legacy) == 2 and type(legacy[1]) is list:
+            function, keys = legacy[0], list[Any]()
+            if callable(function) and (shape := self._shape(legacy[1], keys)):
+                if (template := self._templates.get((id(function), shape))) is None:
+                    template = self._templates[id(function), shape] = _template(function, shape)
+                return make_task(key, template, tuple(map(TaskRef, keys)), keys, _NO_KEYWORDS)
+        node = convert_legacy_task(key, legacy, self)
+        return node if isinstance(node, GraphNode) else DataNode(key, node)
+
+    def _shape(self, nested: list[Any], keys: list[Any]) -> tuple[Any, ...] | None:
+        """Like `nested` with None for each key, if it holds only keys, which go to `keys`."""
+        shape: list[Any] = []
+        for item in nested:
+            if type(item) is list and (inner := self._shape(item, keys)):
+                shape.append(inner)
+            elif type(item) is tuple and item and type(item[0]) is str and self._is_key(item):
+                shape.append(None)
+                keys.append(item)
+            else:
+                return None
+        return tuple(shape)
+
+    def _is_key(self, item: tuple[Any, ...]) -> bool:
+        try:
+            return item[0] in self._patterns or item in self._written
+        except TypeError:
+            return False
+
+
+_NO_KEYWORDS: dict[str, Any] = {}
+
+
+def _template(function: Callable[..., Any], shape: tuple[Any, ...]) -> Template:
+    numbers = count()
+
+    def blanks(shape: Any) -> Any:
+        return blank(next(numbers)) if shape is None else List(*map(blanks, shape))
+
+    task = Task(None, function, blanks(shape))
+    return Template(task, [blank(number).key for number in range(next(numbers))])

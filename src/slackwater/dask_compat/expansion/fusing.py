@@ -1,0 +1,75 @@
+"""The two parts of Dask's fusion of tasks that `graph.fusion` doesn't make up for."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Hashable, Sequence
+from itertools import chain
+from operator import attrgetter
+from typing import Any
+
+from dask._task_spec import fuse_linear_task_spec
+from dask.blockwise import Blockwise
+from dask.core import reverse_dict
+from dask.highlevelgraph import HighLevelGraph
+from dask.task_spec import GraphNode, Task, TaskRef
+
+from slackwater.dask_compat.expansion.templates import Graph
+
+
+def fuse_slices(tasks: Graph, wanted: Sequence[Hashable]) -> None:
+    """A slice of a block that is read from a file then reads only that slice."""
+    from dask.array.optimization import GETTERS, _optimize_slices
+
+    functions = set(map(id, GETTERS))
+    getters = {
+        key: task
+        for key, task in tasks.items()
+        if type(task) is Task and id(task.func) in functions
+    }
+    pairs = [
+        (key, each) for key, t in getters.items() for each in t.dependencies if each in getters
+    ]
+    if not pairs:
+        return
+    uses = _uses(tasks, wanted)
+    pairs = [(key, source) for key, source in pairs if uses[source] == 1]
+    chains = {key: tasks.pop(key) for key in dict.fromkeys(chain.from_iterable(pairs))}
+    chains = {key: task.substitute({}, key=key) for key, task in chains.items()}
+    ends = chains.keys() - {source for _, source in pairs}
+    tasks |= _optimize_slices(fuse_linear_task_spec(chains, ends))
+
+
+def fuse_roots(graph: HighLevelGraph, tasks: Graph, wanted: Sequence[Hashable]) -> None:
+    """In `x + y` of two random arrays, each task makes its own two blocks, as in Dask."""
+    layers, needs = graph.layers, graph.dependencies
+    users = reverse_dict(needs)
+    names = {
+        layer.output
+        for name, layer in layers.items()
+        if type(layer) is Blockwise
+        and len(needs[name]) > 1
+        and all(not needs.get(root) and len(users[root]) == 1 for root in needs[name])
+    }
+    if not names:
+        return
+    uses = _uses(tasks, wanted)
+
+    def is_own_root(argument: Any) -> bool:
+        is_own = type(argument) is TaskRef and uses[argument.key] == 1
+        return is_own and type(root := tasks.get(argument.key)) is Task and not root.dependencies
+
+    for key in [key for key in tasks if type(key) is tuple and key and key[0] in names]:
+        if _takes_each_once(task := tasks[key]):
+            arguments = [tasks.pop(each.key) if is_own_root(each) else each for each in task.args]
+            tasks[key] = Task(key, task.func, *arguments)
+
+
+def _takes_each_once(task: Any) -> bool:
+    if type(task) is not Task or task.kwargs or any(isinstance(a, GraphNode) for a in task.args):
+        return False
+    return sum(type(each) is TaskRef for each in task.args) == len(task.dependencies)
+
+
+def _uses(tasks: Graph, wanted: Sequence[Hashable]) -> Counter[Hashable]:
+    return Counter(chain(wanted, *map(attrgetter("dependencies"), tasks.values())))

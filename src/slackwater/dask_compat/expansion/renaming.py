@@ -1,0 +1,43 @@
+"""A collection that a delayed call takes gets keys of its own, so that it is never reused."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from dask._task_spec import convert_legacy_graph
+from dask.task_spec import GraphNode, Task, TaskRef
+
+from slackwater.dask_compat.expansion.templates import Graph, make_task
+from slackwater.exchange.declaring import Meeting, Section
+
+
+def renamed(expr: Any) -> Graph:
+    """Dask nests each task in a new one, which hides an exchange, and keeps the old one too."""
+    graph = convert_legacy_graph(expr.expr.__dask_graph__())
+    names: dict[Any, Any] = {}
+    keys: Graph = {}
+    for key in graph:
+        if type(key) is tuple and key:
+            name = names.get(key[0]) or names.setdefault(key[0], expr._modify_keys(key[0]))
+            keys[key] = name, *key[1:]
+        else:
+            keys[key] = expr._modify_keys(key)
+
+    def argument(old: Any) -> Any:
+        if type(old) is TaskRef:
+            return TaskRef(keys.get(old.key, old.key))
+        return old.substitute(keys) if isinstance(old, _NODES) else old
+
+    made = {}
+    for key, node in zip(keys.values(), graph.values(), strict=True):
+        if type(node) is Task and not node.kwargs:
+            needs = map(keys.get, node.dependencies, node.dependencies)
+            made[key] = make_task(key, node.func, (*map(argument, node.args),), needs, node.kwargs)
+        elif type(node) in (Task, Meeting, Section):
+            made[key] = node.substitute(keys, key=key)
+        else:
+            made[key] = Task(key, expr._identity, node.substitute(keys))
+    return made
+
+
+_NODES = GraphNode, TaskRef

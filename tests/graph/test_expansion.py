@@ -1,0 +1,90 @@
+"""What expanding an array's layers must keep of Dask's optimiser, besides the answers."""
+
+import pickle
+
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+from dask.highlevelgraph import HighLevelGraph, Layer
+
+from slackwater.dask_compat.exchanges import declaring
+
+reads = []
+
+
+class File:
+    shape, dtype, ndim = (100, 100), np.dtype(float), 2
+
+    def __getitem__(self, index):
+        reads.append((block := np.ones(self.shape)[index]).size)
+        return block
+
+
+@pytest.fixture(autouse=True)
+def scheduler(machine):
+    with dask.config.set(scheduler=machine.get):
+        yield
+
+
+@pytest.mark.parametrize("inline", [False, True])
+def test_a_slice_of_a_file_reads_only_that_slice(inline):
+    x = da.from_array(File(), 50, inline_array=inline)
+    reads.clear()
+    assert x[48:53, :2].sum().compute() == 10
+    assert sorted(reads) == [4, 6]
+
+
+def test_a_block_that_two_slices_need_is_read_once():
+    x = da.from_array(File(), 50)
+    reads.clear()
+    assert (x[:2, :2] + x[2:4, :2]).sum().compute() == 8
+    assert reads == [2500]
+
+
+def test_only_the_blocks_that_are_needed_are_made(machine):
+    x = da.ones((10**5, 10**5), chunks=1) + 1
+    y = da.overlap.overlap_internal(x, {0: 1, 1: 0})
+    assert y[15:18, 7:8].compute().tolist() == [[2], [2], [2]]
+    assert len(machine.tasks) < 10
+
+
+def test_two_random_blocks_are_made_by_the_task_that_adds_them(machine):
+    x, y = (da.random.default_rng(seed).random(8, chunks=2) for seed in (1, 2))
+    (x + y).persist()
+    assert len(machine.chains()) == 4
+
+
+def test_an_unknown_layer_is_culled_by_its_own_code():
+    class Endless(Layer):
+        __getitem__ = __iter__ = __len__ = None
+        has_legacy_tasks = False
+
+        def is_materialized(self):
+            return False
+
+        def get_output_keys(self):
+            return set()
+
+        def cull(self, keys, all_hlg_keys):
+            made = {key: np.full(1, key[1]) for key in keys if key[0] == "endless"}
+            return made, dict.fromkeys(made, frozenset())
+
+    graph = HighLevelGraph({"endless": Endless()}, {"endless": set()})
+    x = da.Array(graph, "endless", ((1,) * 9,), int)
+    assert (x[3:5] * 2).compute().tolist() == [6, 8]
+
+
+def test_an_array_that_a_delayed_call_took_runs_on_any_scheduler():
+    x = da.arange(12, chunks=3).map_overlap(np.cumsum, 1, boundary="none").reshape(4, 3) + 1
+    with declaring():
+        total = dask.delayed(np.ravel)(x.sum(axis=0))
+    expected = x.sum(axis=0).compute(scheduler="sync").tolist()
+    assert total.compute().tolist() == expected
+    assert pickle.loads(pickle.dumps(total)).compute(scheduler="sync").tolist() == expected
+
+
+def test_blocks_may_take_a_list_of_delayed_values():
+    """Dask's own culling loses these, in about half of its runs."""
+    x = da.ones(4, chunks=2).map_blocks(np.add, [dask.delayed(1), 2], dtype=float)
+    assert (x + 1).compute().tolist() == [3, 4, 3, 4]
