@@ -92,6 +92,20 @@ def test_a_task_that_takes_no_value_keeps_none_in_memory():
     assert long_task.task and list(node.slots.tree.by_index.values()) == node.slots.all
 
 
+def test_occasional_plain_tasks_keep_their_process_beside_a_job_on_a_value():
+    node = Forking(2)
+    table = node.acquire(5 * MIB)
+    node.end(node.start(table))
+    node.end(plain := node.start())
+    for _ in range(3):
+        for process in [node.start(table), node.start(table)]:
+            node.end(process)
+        node.wait(3)
+        node.answer()
+        assert node.start() is plain
+        node.end(plain)
+
+
 def test_a_loop_of_new_values_leaves_no_pile_of_holders():
     node = Forking(8, size=20)
     old = node.acquire(5 * MIB)

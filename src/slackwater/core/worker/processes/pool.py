@@ -129,9 +129,12 @@ class Pool:
     def tick(self, is_short: bool) -> None:
         self.holders.tick(is_short or self._store.leaving > 0)
         self.sweep()
-        since = self._store.now - (0 if is_short else SPARE_SECONDS)
-        for each in self._idle()[: max(self._spares - len(self._ending) - len(self.seceded), 0)]:
-            if each.started <= since and not each.values:
+        for each in self._idle() if self._spares > 0 else ():
+            # The last fork of an image may have cached what its next task needs.
+            is_last = not any(self._is_of(o, each.holder) for o in self._all if o is not each)
+            is_stale = not is_last and self._store.now > each.started + SPARE_SECONDS
+            is_spare = len(self._all) > self.count + len(self.seceded)
+            if is_spare and (is_short or is_stale) and not each.values:
                 self.end(each)
 
     def sweep(self) -> None:
