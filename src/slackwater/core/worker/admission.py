@@ -8,7 +8,6 @@ available then. If it grows past that, it waits while room is made: see grants.p
 from __future__ import annotations
 
 from itertools import islice
-from typing import Protocol
 
 from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.core.worker.effects import Copy
@@ -31,11 +30,6 @@ HELD_BACK_SECONDS = 2.0  # after which a task starts if it may fit, though it is
 SETTLED_SECONDS = 10.0  # a task that has run this long is then taken to need what it holds
 
 
-class Outcomes(Endings, Protocol):
-    def describe(self, key: int) -> None:
-        """Asks for the whole of a Run that came in outline."""
-
-
 class Admission:
     """Running tasks are served first, and then the queue, in order.
 
@@ -47,19 +41,17 @@ class Admission:
     may get further.
     """
 
-    def __init__(
-        self, store: Store, slots: Slots, outcomes: Outcomes, reserve_share: float
-    ) -> None:
+    def __init__(self, store: Store, slots: Slots, endings: Endings, reserve_share: float) -> None:
         """Inputs that are brought in early leave `reserve_share` of usable memory free."""
         self.queue: list[Task] = []
         self.blocked = False  # a task waits for memory to be freed
         self.holding_back = False  # a task has a slot, but is not expected to fit beside the others
         self.reclaimer = Reclaimer(store, slots)
-        self._grants = Grants(store, slots, self.reclaimer, outcomes)
+        self._grants = Grants(store, slots, self.reclaimer, endings)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
-        self._outcomes = outcomes
+        self._endings = endings
         self._reserve_share = reserve_share
         self._lookahead = max(LEAST_LOOKAHEAD, 4 * len(slots.all))
 
@@ -148,9 +140,8 @@ class Admission:
         """Whether this task and the running ones could all reach their expected peaks at once."""
         slots, usable, now = self._slots, self._ledger.usable, self._store.now
         expected = task.expected_growth(task.is_crowded(slots.share))
-        expected += slots.pool.sharing.foreseen(task, slot) + usable * (
-            task.ousted >= OUSTED_BEFORE_ALONE
-        )
+        expected += slots.pool.sharing.foreseen(task, slot) if task.reused else 0
+        expected += usable if task.reasons and task.ousted >= OUSTED_BEFORE_ALONE else 0
         if expected <= slots.small_grant or not (running := [s for s in slots.all if s.task]):
             return True
         inputs = {copy.key: copy.size for each in running for copy in each.pinned}
@@ -190,7 +181,7 @@ class Admission:
         if not description.grow(task.run.bulk):
             return self._make_room(task, slot, task.run.bulk - self._ledger.available)
         task.description = description
-        self._outcomes.describe(task.run.key)
+        self._endings.describe(task.run.key)
         return False
 
     def _start_from_disk(self, task: Task, slot: Process) -> bool:
@@ -266,5 +257,5 @@ class Admission:
 
     def _dismiss(self, task: Task, cause: Cause | None) -> bool:
         self.queue.remove(task)
-        self._outcomes.end(task, cause)
+        self._endings.end(task, cause)
         return True

@@ -47,6 +47,9 @@ class Endings(Protocol):
     def crowd_out(self, task: Task, reason: str) -> None:
         """Refuses a queued or running task for want of room, so that other workers are tried."""
 
+    def describe(self, key: int) -> None:
+        """Asks for the whole of a Run that came in outline."""
+
 
 class Grants:
     """Results go first, since storing one ends a task. Then the oldest task goes first.

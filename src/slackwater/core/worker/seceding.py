@@ -124,9 +124,7 @@ class Seceding:
         rivals = [each for each in slots.seceded if depths[_depth(each)] > 1]
         rivals += [each for each in slots.all if each.is_blocked and each not in slots.seceded]
         if len(slots.seceded) > 1 or any(task.run.key == self._refused for task in held_up):
-            rivals += [
-                each for each in slots.seceded if _would_be_smaller(each, slots.pool.setup.template)
-            ]
+            rivals += filter(self._would_be_smaller, slots.seceded)
         rivals = [each for each in rivals if each.task and not each.task.run.once]
         if rivals and (held_up or stalled):
             self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
@@ -139,12 +137,11 @@ class Seceding:
             )
             self._endings.crowd_out(task, reason)
 
-
-def _would_be_smaller(slot: Process, template: Process | None) -> bool:
-    """Whether a task should start again in a new process, which has only shared imports."""
-    assert slot.task is not None
-    is_older = template is not None and template not in slot.lineage()
-    return not slot.task.ousted and (is_older or slot.left_behind > LEFT_BEHIND)
+    def _would_be_smaller(self, slot: Process) -> bool:
+        """Whether a task should start again in a new process, which has only shared imports."""
+        assert slot.task is not None
+        is_older = self._slots.pool.setup.template not in (None, *slot.lineage())
+        return not slot.task.ousted and (is_older or slot.left_behind > LEFT_BEHIND)
 
 
 def _depth(slot: Process) -> int:

@@ -11,7 +11,6 @@ from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.files import Files
 from slackwater.core.worker.processes.pool import Pool
 from slackwater.core.worker.processes.process import Process, State
-from slackwater.core.worker.processes.tree import FRESH_PROCESS as FRESH_PROCESS
 from slackwater.core.worker.processes.tree import Tree
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import Reason

@@ -335,7 +335,7 @@ class Tasks:
         queue.insert(place, task)
 
     def _stop(self, slot: Process, reason: Reason) -> None:
-        task, has_run = (slot.task, slot.hunger is None or slot.hunger.stage is not Stage.LOADING)
+        task, has_run = slot.task, slot.hunger is None or slot.hunger.stage is not Stage.LOADING
         assert task is not None
         self._slots.end(slot)
         self.restart(task, reason, has_run)

@@ -45,7 +45,10 @@ class Pool:
 
     @property
     def free_slots(self) -> int:
-        return self.count + len(self.seceded) - len([each for each in self._all if each.task])
+        free = self.count + len(self.seceded)
+        for each in self._all:
+            free -= each.task is not None
+        return free
 
     def idle_for(self, task: Task) -> Process | None:
         """For a task that has a slot. If none can start it now, one may be started for it."""

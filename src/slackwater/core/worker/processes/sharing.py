@@ -77,7 +77,7 @@ class Sharing:
 
     def foreseen(self, task: Task, process: Process) -> int:
         """What must fit besides tasks' own needs, if this task is to start in this process."""
-        if not (task.reused and (growth := _growth(process, self._values.of(task)))):
+        if not (growth := _growth(process, self._values.of(task))):
             return 0
         growth += sum(_growth(each, each.taken) for each in self._tree.leaves if each.taken)
         return growth + self._store.ledger.usable // 12  # short of a pause
