@@ -42,9 +42,11 @@ class Fleet:
         self.resumed: MutableSequence[float] = context.RawArray("d", workers)
         self.links: MutableSequence[int] = context.RawArray("i", workers)
         share = min(WORKERS_A_PROCESS, workers // 8 or 1)
-        for first in range(0, workers, share):
-            numbers = range(first, min(first + share, workers))
-            context.Process(target=self._pretend, args=[numbers], daemon=True).start()
+        shares = (range(first, min(first + share, workers)) for first in range(0, workers, share))
+        processes = [context.Process(target=self._pretend, args=[n], daemon=True) for n in shares]
+        for process in processes:
+            process.start()
+        self.processes = processes
 
     def _pretend(self, numbers: range) -> None:
         async def serve_all() -> None:
@@ -56,7 +58,7 @@ class Fleet:
         uvloop.run(serve_all())
 
     def end(self) -> None:
-        for process in multiprocessing.active_children():
+        for process in self.processes:
             process.kill()
 
 

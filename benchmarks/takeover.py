@@ -50,6 +50,7 @@ def main() -> None:
     parser.add_argument("--pace-ms", type=float, default=50)
     parser.add_argument("--standbys", type=int, default=1)
     parser.add_argument("--freeze-at", type=float, help="a share of the job")
+    parser.add_argument("--lose", type=int, default=0, help="processes of workers, frozen with it")
     options = parser.parse_args()
     gc.disable()
     graph, answer = Nightly(Size(nodes=1, keep_mib=round(options.tasks / TASKS_A_PART))).graph
@@ -73,6 +74,8 @@ def main() -> None:
                     jobs = watcher.ask("status")["jobs"]
                     if jobs and jobs[0]["finished"] >= options.freeze_at * len(graph):
                         signal_machine(leader.pid, signal.SIGSTOP)
+                        for process in fleet.processes[: options.lose]:
+                            os.kill(process.pid, signal.SIGSTOP)
                         frozen.append(time.time())
                         print("frozen at", frozen[0], flush=True)
 
@@ -82,11 +85,11 @@ def main() -> None:
         client.get(graph, answer)
         figures["seconds"] = round(time.monotonic() - began, 1)
         if frozen:
-            waits = sorted(each - frozen[0] for each in fleet.resumed)
+            waits = sorted(each - frozen[0] for each in fleet.resumed if each > frozen[0])
             figures["first, median and last worker resumed"] = [
                 round(waits[at], 1) for at in (0, len(waits) // 2, -1)
             ]
-        figures["links dropped needlessly"] = sum(fleet.links) - options.workers * (1 + len(frozen))
+        figures["links dropped needlessly"] = sum(max(n - 1 - len(frozen), 0) for n in fleet.links)
         figures["recomputed"] = client.ask("status")["totals"]["tasks_recomputed"]
         figures["leader's CPU seconds"] = cpu_seconds(leader.pid)
         figures["others' CPU seconds"] = [

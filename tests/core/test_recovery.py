@@ -5,7 +5,7 @@ from core.desk import Desk
 
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler import events
-from slackwater.core.scheduler.tuning import RETURN_SECONDS
+from slackwater.core.scheduler.tuning import LAST_WORKERS_SECONDS, RETURN_SECONDS
 from slackwater.protocol.base import basis_of
 from slackwater.protocol.clients import Delivered
 from slackwater.protocol.workers import Done, Held
@@ -68,3 +68,22 @@ def test_restarts_let_nothing_more_past_a_quota():
         assert len(held) == 3
         desk = desk.restarted()
         desk.worker("a", inventory=held), desk.client(1)
+
+
+@pytest.mark.parametrize("last_is_back_after", [1.0, 3.5])
+def test_once_most_workers_are_back_the_waits_for_the_rest_and_for_clients_run(last_is_back_after):
+    desk = Desk()
+    for name in "abcde":
+        desk.worker(name)
+    desk.client(1).submit()
+    desk.wait(1)
+    desk = Desk(desk.journal, desk.now + 1, recovery_wait=10.0)
+    for name in "abc":
+        desk.worker(name)
+    desk.wait(last_is_back_after)
+    desk.worker("d")
+    due = max(desk.cluster.settings.worker_timeout - last_is_back_after, LAST_WORKERS_SECONDS)
+    desk.wait(due - 0.3)
+    assert desk.cluster.recovering
+    desk.wait(0.7)
+    assert not desk.cluster.recovering

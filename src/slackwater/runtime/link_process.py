@@ -9,6 +9,7 @@ import os
 import signal
 import socket
 import sys
+import time
 
 import uvloop
 from msgspec.msgpack import Decoder
@@ -74,13 +75,21 @@ class LinkProcess:
                     trunk.send(reports)
                 links += len(reports.spoke)
             if links > 1:
-                await asyncio.sleep(min(GATHER_SECONDS_A_LINK * (links - 1), MOST_GATHER_SECONDS))
+                await _next_multiple_of(
+                    min(GATHER_SECONDS_A_LINK * (links - 1), MOST_GATHER_SECONDS)
+                )
 
     async def _beat(self) -> None:
         while True:
-            await asyncio.sleep(BEAT_SECONDS)
+            await _next_multiple_of(BEAT_SECONDS)
             is_stalled = self._loop.time() - self._trunk.last_heard > STALLED_SECONDS
             self._board.beat(STALLED_PING_SECONDS if is_stalled else PING_SECONDS)
+
+
+async def _next_multiple_of(seconds: float) -> None:
+    """Link processes share a clock, so their frames arrive together and take one turn."""
+    # The loop's timers count whole milliseconds, and may ring early.
+    await asyncio.sleep(seconds - time.monotonic() % seconds + 0.001)
 
 
 async def _main(trunk_end: socket.socket, chute: socket.socket) -> None:

@@ -28,7 +28,7 @@ from slackwater.system.cgroups import usable_cores
 log = logging.getLogger(__name__)
 
 FEW_WORKERS = 32  # whose links it keeps itself, so a small cluster starts no process and has no hop
-MOST_PROCESSES = 4  # which keep up with 2,000 workers
+MOST_PROCESSES = 6  # two carry 2,000 workers, but after a takeover all shake hands at once
 NUMBER_BITS = 40  # of a link's number, below those that say who keeps it
 # Counted in the scheduler's ticks, so that its own stall is not taken for a link process's.
 BEAT_TICKS = round(BEAT_SECONDS / TICK_SECONDS)
@@ -113,7 +113,7 @@ class WorkerLinks:
         self._heard: list[int] = []
         # By the upper bits of their links' numbers.
         self._keepers: dict[int, Switchboard | _Trunk] = {0: self.board}
-        self._most_trunks = max(min(usable_cores() // 2, MOST_PROCESSES), 1)
+        self._most_trunks = max(min(usable_cores() - 2, MOST_PROCESSES), 1)
         self._started = self._diverted = self._ticks = 0
 
     @property

@@ -42,11 +42,11 @@ class Forgetting:
                 if task.state not in (RUNNING, FORGOTTEN) and not task.referenced:
                     self._forget(task)
 
-    def restarted(self) -> None:
+    def restarted(self, marked: list[Task]) -> None:
         """Notes the tasks whose end a user may have heard of just before it was written down."""
         self._may_have_run = {
             task
-            for task in self._cluster.tasks.values()
+            for task in marked
             if task.result.watched and not task.made and all(dep.checksum for dep in task.deps)
         }
 

@@ -122,9 +122,9 @@ class Generations:
                 self._facts.record(task.result, _CHECKSUM, DISPUTED)
         self._facts.deliver(result)
 
-    def restore(self) -> None:
+    def restore(self, marked: list[Task]) -> None:
         """After a restart, finds the tasks that were undone and have not run again."""
-        for task in self._cluster.tasks.values():
+        for task in marked:
             if task.made and not task.result.checksum and self._owe(task):
                 self.unsettled.update(task.deps)
 

@@ -155,23 +155,22 @@ class Lifecycle:
             self._activate_all(stack)
             self._ancestors += stack
 
-    def restore(self) -> None:
+    def restore(self, marked: list[Task]) -> None:
         """Sets the states that follow from the facts read back after a restart."""
-        for task in self._cluster.tasks.values():
+        for task in marked:
             if task.failure is not None and task.state != FAILED:
                 self._states.fail(task)
             for result in task.results:
                 result.refs = result.holds if result.cancelled is None else 0
 
-    def resume(self) -> None:
+    def resume(self, marked: list[Task]) -> None:
         """After a restart. All at once, so that tasks that are still running are found needed."""
         self._ancestors_left = sys.maxsize
-        self._inherit_failures_again()
+        self._inherit_failures_again([each for each in marked if each.state == FAILED])
         self.added(self._cluster.tasks.values())
 
-    def _inherit_failures_again(self) -> None:
+    def _inherit_failures_again(self, failed: list[Task]) -> None:
         """Before anything is found needed, or a doomed task's other inputs would run again."""
-        failed = [each for each in self._cluster.tasks.values() if each.state == FAILED]
         while failed:
             task = failed.pop()
             if task.made or (failure := task.failure) is None:

@@ -59,7 +59,9 @@ class Questions:
         self._reports = reports
         self._pending: list[_Pending] = []
         self._inspections: dict[str, Order] = {}
-        self._surveys: dict[type, tuple[float, object]] = {}  # the latest, with when one is next due
+        self._surveys: dict[
+            type, tuple[float, object]
+        ] = {}  # the latest, with when one is next due
         self._pursued = self._cluster.now
 
     def ask(self, asker: Asker, ask: Ask) -> None:

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from operator import itemgetter
+
 from slackwater.config.limits import STALL_SECONDS
 from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.failures import Failures
@@ -10,11 +12,13 @@ from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.tuning import (
     CLIENT_WAIT_SECONDS,
+    LAST_WORKERS_SECONDS,
     MOST_OWN_STALLS,
     OWN_STALL_SECONDS,
     RESEND_SECONDS,
 )
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Task
 from slackwater.protocol import workers as link
 
 
@@ -41,6 +45,7 @@ class Recovery:
         self._forgetting = forgetting
         self._claims = claims
         self._awaited: set[str] = set()
+        self._on_record = 0  # workers
         self._seconds_left = 0.0
         self._clients_due = 0.0  # when the wait for clients begins
         self._looked = self._woke = 0.0  # when it last looked, and last ended a stall of its own
@@ -48,17 +53,24 @@ class Recovery:
         self.hints: list[link.Made] = []  # results that the journal may have missed
 
     def await_workers(self, names: list[str]) -> None:
-        self._awaited = set(names)
+        self._awaited, self._on_record = set(names), len(names)
         self._seconds_left = self._cluster.settings.recovery_wait
 
     def joined(self, hello: link.Register) -> None:
         settings = self._cluster.settings
         if self._cluster.recovering:
-            self.hints += hello.recent
+            self.hints += self._missed(hello.recent)  # now, while there is time to spare
         if hello.name in self._awaited:
             # Live workers come back together, so once they stop coming the rest are gone.
+            patience = min(settings.worker_timeout, settings.recovery_wait)
+            if self._most_are_back:
+                patience = max(self._seconds_left, min(patience, LAST_WORKERS_SECONDS))
             self._awaited.remove(hello.name)
-            self._seconds_left = min(settings.worker_timeout, settings.recovery_wait)
+            self._seconds_left = patience
+
+    @property
+    def _most_are_back(self) -> bool:
+        return 2 * len(self._awaited) < self._on_record
 
     def pass_time(self, seconds: float) -> None:
         self._seconds_left -= seconds
@@ -71,10 +83,11 @@ class Recovery:
             self._stalls += 1
             self._woke = now
             self._clients_due = max(self._clients_due, now + min(gap, STALL_SECONDS))
-        if self._awaited and self._seconds_left > 0:
-            self._clients_due = max(self._clients_due, now)
-            return
         self._clients_due = self._clients_due or now
+        if self._awaited and self._seconds_left > 0:
+            if not self._most_are_back:  # or else clients have had as good a chance to call
+                self._clients_due = max(self._clients_due, now)
+            return
         settled = now - RESEND_SECONDS
         sessions = cluster.sessions.values()
         back = all(each.connected and max(each.joined, self._woke) < settled for each in sessions)
@@ -82,25 +95,43 @@ class Recovery:
             self._end()
 
     def _end(self) -> None:
-        cluster = self._cluster
+        cluster, marked = self._cluster, self._marked()
         cluster.recovering = False
         self._failures.await_any_return()
-        self._lifecycle.restore()
-        self._learn_missed_checksums()
-        self._forgetting.restarted()
-        self._generations.restore()
+        self._lifecycle.restore(marked)
+        self._learn_missed_checksums([task for task in marked if task.exchange is not None])
+        self._forgetting.restarted(marked)
+        self._generations.restore(marked)
         self._claims.settle_copies()
-        self._lifecycle.resume()
+        self._lifecycle.resume(marked)
         cluster.weaken_replicated()
         self._claims.settle_tasks()
 
-    def _learn_missed_checksums(self) -> None:
+    def _marked(self) -> list[Task]:
+        """The few that have failed, are held or watched, or are exchanges. Only these have a state
+        to restore, and one pass finds them for every step."""
+        return [
+            task
+            for task in self._cluster.tasks.values()
+            if (result := task.result).holds
+            or result.refs
+            or result.watched
+            or task.failure is not None
+            or task.exchange is not None
+        ]
+
+    def _missed(self, made: list[link.Made]) -> list[link.Made]:
+        """Those whose checksums are not on record. A client may yet resend their tasks."""
+        find = self._cluster.tasks.get
+        return [each for each in made if not ((task := find(each[0])) and task.result.checksum)]
+
+    def _learn_missed_checksums(self, exchanges: list[Task]) -> None:
         """In the order of keys, so that each is checked against inputs that are already known."""
-        tasks = self._cluster.tasks
-        exchanges = [(task.key, 0, 0) for task in tasks.values() if task.exchange is not None]
-        made, self.hints = self._claims.postponed() + self.hints + exchanges, []
-        for key, checksum, basis in sorted(made, key=lambda each: each[0]):
-            if (task := tasks.get(key)) is None:
+        made, self.hints = self._missed(self._claims.postponed()) + self.hints, []
+        for key, checksum, basis in sorted(
+            made + [(task.key, 0, 0) for task in exchanges], key=itemgetter(0)
+        ):
+            if (task := self._cluster.tasks.get(key)) is None:
                 continue
             if task.exchange is None:
                 self._generations.learn(task, checksum, basis)

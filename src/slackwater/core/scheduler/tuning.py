@@ -15,6 +15,7 @@ REMEMBERED_PROCESSES = 10_000  # several times the largest cluster
 
 RESEND_SECONDS = 0.1  # after a client is welcomed, for what it sends again to arrive
 CLIENT_WAIT_SECONDS = 1.0  # clients retry at least this often, so one that is later may be gone
+LAST_WORKERS_SECONDS = 1.5  # at least, for the next worker to be back once most are
 OWN_STALL_SECONDS = 0.5  # between two ticks; the wait for clients then starts again
 MOST_OWN_STALLS = 8  # that start it again, so that recovery ends on an overloaded machine too
 
