@@ -130,12 +130,16 @@ class Step:
 
 
 def load(payload: bytes) -> list[Step]:
+    return begin(pickle.loads(payload))
+
+
+def begin(steps: list[tuple[Any, ...]]) -> list[Step]:
     """Begins a task, but runs none of its code: a step reports a missing module itself."""
     while _added_attributes:
         kind, name = _added_attributes.pop()
         if name in vars(kind):
             type.__delattr__(kind, name)
-    return list(itertools.starmap(Step, pickle.loads(payload)))
+    return list(itertools.starmap(Step, steps))
 
 
 def forget_functions() -> None:

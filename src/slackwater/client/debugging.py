@@ -27,6 +27,7 @@ from slackwater.graph.groups import group_of
 from slackwater.graph.nodes import name_of
 from slackwater.observe.profiles import Profile, dumped_stack
 from slackwater.protocol.views import Report
+from slackwater.tile import Tile, run_alone
 
 MOST_REPORTED_JOBS = 50  # in a performance report, which keeps the failed and the longest
 
@@ -116,12 +117,16 @@ class Debugging(Operations):
 
     def _run_here(self, future: Future[Any], origin: bool) -> Any:
         session = self.session
-        payload, inputs = self.ask("recipe", key=usable(future, session).hold.id, origin=origin)
-        leases = [session.holds.with_id(id) or session.want([(n, id)])[0] for n, id in inputs]
-        values = collect(self.link, session, [lease.hold.id for lease in leases])
+        recipe = self.ask("recipe", key=usable(future, session).hold.id, origin=origin)
+        payload, key, members, inputs = recipe
+        leases = [session.holds.with_id(id) or session.want([(n, id)])[0] for n, id, _ in inputs]
+        found = collect(self.link, session, [lease.hold.id for lease in leases])
+        values = [found[id] for _, id, _ in inputs]
+        if members:
+            return run_alone(Tile(payload, key, members, [each[1:] for each in inputs]), values)
         result = None
         for step in program.load(payload):
-            result = step.run(result, {at: values[inputs[at][1]] for at in step.inputs})
+            result = step.run(result, {at: values[at] for at in step.inputs})
         return result
 
     def _probe(self, what: str, workers: Workers, **more: Any) -> dict[str, list[Any]]:

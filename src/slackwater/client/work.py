@@ -233,7 +233,15 @@ def _graph_job(
         annotations = get_annotations()
         survey = cache(partial(_survey, client))
         compiled = compile_graph(
-            graph, keys, session.reserve, options, annotations, known, gather, survey
+            graph,
+            keys,
+            session.reserve,
+            options,
+            annotations,
+            known,
+            gather,
+            survey,
+            partial(_room, client),
         )
         job.name, job.steps = compiled.name, compiled.steps
         yield job, compiled, failed
@@ -247,6 +255,13 @@ def _survey(client: Connection) -> tuple[int, int]:
     """How many workers and machines there are."""
     addresses = [worker["address"] for worker in client.ask("workers")]
     return len(addresses), len({address.rpartition(":")[0] for address in addresses})
+
+
+def _room(client: Connection) -> tuple[int, int]:
+    """The cluster's slots, and the least memory that a worker has for each of its own."""
+    workers = client.ask("workers")
+    shares = (each["memory_limit"] // each["slots"] for each in workers)
+    return sum(each["slots"] for each in workers), min(shares, default=0)
 
 
 def _existing(compiled: Compiled, session: Session) -> dict[Hashable, Lease]:

@@ -6,7 +6,7 @@ KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 PAGE = mmap.PAGESIZE
 # The arena's address space is sparse, and this many caps wide so that it never fragments.
 ARENA_SPAN = 64
@@ -17,6 +17,8 @@ PUT_RUN_BYTES = 2 * MIB  # of literals that one connection may send before readi
 MAX_PAYLOAD_BYTES = MIB  # one task's own description; its large arguments are literals
 MAX_FRAME_BYTES = 64 * MIB
 MAX_BATCH_TASKS = 2_000
+MOST_MEMBERS = 128  # of a tile
+TILE_SHARE = 24  # a tile is cut once its results pass this fraction of a slot's memory
 MAX_SESSION_TASKS = 20_000_000  # tasks that one client may have at the scheduler at once
 MAX_FILE_BYTES = 4 * MIB  # for `upload_file`
 MAX_ITEM_BYTES = 16 * MIB  # of a value in a Variable or a Queue

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Hashable, Iterator, Mapping, Sequence
-from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -15,11 +14,18 @@ from msgspec.structs import replace
 from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
-from slackwater.graph import bags, hazards
+from slackwater.graph import bags, hazards, tiles
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
-from slackwater.graph.encoding import EncodedStep, Encoder, Resolve, Scope, unpicklable
+from slackwater.graph.encoding import (
+    EncodedStep,
+    Encoder,
+    Resolve,
+    Scope,
+    refuse_many_inputs,
+    unpicklable,
+)
 from slackwater.graph.exchanges import Layout, Plan, Survey, of_kind
 from slackwater.graph.expressions import Annotations, first_output, materialise
 from slackwater.graph.fusion import fuse
@@ -49,13 +55,14 @@ def compile_graph(
     known: Mapping[Hashable, Handle] | None = None,
     gather: bool = False,
     survey: Survey = lambda: (1, 1),
+    room: tiles.Room = lambda: (0, 0),
 ) -> Compiled:
     """Compiles what `keys` need of a mapping, or of the expression that a collection gives.
 
     `annotations` apply to every task. `known` has the handles for keys that the graph uses but
     lacks. With `gather`, the outputs may be a collection's parts, whose values
-    `Compiled.gathering` joins. `survey` is called only if a large exchange must be planned.
-    Raises GraphError.
+    `Compiled.gathering` joins. `survey` is called only if a large exchange must be planned, and
+    `room` only if there are tasks enough for tiles. Raises GraphError.
     """
     with collector_paused():
         if isinstance(graph, HighLevelGraph):
@@ -80,7 +87,7 @@ def compile_graph(
         name, layout = group_of(namesake), Layout(topology, teams)
         sizes = node_bytes(topology, chunks) if chunks else None
         return Compiled(
-            name, topology, keys, choices, kinds, reserve, gathering, layout, sizes, is_bag
+            name, topology, keys, choices, kinds, reserve, gathering, layout, sizes, is_bag, room
         )
 
 
@@ -99,6 +106,7 @@ class Compiled:
         exchanges: Layout,
         sizes: Sizes | None,
         is_bag: bool,
+        room: tiles.Room,
     ) -> None:
         self.steps = int(topology.live.sum())
         self.name, self.gathering = name, gathering
@@ -115,10 +123,18 @@ class Compiled:
         chains = fuse(topology.edges, topology.live, topology.outputs, exchanges.apart(kinds))
         computed = topology.outputs[topology.live[topology.outputs]]
         sizes = None if sizes is None else sizes[chains.last]
+        outputs, inputs = chains.chain[computed], chains.edges.reversed().uses()
+        if len(inputs):
+            widest = int(inputs.argmax())
+            refuse_many_inputs(name_of(topology.keys[chains.last[widest]]), int(inputs[widest]))
+        reserves = choices[0] is not None and bool(choices[0].resources)
+        is_plain = kinds is None and not (exchanges.meetings or reserves)
+        tiling = tiles.cut(chains.edges, outputs, _usual(sizes), room) if is_plain else None
         try:
-            sequence = np.asarray(order(chains.edges, compact(chains.chain[computed]), sizes))
+            sequence, heads = _in_order(chains.edges, outputs, sizes, tiling)
         except Cycle as cycle:
             raise self._cycle_error(chains.last[cycle.members].tolist(), chains.previous) from None
+        self._heads = compact(heads)  # for each place, that of its tile's first member
         last_nodes = exchanges.reorder(chains.last[sequence])
         self._last_nodes = compact(last_nodes)
         self._previous = compact(chains.previous)
@@ -137,7 +153,12 @@ class Compiled:
         edges = Edges(len(sequence), of_chain[chains.edges.owners], of_chain[chains.edges.needed])
         self._uses = compact(edges.uses())
         self._last_user = np.full(edges.size, -1, dtype=np.int32)
-        np.maximum.at(self._last_user, edges.needed, edges.owners)
+        edges = edges.where(heads[edges.needed] != heads[edges.owners])
+        np.maximum.at(self._last_user, heads[edges.needed], heads[edges.owners])
+        sizes_of_tiles = np.bincount(heads, minlength=len(heads))
+        is_tile = sizes_of_tiles > 1  # or it takes a member of one
+        is_tile[edges.owners[is_tile[heads[edges.needed]]]] = True
+        self._members_at = compact(sizes_of_tiles * is_tile)
         self._last_user[list(self._outputs)] = -1  # the client holds these itself
         self._first_key = first = reserve(len(sequence))
         self._teams = {first + self._places[each]: team for each, team in exchanges.teams.items()}
@@ -156,6 +177,9 @@ class Compiled:
                 while stop < total and not encoder.full:
                     if type(nodes[self._last_nodes[stop]]) is Meeting:
                         stop += self._encode_exchange(stop, encoder, resolve)
+                    elif count := self._members_at[stop]:
+                        self._encode_tile(range(stop, stop + count), encoder, resolve)
+                        stop += count - 1
                     else:
                         self._encode(stop, encoder, resolve)
                     stop += 1
@@ -190,24 +214,18 @@ class Compiled:
         group = self._layers.group_of([keys[number] for number in members])
         if place in self._outputs:
             encoder.batch.outputs.update(dict.fromkeys(self._outputs[place], first + place))
-        scope = Scope(resolve)
-        steps: list[EncodedStep] = []
-        for number in members:
-            name, node = name_of(keys[number]), nodes[number]
+        if type(node := nodes[members[0]]) is DataNode:
+            name = name_of(keys[members[0]])
             try:
-                if type(node) is DataNode:
-                    with suppress(BuriedHandle):
-                        data = serialize(node.value)
-                        encoder.add_literal(first + place, name, group, data, self._uses[place], 1)
-                        return
-                expression = encoder.node(node, scope)
+                return encoder.add_literal(
+                    first + place, name, group, serialize(node.value), self._uses[place], 1
+                )
+            except BuriedHandle:
+                pass
             except Exception as error:
                 raise unpicklable(name, error) from error
-            if self._is_bag and number == members[-1]:
-                keep = bags.listed if place in self._outputs else bags.copied
-                expression = CALL, (), encoder.value(keep, scope), expression
-            steps.append((name, tuple(scope.used), expression))
-            scope.used.clear()
+        scope = Scope(resolve)
+        steps = self._steps(place, members, encoder, scope)
         options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
         if self._teams and (
             team := next(filter(None, map(self._teams.get, [*scope.positions, first + place])), 0)
@@ -216,6 +234,41 @@ class Compiled:
         encoder.add_task(first + place, group, steps, scope, self._uses[place], options)
         if place in self._outputs:  # so that `explain` knows it by its future's key
             encoder.batch.tasks[-1].name = name_of(self._outputs[place][0])
+
+    def _encode_tile(self, places: range, encoder: Encoder, resolve: Resolve) -> None:
+        first, keys, heads = self._first_key, self._topology.keys, self._heads
+        scope, groups, chains = Scope(resolve), [], []
+        for place in places:
+            members = self._members(self._last_nodes[place], self._previous)
+            groups.append(self._layers.group_of([keys[number] for number in members]))
+            chains.append(self._steps(place, members, encoder, scope))
+
+        def scheduled_as(key: int) -> int:
+            return first + heads[key - first] if 0 <= key - first < len(heads) else key
+
+        key, uses = first + places[0], self._uses[places.start : places.stop].tolist()
+        spec = encoder.add_tile(key, groups, chains, scope, uses, self._choices[0], scheduled_as)
+        if outputs := self._outputs.get(places[0]):
+            encoder.batch.outputs.update(dict.fromkeys(outputs, key))
+            spec.name = name_of(outputs[0])
+
+    def _steps(
+        self, place: int, members: list[int], encoder: Encoder, scope: Scope
+    ) -> list[EncodedStep]:
+        nodes, keys, used = self._topology.nodes, self._topology.keys, scope.used
+        steps: list[EncodedStep] = []
+        for number in members:
+            name = name_of(keys[number])
+            try:
+                expression = encoder.node(nodes[number], scope)
+            except Exception as error:
+                raise unpicklable(name, error) from error
+            if self._is_bag and number == members[-1]:
+                keep = bags.listed if place in self._outputs else bags.copied
+                expression = CALL, (), encoder.value(keep, scope), expression
+            steps.append((name, tuple(used), expression))
+            used.clear()
+        return steps
 
     def _encode_exchange(self, place: int, encoder: Encoder, resolve: Resolve) -> int:
         """A meeting and the sections that follow it are one task. Returns how many those are."""
@@ -243,3 +296,23 @@ class Compiled:
         names = [repr(self._topology.keys[n]) for n in numbers[:SHOWN_CYCLE_KEYS]]
         names.append(names[0] if len(numbers) <= SHOWN_CYCLE_KEYS else "...")
         return GraphError(f"the graph has a cycle: {' needs '.join(names)}")
+
+
+def _usual(sizes: Sizes | None) -> float:
+    """The size that nine known results in ten are within, or 0."""
+    known = np.empty(0) if sizes is None else sizes[~np.isnan(sizes)]
+    return float(np.quantile(known, 0.9)) if len(known) else 0.0
+
+
+def _in_order(
+    edges: Edges, outputs: Numbers, sizes: Sizes | None, tiling: tiles.Tiles | None
+) -> tuple[Numbers, Numbers]:
+    """The chains in running order, and for each of those places that of its tile's first."""
+    if tiling is None:
+        sequence = np.asarray(order(edges, compact(outputs), sizes))
+        return sequence, np.arange(len(sequence), dtype=np.int32)
+    tile = tiling.tile
+    turns = np.empty(tiling.edges.size, np.int32)
+    turns[np.asarray(order(tiling.edges, compact(tile[outputs])))] = np.arange(len(turns))
+    places, starts = Edges(len(turns), turns[tile[tiling.members]], tiling.members).sorted()
+    return places.needed, starts[places.owners]

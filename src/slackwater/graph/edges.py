@@ -8,6 +8,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from slackwater.graph import native
+
 Numbers = NDArray[np.int32]
 
 
@@ -19,12 +21,14 @@ class Edges:
     owners: Numbers
     needed: Numbers
 
-    def where(self, chosen: NDArray[np.bool_] | NDArray[np.intp]) -> Edges:
+    def where(self, chosen: NDArray[np.bool_] | NDArray[np.integer]) -> Edges:
         return Edges(self.size, self.owners[chosen], self.needed[chosen])
 
     def distinct(self) -> Edges:
-        pairs = self.owners.astype(np.int64) * self.size + self.needed
-        return self.where(np.sort(np.unique(pairs, return_index=True)[1]))
+        count, seen = len(self.owners), np.full(self.size, -1, np.int32)
+        places, is_first = self._places()[0], np.empty(count, np.bool_)
+        native.call("mark_distinct", count, places, self.owners, self.needed, seen, is_first)
+        return self if is_first.all() else self.where(is_first)
 
     def uses(self) -> NDArray[np.intp]:
         return np.bincount(self.needed, minlength=self.size)
@@ -34,9 +38,19 @@ class Edges:
 
     def by_owner(self) -> tuple[array[int], array[int]]:
         """Returns (starts, needed), where node n needs `needed[starts[n] : starts[n + 1]]`."""
-        starts = np.zeros(self.size + 1, dtype=np.int32)
+        edges, starts = self.sorted()
+        return compact(starts), compact(edges.needed)
+
+    def sorted(self) -> tuple[Edges, Numbers]:
+        """The edges by owner, and where each owner's begin."""
+        places, starts = self._places()
+        return self.where(places), starts
+
+    def _places(self) -> tuple[Numbers, Numbers]:
+        starts, places = np.zeros(self.size + 1, np.int32), np.empty(len(self.owners), np.int32)
         np.cumsum(np.bincount(self.owners, minlength=self.size), out=starts[1:])
-        return compact(starts), compact(self.needed[np.argsort(self.owners, kind="stable")])
+        native.call("sort_by_owner", len(places), self.owners, starts.copy(), places)
+        return places, starts
 
 
 def compact(numbers: NDArray[np.integer]) -> array[int]:

@@ -12,6 +12,7 @@ from operator import getitem
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
+import msgspec
 from dask.base import is_dask_collection
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from dask.utils import is_namedtuple_instance
@@ -46,7 +47,7 @@ from slackwater.program import (
     SUBGRAPH,
     Expression,
 )
-from slackwater.protocol.clients import Literal, Options, TaskSpec
+from slackwater.protocol.clients import Literal, Options, Roster, TaskSpec
 from slackwater.serialization import Serialized, serialize
 from slackwater.serialization.generators import Naming
 
@@ -70,6 +71,18 @@ def unpicklable(name: str, error: Exception) -> Exception:
         f"task {name} can't be sent to the cluster, because its function or an argument "
         f"can't be pickled ({type(error).__name__}: {error})"
     )
+
+
+def refuse_many_inputs(name: str, inputs: int) -> None:
+    if inputs > MAX_INPUTS:
+        raise GraphError(
+            f"task {name} has {inputs:,} inputs; the limit is {MAX_INPUTS:,}, "
+            "so combine them in stages"
+        )
+
+
+def _tile_payload(key: int, scope: Scope, uses: list[int], members: list[Any]) -> bytes:
+    return pickle.dumps((key, list(scope.positions), uses, members), 5)
 
 
 def _no_graph(scope: Scope, key: Hashable) -> Expression:
@@ -144,25 +157,52 @@ class Encoder:
         uses: int,
         options: Options | None,
     ) -> None:
-        if len(scope.positions) > MAX_INPUTS:
-            raise GraphError(
-                f"task {steps[-1][0]} has {len(scope.positions):,} inputs; the limit is "
-                f"{MAX_INPUTS:,}, so combine them in stages"
-            )
-        payload = pickle.dumps(steps, 5)
-        if len(payload) > MAX_PAYLOAD_BYTES:
-            lifted = [self._literal(serialize(step[2]), f"{step[0]}-arguments") for step in steps]
-            codes = [(INDIRECT, scope.take(literal)) for literal in lifted]
-            inputs = range(len(scope.positions))
-            steps = [(step[0], inputs, code) for step, code in zip(steps, codes, strict=True)]
-            payload = pickle.dumps(steps, 5)
-        deps = list(scope.positions)
-        groups = self._groups
-        index = groups.setdefault(group, len(groups))
-        self.batch.tasks.append(
-            TaskSpec(key, steps[-1][0], index, deps, payload, uses, len(steps), options)
-        )
-        self._bytes += len(payload) + KEY_BYTES * len(deps)
+        refuse_many_inputs(steps[-1][0], len(scope.positions))
+        if len(payload := pickle.dumps(steps, 5)) > MAX_PAYLOAD_BYTES:
+            payload = pickle.dumps(self._lifted(steps, scope), 5)
+        deps, index = list(scope.positions), self._groups.setdefault(group, len(self._groups))
+        self._add(TaskSpec(key, steps[-1][0], index, deps, payload, uses, len(steps), options))
+
+    def add_tile(
+        self,
+        key: int,
+        groups: list[str],
+        members: list[list[EncodedStep]],
+        scope: Scope,
+        uses: list[int],
+        options: Options | None,
+        scheduled_as: Callable[[int], int],
+    ) -> TaskSpec:
+        """`scheduled_as` gives the first key of the tile that a key is in."""
+        if len(payload := _tile_payload(key, scope, uses, members)) > MAX_PAYLOAD_BYTES:
+            members = [self._lifted(steps, scope) for steps in members]
+            payload = _tile_payload(key, scope, uses, members)
+        sources, names = list(scope.positions), [steps[-1][0] for steps in members]
+        takes = [
+            list(steps[0][1] if len(steps) == 1 else {at: 0 for step in steps for at in step[1]})
+            for steps in members
+        ]
+        roster = Roster(sources, takes, names, groups, uses, list(map(len, members)))
+        deps = dict.fromkeys(map(scheduled_as, sources))
+        deps.pop(key, None)
+        index = self._groups.setdefault("+".join(dict.fromkeys(groups)), len(self._groups))
+        spec = TaskSpec(key, names[0], index, list(deps), payload, 0, sum(roster.steps), options)
+        spec.uses = uses[0] if len(members) == 1 else 0
+        spec.members, spec.roster = len(members), msgspec.msgpack.encode(roster)
+        return self._add(spec)
+
+    def _add(self, spec: TaskSpec) -> TaskSpec:
+        self.batch.tasks.append(spec)
+        self._bytes += len(spec.payload) + len(spec.roster) + KEY_BYTES * len(spec.deps)
+        return spec
+
+    def _lifted(self, steps: list[EncodedStep], scope: Scope) -> list[EncodedStep]:
+        """The steps with their expressions in literals, when they are too large for a payload."""
+        lifted: list[EncodedStep] = []
+        for name, inputs, expression in steps:
+            literal = scope.take(self._literal(serialize(expression), f"{name}-arguments"))
+            lifted.append((name, (*inputs, literal[1]), (INDIRECT, literal)))
+        return lifted
 
     def add_exchange(
         self,

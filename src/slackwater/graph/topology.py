@@ -9,9 +9,14 @@ from typing import Any
 import numpy as np
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
+from slackwater.dask_compat.private import execute_subgraph
+from slackwater.graph import native
 from slackwater.graph.batch import GraphError, Handle, MissingKey
 from slackwater.graph.edges import Edges, Numbers, follow
-from slackwater.graph.nodes import INERT, MEMO_ENTRIES, Reader, modernise
+from slackwater.graph.nodes import Reader, modernise
+
+READ_AT_ONCE = 1 << 16  # nodes or references, after which other threads get the interpreter
+_KNOWN = Task, TaskRef, GraphNode, execute_subgraph, "func", "args", "kwargs", "key"
 
 
 class Topology:
@@ -29,19 +34,18 @@ class Topology:
     ) -> None:
         self.keys = list(graph)
         self.nodes = list(graph.values())
-        self.index = {key: number for number, key in enumerate(self.keys)}
+        self.index = dict(zip(self.keys, range(len(self.keys)), strict=True))
         self.reader = Reader()
         self.constants: dict[int, Any] = {}
         self._aliases: dict[int, int] = {}
         self._absent: list[int] = []
-        counts, needed = self._read(graph)
+        owners, needed = self._read(graph)
         outputs = [self._number(key) for key in wanted]
         size = len(self.keys)
 
         self.target = self._look_through_aliases(size)
         self.outputs: Numbers = self.target[outputs]
-        owners = np.repeat(np.arange(len(counts), dtype=np.int32), counts)
-        edges = Edges(size, owners, self.target[np.asarray(needed)]).distinct()
+        edges = Edges(size, owners, self.target[needed]).distinct()
         self.live = self._reachable(edges)
         edges = edges.where(self.live[edges.owners])
         self.uses = edges.uses()
@@ -53,34 +57,24 @@ class Topology:
         self.live[list(self.constants)] = False
         self.edges = edges.where(self.live[edges.needed])
 
-    def _read(self, graph: Mapping[Hashable, Any]) -> tuple[array[int], array[int]]:
-        """The loop that every task passes through, with a short cut for plain calls."""
-        index, counts, needed = self.index, array("i"), array("i")
-        plain: set[int] = set()
-        for number, node in enumerate(self.nodes[:]):
-            start = len(needed)
-            if type(node) is Task and id(node.func) in plain and not node.kwargs:
-                for argument in node.args:
-                    kind = type(argument)
-                    if kind is TaskRef:
-                        if (other := index.get(argument.key)) is None:
-                            break
-                        needed.append(other)
-                    elif kind not in INERT and id(argument) not in plain:
-                        break
-                else:
-                    counts.append(len(needed) - start)
-                    continue
-                del needed[start:]
-            needed.extend(map(self._number, self._read_node(number, graph)))
-            counts.append(len(needed) - start)
-            node = self.nodes[number]
-            if type(node) is Task and not node.has_subgraph():
-                if len(plain) >= MEMO_ENTRIES:
-                    plain.clear()
-                plain.add(id(node.func))
-                plain.update([id(a) for a in node.args if not isinstance(a, GraphNode | TaskRef)])
-        return counts, needed
+    def _read(self, graph: Mapping[Hashable, Any]) -> tuple[Numbers, Numbers]:
+        """Every reference, as its owner and what it names. Plain calls are read natively."""
+        size, at = len(self.nodes), 0
+        counts, parts = np.empty(size, np.int32), [np.empty(0, np.int32)]
+        while at < size:
+            start, part = at, np.empty(READ_AT_ONCE, np.int32)
+            span = start, min(start + READ_AT_ONCE, size), counts, part, len(part)
+            at = native.call("read_calls", self.nodes, self.index, _KNOWN, *span)
+            parts.append(part[: counts[start:at].clip(0).sum()])
+        others = np.flatnonzero(counts < 0).astype(np.int32)
+        other_counts, needed = array("i"), array("i")
+        for number in others.tolist():
+            found = self._read_node(number, graph)
+            other_counts.append(len(found))
+            needed.extend(map(self._number, found))
+        plain = np.repeat(np.arange(size, dtype=np.int32), counts.clip(0))
+        owners = np.concatenate([plain, np.repeat(others, other_counts)])
+        return owners, np.concatenate([*parts, np.asarray(needed)])
 
     def _read_node(self, number: int, graph: Mapping[Hashable, Any]) -> list[Hashable]:
         node = self.nodes[number]

@@ -52,5 +52,16 @@ class Recount(Message):
     keep: int | None = None  # if it holds more than this, its loose heap goes too
 
 
-FromGate = Holding | NeedMemory
-ToGate = Allow | Recount
+class Halt(Message):
+    """The running tile is to begin no further member. Answered by Halted."""
+
+    key: int
+
+
+class Halted(Message):
+    key: int
+    begun: int  # members; the last may yet turn out not to have
+
+
+FromGate = Holding | NeedMemory | Halted
+ToGate = Allow | Recount | Halt

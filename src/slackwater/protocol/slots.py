@@ -11,6 +11,7 @@ from slackwater.protocol.base import Failure, Message, Output, Record
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Hold, Loaded, Stale
 from slackwater.protocol.observing import Sampled
+from slackwater.protocol.tasks import Cut
 
 
 class Placed(Record):
@@ -55,6 +56,9 @@ class Execute(Message):
     context: Context | None = None  # unless it is the last task's
     sets_up: bool = False  # task processes will be forked from this one afterwards
     logs: dict[str, int] | None = None  # as in Options
+    members: int = 0  # as in Run
+    keys: list[tuple[int, int]] = []  # for a tile: each input's, with its number of members
+    most_bytes: int = 0  # that a tile may keep before it ends early; 0 if it may never
 
 
 class Granted(Message):
@@ -142,11 +146,13 @@ class Result(Message):
     stays: bool = False  # see Done.stays
     keeps: bool = False  # the process has its value, or holds the futures in it, until Forget
     drew: dict[int, str] | None = None  # see Done.drew
+    cut: Cut | None = None  # if a tile ended early
 
 
 class Raised(Message):
     failure: Failure
     tainted: bool = False  # as in Result, or the task was interrupted
+    cut: Cut | None = None  # if it is the failure of a tile's first member
 
 
 ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget

@@ -15,6 +15,7 @@ class Input(Record):
     data: bytes | None = None
     single: bool = False  # one of a kind, and held or taken by several: likely to be used again
     stays: bool = False  # see Done.stays
+    members: int = 1  # with more, it is a tile's bundle
 
 
 class Run(Message):
@@ -39,10 +40,15 @@ class Run(Message):
     depth: int = 0  # deeper ones start first, since their parents wait for them
     group: int = 0  # to which its slot time is charged
     logs: dict[str, int] | None = None  # as in Options
+    members: int = 0  # if the payload is a tile's: how many to run, from `key` on
+    may_cut: bool = False  # it may end early, after a Cut
 
 
 class Recall(Message):
-    """Give these tasks back if they have not started. With `stop`, end them even if they have."""
+    """Give these tasks back if they have not started, or else a tile's tail.
+
+    With `stop`, end them even if they have started.
+    """
 
     keys: list[int]
     stop: bool = False
@@ -89,6 +95,15 @@ def same_numbers(step: str, earlier: str) -> str:
     )
 
 
+class Cut(Message):
+    """A running tile will end after this many members. The others are given back."""
+
+    key: int
+    members: int
+    failure: Failure | None = None  # of the first of those, which has run
+    unsuited: bool = False  # its results were too large to keep together, or could not be stored
+
+
 class Erred(Message):
     key: int
     failure: Failure
@@ -113,4 +128,4 @@ class Describe(Message):
 
 
 ToTasks = Run | Recall | File | ForgetFile
-FromTasks = Done | Erred | Returned | Seceded | Describe | Output
+FromTasks = Done | Cut | Erred | Returned | Seceded | Describe | Output

@@ -11,6 +11,7 @@ from slackwater.protocol.coordination import Process
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.observing import Probe, Probed, Spent
 from slackwater.protocol.stamps import Stamps
+from slackwater.protocol.tasks import Cut as Cut
 from slackwater.protocol.tasks import Describe as Describe
 from slackwater.protocol.tasks import Done as Done
 from slackwater.protocol.tasks import Erred as Erred

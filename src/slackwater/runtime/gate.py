@@ -80,10 +80,17 @@ class Gate:
     def begin_task(self, limit: int) -> None:
         page = self._page
         page.refused = page.peak = page.waited = page.stage = page.tight = 0
+        page.begun, page.halt = 1, 0
         page.limit, page.in_task = limit, 1
         if page.dozing:
             page.dozing = 0
             the_guard().wake()
+
+    def halt(self) -> int:
+        """Keeps a tile from beginning further members. Returns how many it may have begun."""
+        self._page.halt = 1
+        wake_sleepers(self._answers)  # a system call, so that the write comes before the read
+        return int(self._page.begun)
 
     def allow(self, limit: int, tight: bool) -> None:
         page = self._page

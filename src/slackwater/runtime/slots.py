@@ -21,7 +21,7 @@ from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
 from slackwater.protocol.live import Loaded
-from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
+from slackwater.protocol.memory import Allow, Halt, Halted, NeedMemory, Recount, ToGate
 from slackwater.protocol.slots import (
     INTERRUPT_SIGNAL,
     Access,
@@ -141,6 +141,9 @@ class SlotDriver:
         process, slot = self._processes[index], self._machine.slots.at(index)
         if isinstance(message, Recount):
             process.gate.trim(message.keep, partial(self._recount, process))
+        elif isinstance(message, Halt):
+            self._report(events.SlotSaid(index, Halted(message.key, process.gate.halt())))
+            self._loop.call_soon(self._step)
         elif isinstance(message, Allow):
             process.gate.allow(message.allowance, message.tight)
         else:

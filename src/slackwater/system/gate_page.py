@@ -24,7 +24,7 @@ class File(ctypes.Structure):
 
 class Page(ctypes.Structure):
     _fields_ = (
-        *_cells("limit tight largest refused loose untidy peak waited stage in_task"),
+        *_cells("limit tight largest refused loose untidy peak waited stage begun halt in_task"),
         *_cells("shared correction surveyed in_maps foreign surge stopped outgrew dozing closed"),
         *_cells("root first_files arena arena_inode"),
         ("memory_devices", ctypes.c_int64 * MOST_DEVICES),

@@ -63,6 +63,10 @@ class Allowance:
     def enter(self, stage: Stage) -> None:
         self._page.stage = stage
 
+    def begin_member(self) -> bool:
+        """False if the worker may have given this member of a tile back."""
+        return bool(_gate.slackwater_begin_member())
+
     def claim_output(self) -> bool:
         """False if the worker may have taken back the space that it set aside for the result."""
         return bool(_gate.slackwater_begin_storing())

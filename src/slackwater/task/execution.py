@@ -1,9 +1,10 @@
-"""Runs one task: a chain of steps, and then the storing of its result."""
+"""Runs one task: a chain of steps or a tile of chains, and then the storing of its result."""
 
 from __future__ import annotations
 
 import contextlib
 import errno
+import warnings
 from dataclasses import dataclass
 from typing import Any
 
@@ -17,7 +18,9 @@ from slackwater.protocol.slots import (
     InputsCopied,
     NeedInputs,
     NeedOutput,
+    Placed,
 )
+from slackwater.protocol.tasks import Cut
 from slackwater.serialization import (
     Serialized,
     describe_exception,
@@ -36,6 +39,7 @@ from slackwater.task.link import Link
 from slackwater.task.live.offering import load_reused
 from slackwater.task.outputs import SpillFile, write_to_arena
 from slackwater.task.witness import traceback_text
+from slackwater.tile import Tile
 
 WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
 
@@ -64,12 +68,21 @@ class Stored:
     data: bytes | None
 
 
+class _CannotStay(Exception):
+    """A later member of a tile has made a value that can't be stored."""
+
+
 class Execution:
     def __init__(self, kit: Equipment, order: Execute) -> None:
         self._kit = kit
         self._order = order
         self._placed = dict(enumerate(order.inputs or ()))
+        self._is_stepwise = order.inputs is None  # each step asks for its own inputs
+        self._may_lack = False  # an input that should be loaded here already
+        self._tile: Tile | None = None
+        self._bundles: dict[int, Any] = {}  # those of `_placed` that a tile has opened
         self._carried: Any = None
+        self.cut: Cut | None = None  # if a tile ended early
         self.stays = False  # the result is a stub, and its value is kept here
         self.drew: dict[int, str] | None = None  # see Done.drew
         self._given: dict[draws.Given, str] = {}  # with the name of the step that took each
@@ -83,50 +96,105 @@ class Execution:
         """
         try:
             result = self._compute()
-            if self._given:
-                self._doing = ""
-                self.drew = draws.marks(self._given)
         except BaseException as error:
-            return self._describe(error)
+            failure, tile = self._describe(error), self._tile
+            if tile is None or not self._order.most_bytes or failure.cause is not Cause.RAISED:
+                return failure
+            if not len(tile):
+                self.cut = Cut(self._order.key, 1)
+                return failure
+            self.cut, result = Cut(self._order.key, len(tile), failure), tile.result()
         finally:
-            self._carried = None
+            self._carried = self._tile = None
             self._given.clear()
+            self._bundles.clear()
         return None if result is None else self._store(result)
 
     def _compute(self) -> Serialized | None:
+        kit, order, inputs = self._kit, self._order, self._placed.values()
         self._doing = "the task can't be loaded on the worker"
-        steps = program.load(self._order.payload)
-        kit, inputs = self._kit, self._placed.values()
+        if order.members:
+            self._tile = Tile(order.payload, order.key, order.members, order.keys)
+        steps = program.load(order.payload) if self._tile is None else self._tile.next_steps()
         self._name, self._doing = steps[0].name, "an input can't be loaded on the worker"
         if not load_reused(kit.inputs.kept, kit.link, kit.allowance, inputs, steps[0]):
             return None
-        kit.inputs.prepare(inputs)
-        is_stepwise, has_absent = self._order.inputs is None, any(e.is_absent for e in inputs)
+        bundles = [each for each, (_, count) in zip(inputs, order.keys, strict=False) if count > 1]
+        kit.inputs.prepare(inputs, bundles)
+        self._may_lack = any(each.is_absent for each in inputs)
+        if self._tile is None:
+            result = self._run_chain(steps, is_last=True)
+        else:
+            result = self._run_members(self._tile, steps)
+        if not self.stays:
+            staying.keep_referents(order.key)
+        return result
+
+    def _run_members(self, tile: Tile, steps: list[program.Step]) -> Serialized:
+        order = self._order
+        while True:
+            try:
+                value = self._run_chain(steps, tile.is_at_last)
+            except _CannotStay:
+                text = f"{self._name} will start again by itself, as its result can't be pickled"
+                warnings.warn(text, RuntimeWarning, stacklevel=1)
+                self.cut = Cut(order.key, len(tile), unsuited=True)
+                return tile.result()
+            unsuited = self.stays or 0 < order.most_bytes < tile.size + value.size
+            goes_on = not (tile.is_at_last or unsuited) and self._kit.allowance.begin_member()
+            tile.finish(steps, value, is_last=not goes_on)
+            self._carried = None
+            del value
+            if not goes_on:
+                if len(tile) < order.members:
+                    self.cut = Cut(order.key, len(tile), unsuited=unsuited)
+                return tile.result()
+            steps = tile.next_steps()
+
+    def _run_chain(self, steps: list[program.Step], is_last: bool) -> Serialized:
+        tile = self._tile
         for step in steps:
             self._name = step.name
-            is_stepwise = is_stepwise or (has_absent and any(map(self._lacks, step.inputs)))
-            if is_stepwise and step.inputs:
-                self._stage(list(dict.fromkeys(step.inputs)))
-            self._carried = self._run_step(step, is_last=step is steps[-1])
+            if step.inputs and (self._is_stepwise or self._may_lack):
+                positions = step.inputs if tile is None else tile.positions(step)
+                self._is_stepwise = self._is_stepwise or any(map(self._lacks, positions))
+                if self._is_stepwise and positions:
+                    self._stage(list(dict.fromkeys(positions)))
+            self._carried = self._run_step(step, is_last and step is steps[-1])
+        if self._given:
+            self.drew = draws.marks(self._given, self.drew or {})
+            self._given.clear()
         self._doing = "the task's result can't be pickled"
         try:
-            result = serialize(self._carried)
+            return serialize(self._carried)
         except Exception as error:
             if self._order.sets_up or any(map(_is_refusal, exception_chain(error))):
                 raise
+            if tile is not None and self._order.members > 1:  # a bundle can't stay
+                if not self._order.most_bytes:
+                    raise
+                if len(tile):
+                    raise _CannotStay from None
             self.stays = True
             return staying.keep(self._order.key, self._carried, error)
-        staying.keep_referents(self._order.key)
-        return result
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
-        kit, placed = self._kit, self._placed
+        kit, placed, tile = self._kit, self._placed, self._tile
         self._doing = "an input can't be loaded on the worker"
         given: list[draws.Given] = []
-        values = {at: kit.inputs.load(placed[at], step.only_reads, given) for at in step.inputs}
+
+        def load(position: int) -> Any:
+            return kit.inputs.load(placed[position], step.only_reads, given)
+
+        values = {}
+        for at in step.inputs:
+            if tile is None:
+                values[at] = load(at)
+            else:
+                with draws.Noting(given, tile.sources[at]):
+                    values[at] = tile.value(at, load, self._bundle)
         self._doing = ""
-        pinned = sum(each.size for each in placed.values() if not (each.hot or each.is_absent))
-        if is_last and pinned >= WORTH_FREEING and not kit.inputs.arena.is_referred_to:
+        if is_last and not kit.inputs.arena.is_referred_to and _pinned(placed) >= WORTH_FREEING:
             kit.inputs.arena.restore()
             kit.link.send(InputsCopied())
         kit.allowance.enter(Stage.RUNNING)
@@ -137,6 +205,12 @@ class Execution:
             self._given |= dict.fromkeys(given, step.name)
         return result
 
+    def _bundle(self, position: int) -> Any:
+        if (bundle := self._bundles.get(position)) is None:
+            bundle = self._kit.inputs.load(self._placed[position], True, [])
+            self._bundles[position] = bundle
+        return bundle
+
     def _lacks(self, position: int) -> bool:
         placed = self._placed[position]
         return placed.is_absent and not self._kit.inputs.kept.has(placed)
@@ -144,6 +218,7 @@ class Execution:
     def _stage(self, positions: list[int]) -> None:
         """Swaps the inputs in place for those of the next step."""
         inputs = self._kit.inputs
+        self._bundles.clear()
         if not (inputs.arena.is_spoilt or inputs.let_go()):
             with contextlib.suppress(Exception):
                 self._carried = _private_copy(self._carried)
@@ -190,6 +265,10 @@ class Execution:
     def _ask(self, need: NeedInputs | NeedOutput) -> Granted:
         self._kit.allowance.rest(task_has_ended=False)
         return self._kit.link.ask(need)
+
+
+def _pinned(inputs: dict[int, Placed]) -> int:
+    return sum(each.size for each in inputs.values() if not (each.hot or each.is_absent))
 
 
 def _is_refusal(error: BaseException) -> bool:

@@ -23,11 +23,12 @@ class Inputs:
         self.kept = kept
         self._spill_file = spill_file
 
-    def prepare(self, inputs: Collection[Placed]) -> None:
+    def prepare(self, inputs: Collection[Placed], bundles: list[Placed]) -> None:
         """Spares a task with a large input the look for writes, if it has no other faults."""
         if any(each.shared and each.size >= COSTLY_TO_CHECK for each in inputs):
             for each in inputs:
-                if each.data is None and each.size < COSTLY_TO_CHECK:
+                is_read = each.size < COSTLY_TO_CHECK or (each in bundles and not each.on_disk)
+                if each.data is None and is_read:
                     self.arena.touch(each.offset, each.size)
 
     def load(self, placed: Placed, only_read: bool, given: list[Given]) -> Any:

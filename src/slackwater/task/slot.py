@@ -161,11 +161,15 @@ class Slot:
             self._leave_task()
             return
         if isinstance(outcome, Failure):
-            self._send_at_rest(Raised(outcome, tainted))
+            self._send_at_rest(
+                Raised(outcome, tainted, None if self._stopper.stopped else execution.cut)
+            )
         else:
             size, checksum, data = outcome.size, outcome.checksum, outcome.data
             facts = outcome.meaning, execution.stays, staying.keeps(order.key), execution.drew
-            self._send_at_rest(Result(size, checksum, seconds, data, tainted, *facts))
+            self._send_at_rest(
+                Result(size, checksum, seconds, data, tainted, *facts, execution.cut)
+            )
         self._kept.check()
         if self._kept.must_end:
             self._leave_task()

@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
-from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from functools import lru_cache
+from itertools import chain
 from operator import attrgetter
 
-from slackwater.config.limits import INLINE_BYTES
+from msgspec.msgpack import Decoder
+
+from slackwater.config.limits import INLINE_BYTES, MOST_MEMBERS
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.gangs import Gangs
@@ -23,12 +26,16 @@ from slackwater.core.state.records import (
     Result,
     Session,
     Task,
+    Tile,
 )
 from slackwater.core.state.users import number_of
-from slackwater.protocol.clients import Submit
+from slackwater.protocol.clients import Roster, Submit, TaskSpec
 from slackwater.protocol.views import GroupReport
 
 MOST_GROUPS = 1_000  # of one job; tasks with further names share one group
+
+Find = Callable[[int], Result | None]
+_decode_roster = lru_cache(maxsize=64)(Decoder(Roster).decode)
 
 
 class _NewResults(dict[int, Result]):
@@ -42,6 +49,40 @@ class _NewResults(dict[int, Result]):
             raise KeyError(key)
         self[key] = result
         return result
+
+    def find(self, key: int) -> Result | None:
+        return self.get(key) or self._find(key)
+
+
+def roster_of(tile: Tile) -> Roster:
+    return _decode_roster(tile.roster)
+
+
+def inputs_of(key: int, tile: Tile, find: Find) -> tuple[Result, ...]:
+    """The results that have what a tile's members take from outside it. Raises KeyError."""
+    roster, start = roster_of(tile), key - tile.first
+    places = chain.from_iterable(roster.takes[start : start + tile.members])
+    sources = dict.fromkeys(roster.sources[place] for place in places)
+    outside = (each for each in sources if not key <= each < key + tile.members)
+    return tuple(dict.fromkeys(_covering(each, find) for each in outside))
+
+
+def _covering(key: int, find: Find) -> Result:
+    """A member's own result, or the bundle of the tile that it is in."""
+    result = next(filter(None, map(find, range(key, key - MOST_MEMBERS, -1))), None)
+    if result is None or key >= result.key + result.task.members:
+        raise KeyError(key)
+    return result
+
+
+def _inputs_of_new(spec: TaskSpec, tile: Tile, find: Find) -> tuple[Result, ...]:
+    """The client has listed them, but it doesn't know which tiles have been cut."""
+    deps = []
+    for dep in map(find, spec.deps):
+        if dep is None or ((other := dep.task.tile) and other.members < other.count):
+            return inputs_of(spec.key, tile, find)
+        deps.append(dep)
+    return tuple(deps) if spec.members else inputs_of(spec.key, tile, find)
 
 
 class Batches:
@@ -68,32 +109,47 @@ class Batches:
     def add(
         self, session: Session, submit: Submit, batch: Batch, hold: Callable[[Result, bool], None]
     ) -> None:
-        """`hold` is called for each key that the batch holds, with whether its end is wanted too.
+        """`hold` is called for each key that the batch holds, with whether its end is wanted."""
+        job = self._job(session, submit)
+        groups = [self.group(job, name) for name in submit.groups]
+        tiles = [
+            Tile(spec.key, spec.members, spec.members, spec.roster) if spec.members else None
+            for spec in submit.tasks
+        ]
+        tasks = self.insert(job, groups, submit.tasks, batch, tiles)
+        for keys, wanted in ((submit.hold, False), (submit.want, True)):
+            for result in filter(None, map(self._cluster.result, keys)):
+                hold(result, wanted)
+        self._lifecycle.added(tasks)
 
-        A task that names a forgotten input fails. After a restart that is also so of a task that
-        was saved, until the fact that says so is read.
+    def insert(
+        self,
+        job: Job,
+        groups: list[Group],
+        specs: list[TaskSpec],
+        batch: Batch,
+        tiles: Sequence[Tile | None],
+    ) -> list[Task]:
+        """Makes idle tasks. One that names a forgotten input fails.
+
+        After a restart that is also so of a task that was saved, until the fact that says so is
+        read.
         """
         cluster, results = self._cluster, _NewResults(self._cluster)
-        job = self._job(session, submit)
-        groups = [self._group(job, name) for name in submit.groups]
         find, tasks, shared, orphans = results.__getitem__, {}, set(), []
-        for spec in submit.tasks:
+        for spec, tile in zip(specs, tiles, strict=True):
             try:
-                deps = tuple(map(find, spec.deps)) if spec.deps else ()
+                if tile is None:
+                    deps = tuple(map(find, spec.deps)) if spec.deps else ()
+                else:
+                    deps = _inputs_of_new(spec, tile, results.find)
             except KeyError:
                 deps = ()
                 orphans.append(spec.key)
             key, group = spec.key, groups[spec.group]
             task = tasks[key] = Task(
-                key,
-                spec.name,
-                group,
-                batch,
-                deps,
-                spec.payload,
-                spec.steps,
-                spec.options,
-                NO_RESULT,
+                *(key, spec.name, group, batch, deps, spec.payload, spec.steps, spec.options),
+                *(NO_RESULT, tile),
             )
             task.result = results[key] = Result(
                 key, task, group, spec.uses, spec.literal is not None
@@ -120,19 +176,17 @@ class Batches:
                     if dep.children >= HOT_USES or dep.uses >= HOT_USES:
                         shared.add(dep)
             group.live += 1
-            group.last_key = key
+            group.last_key = max(key, group.last_key)
             job.received += spec.steps
         cluster.tasks.add_all(tasks)
-        batch.live, batch.keys = len(tasks), array("q", tasks)
+        batch.live += len(tasks)
+        batch.keys.extend(tasks)
         job.live += len(tasks)
-        session.tasks += len(tasks)
+        job.session.tasks += len(tasks)
         for key in orphans:
             self._failures.orphan(tasks[key])
-        for keys, wanted in ((submit.hold, False), (submit.want, True)):
-            for result in filter(None, (results.get(key) or cluster.result(key) for key in keys)):
-                hold(result, wanted)
-        self._lifecycle.added(tasks.values())
         self._placement.shared(sorted(shared, key=attrgetter("key")))
+        return list(tasks.values())
 
     def drop(self, batch: Batch) -> None:
         """Forgets what is left of a batch that the journal has deleted, while recovering."""
@@ -150,7 +204,7 @@ class Batches:
             session.jobs[submit.job] = self._cluster.jobs[name] = job
         return job
 
-    def _group(self, job: Job, name: str) -> Group:
+    def group(self, job: Job, name: str) -> Group:
         if name not in job.groups and len(job.groups) >= MOST_GROUPS:
             name = "other"
         if (group := job.groups.get(name)) is None:

@@ -31,6 +31,7 @@ from slackwater.core.scheduler.reachability import Reachability
 from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.saving import Saving
+from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
@@ -77,6 +78,8 @@ class Engine:
         self.saving = saving = Saving(cluster, history, facts, lifecycle, generations)
         self.delivery = Delivery(cluster, history, facts, lifecycle, failures, generations)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, placement, gangs)
+        self.tiles = tiles = Tiles(cluster, history, states, lifecycle, self.batches)
+        failures.open_tile = tiles.open
         self.capacity = capacity = Capacity(cluster, states, lifecycle, placement, reservations)
         self.probes = Probes(cluster)
         self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
@@ -109,12 +112,15 @@ class Engine:
             manager,
             gangs,
             saving,
+            tiles,
         )
 
     @property
     def busy(self) -> bool:
         parts_busy = self.lifecycle.busy or self.placement.busy or self.reservations.busy
-        return (parts_busy or bool(self.cluster.struck)) and not self.cluster.recovering
+        return (
+            parts_busy or bool(self.cluster.struck or self.states.doubted)
+        ) and not self.cluster.recovering
 
     def worker_joined(self, hello: workers.Register) -> Worker:
         self.recovery.joined(hello)
@@ -163,6 +169,8 @@ class Engine:
                     self.manager.offered(worker, message)
                 case workers.Vouched():
                     self.arbiter.vouched(worker, message)
+                case workers.Cut():
+                    outcomes.cut(worker, message)
                 case workers.Erred():
                     outcomes.erred(worker, message)
                 case workers.Damaged():
@@ -186,6 +194,7 @@ class Engine:
         if self.cluster.recovering:
             return
         self.lifecycle.advance()
+        self.tiles.advance()
         if not (behind or self._saturated):  # or else they go with the next work, or the next tick
             self.cluster.send_frees()
         self.outcomes.start(self.placement.assignments(behind))
@@ -233,6 +242,7 @@ class Engine:
         self.generations.tick()
         self.capacity.cycle(elapsed)
         self.placement.tick()
+        self.tiles.cycle(self.placement.idle_workers)
         rates = (worker.health.network_rate for worker in cluster.workers.values())
         if measured := list(islice(filter(None, rates), SAMPLED_RATES)):
             cluster.network_rate = median(measured)

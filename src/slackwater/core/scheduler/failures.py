@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from slackwater.core.scheduler import chores
@@ -44,6 +44,8 @@ class Failures:
     proves nothing, and after a restart nobody knows which workers are away, or what they have.
     """
 
+    open_tile: Callable[[Task], None]
+
     def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
         self._cluster = cluster
         self._facts = facts
@@ -78,14 +80,17 @@ class Failures:
     def orphan(self, task: Task) -> None:
         """A new task names an input that has been forgotten."""
         failure = Failure(Cause.LOST, "an input has been released", task=task.name)
-        task.payload = b""
+        if task.tile is None:  # or a cut may yet show that only other members took that input
+            task.payload = b""
         self._facts.record(task.result, Fact.FAILED, failure)
         if not self._cluster.recovering:
             self._enter_failed(task, failure)
 
     def inherit(self, task: Task, failure: Failure) -> None:
         """An active task fails with its input. After a restart that is worked out again."""
-        if not self._spared(task, failure, own=False):
+        if task.may_cut:  # only some of its members may take that input
+            self.open_tile(task)
+        elif not self._spared(task, failure, own=False):
             self._facts.assume(task.result, Fact.FAILED, failure)
             self._enter_failed(task, failure)
 
@@ -243,7 +248,7 @@ class Failures:
 
     def _spread_from(self, result: Result, failure: Failure) -> None:
         if result.dependents:
-            self.spreading.append((iter(result.dependents), result, failure))
+            self.spreading.append((iter(result.dependents[:]), result, failure))
 
     def _report(self, task: Task, failure: Failure) -> None:
         job = task.group.job

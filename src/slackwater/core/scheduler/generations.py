@@ -22,10 +22,12 @@ _checksum_of = attrgetter("checksum")
 
 
 def made_from_current_inputs(task: Task, basis: int) -> bool:
-    if len(task.deps) == 1:
+    if len(task.deps) == 1 and task.tile is None:
         return basis == task.deps[0].checksum > 0  # the basis of one checksum is itself
     checksums = list(map(_checksum_of, task.deps))
-    return basis == basis_of(checksums) and 0 not in checksums
+    return (
+        basis == basis_of(checksums, task.tile.members if task.tile else 0) and 0 not in checksums
+    )
 
 
 def _diverged() -> Failure:

@@ -59,6 +59,10 @@ class Lifecycle:
         return self._failures.busy or self._forgetting.busy or self.chores.busy
 
     @property
+    def is_letting_go(self) -> bool:
+        return bool(self._states.unneeded or self._failures.spreading)
+
+    @property
     def activating(self) -> bool:
         """Whether some idle tasks may yet turn out to be needed."""
         return bool(self._ancestors) or self._failures.busy
@@ -316,6 +320,7 @@ class Lifecycle:
             self._release_running(task, asked=task in self._running_on)
             return
         elif IDLE < task.state <= DONE:
+            self._states.doubt_inputs(task)
             self._states.idle(task)
         if not result.children:
             self._forgetting.consider(task)

@@ -19,12 +19,13 @@ from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.reservations import could_run, keepers
 from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
+from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import History
 from slackwater.core.state.records import QUEUED, Result, Task, Worker
 from slackwater.protocol import workers as link
-from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.base import Cause, Failure, Output
 from slackwater.protocol.clients import Options
 
 
@@ -45,6 +46,7 @@ class Outcomes:
         manager: Manager,
         gangs: Gangs,
         saving: Saving,
+        tiles: Tiles,
     ) -> None:
         self._cluster = cluster
         self._history = history
@@ -58,6 +60,7 @@ class Outcomes:
         self._manager = manager
         self._gangs = gangs
         self._saving = saving
+        self._tiles = tiles
         self._draws = Draws()
 
     def start(self, assignments: list[Assignment]) -> None:
@@ -65,7 +68,7 @@ class Outcomes:
         if assignments:
             self._capacity.hold_back(assignments)
         for task, worker, urgent in assignments:
-            if task.state != QUEUED:
+            if task.state != QUEUED or (task.may_cut and self._tiles.opens_for(task, worker)):
                 continue
             if task.key in worker.held:
                 # It was to be made again for being out of reach here. A run would replace it.
@@ -119,10 +122,28 @@ class Outcomes:
         if result.watched:
             self._saving.changed[task.group.session] = result
 
+    def cut(self, worker: Worker, cut: link.Cut) -> None:
+        cluster = self._cluster
+        task = cluster.tasks.get(cut.key) if cluster.recovering else worker.task(cut.key)
+        if task is None:
+            return
+        if task.may_cut and 0 < cut.members < task.members:
+            self._tiles.cut(task, cut.members)
+        if cut.unsuited and not cluster.recovering:
+            self._tiles.unsuited(task)
+        culprit, failure = cluster.tasks.get(cut.key + cut.members), cut.failure
+        if failure and culprit and culprit.active and not self._may_retry(culprit, worker, failure):
+            self._lifecycle.fail(culprit, failure)
+
     def erred(self, worker: Worker, erred: link.Erred) -> None:
         if (task := worker.task(erred.key)) is None:
             return
-        if self._may_retry(task, worker, erred.failure):
+        if task.may_cut:  # which member is to blame isn't known
+            text = f"RuntimeWarning: {task.steps} tasks from {task.name} on were run together, "
+            text += f"and will start again one by one, as one {erred.failure.text}"
+            self._cluster.reply(task.group.session, Output(task.key, "warning", text))
+            self._tiles.open(task)
+        elif self._may_retry(task, worker, erred.failure):
             self._lifecycle.requeue(task)
         else:
             self._lifecycle.fail(task, with_skew_named(task, erred.failure))

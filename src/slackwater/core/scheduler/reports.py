@@ -14,6 +14,7 @@ from msgspec.structs import asdict
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.replicas.orders import Order, OrderFailed
 from slackwater.core.scheduler.accounts import is_running, job_view
+from slackwater.core.scheduler.batches import roster_of
 from slackwater.core.scheduler.chores import consume
 from slackwater.core.scheduler.demand import Demand
 from slackwater.core.scheduler.durable import Durable
@@ -113,8 +114,8 @@ class Reports:
         jobs.sort(key=lambda job: (job.error is None, -job_view(job, self._cluster).seconds))
         return [job.id for job in jobs]
 
-    def recipe(self, key: int, origin: bool) -> tuple[bytes, list[tuple[str, int]]]:
-        """A task's payload, and its inputs' names and keys."""
+    def recipe(self, key: int, origin: bool) -> tuple[bytes, int, int, list[tuple[str, int, int]]]:
+        """A task's payload, key and members as in its Run, and its inputs' names and the same."""
         if (result := self._cluster.result(key)) is None:
             raise OrderFailed("the scheduler no longer has that task")
         task = result.task
@@ -122,7 +123,8 @@ class Reports:
             task = failed[0]
         if task.result.literal or task.exchange is not None:
             raise OrderFailed(f"{task.name} is data, not a call that could be made again")
-        return task.payload, [(dep.name, dep.key) for dep in task.deps]
+        inputs = [(dep.name, dep.key, dep.task.members) for dep in task.deps]
+        return task.payload, task.key, task.tile.members if task.tile else 0, inputs
 
     def _notable_jobs(self) -> list[Job]:
         """No number of small jobs pushes out one that failed, or one that holds much."""
@@ -156,15 +158,19 @@ class Reports:
         """
         wanted = name.strip().translate(_PUNCTUATION)
         stem = wanted.partition(",")[0]
-        exact: deque[Task] = deque(maxlen=SHOWN)
-        near: list[Task] = []
+        exact: deque[tuple[Task, str]] = deque(maxlen=SHOWN)
+        near: list[tuple[Task, str]] = []
 
         def visit(tasks: list[Task]) -> None:
-            for task in [task for task in tasks if stem in task.name or task.name == name]:
-                if (bare := task.name.translate(_PUNCTUATION)) == wanted:
-                    exact.append(task)
+            named = [(task, task.name) for task in tasks if stem in task.name or task.name == name]
+            for task in tasks:
+                if (tile := task.tile) and tile.members > 1 and stem.encode() in tile.roster:
+                    named += [(task, each) for each in roster_of(tile).names[1 : tile.members]]
+            for task, each in named:
+                if (bare := each.translate(_PUNCTUATION)) == wanted:
+                    exact.append((task, each))
                 elif partial and len(near) < SHOWN and wanted in bare:
-                    near.append(task)
+                    near.append((task, each))
 
         yield from self.scan(visit)
         decided: dict[str, list[views.Decision]] = {}
@@ -172,12 +178,12 @@ class Reports:
             if each[2] and (stem in each[2] or each[2] == name):
                 decided.setdefault(each[2], []).append(views.Decision(*each))
         known = self._cluster.tasks
-        found = [task for task in exact if task.key in known]
+        found = [each for each in exact if each[0].key in known]
         forgotten = [each for each in decided if each.translate(_PUNCTUATION) == wanted]
         if partial and not (found or forgotten):
-            found = [task for task in near if task.key in known]
+            found = [each for each in near if each[0].key in known]
             forgotten = [each for each in decided if wanted in each.translate(_PUNCTUATION)]
-        return [_explanation(task, decided) for task in found] or [
+        return [_explanation(*each, decided) for each in found] or [
             views.Explanation(each, "", "", "forgotten", 0, [], 0, [], decided[each])
             for each in forgotten[-SHOWN:]
         ]
@@ -237,7 +243,9 @@ class Reports:
         return views.ResultView(result.name, user, result.size, copies, result.waiter_count)
 
 
-def _explanation(task: Task, decided: dict[str, list[views.Decision]]) -> views.Explanation:
+def _explanation(
+    task: Task, name: str, decided: dict[str, list[views.Decision]]
+) -> views.Explanation:
     results = task.results
     waiter_count = sum(result.waiter_count for result in results)
     waiters = (each.name for result in results for each in result.dependents or () if each.active)
@@ -247,7 +255,7 @@ def _explanation(task: Task, decided: dict[str, list[views.Decision]]) -> views.
         decisions = sorted(chain(decisions, *of_results), key=attrgetter("time"))
     size, error = sum(result.size for result in results), task.result.error
     return views.Explanation(
-        task.name,
+        name,
         task.group.session.user,
         task.group.job.id,
         STATE_NAMES[task.state],

@@ -98,6 +98,7 @@ class Transitions:
         # running work must not wait behind them, or the graph would run breadth first.
         self.crowd: deque[Task] = deque()
         self.doomed: deque[Task] = deque()  # waiting tasks that take a cancelled result
+        self.doubted: deque[Task] = deque()  # tiles with a user that will not run after all
         self.unneeded: deque[Result] = deque()  # results that may have lost their last reference
 
     def wait(self, task: Task, idle_inputs: list[Task]) -> None:
@@ -218,10 +219,15 @@ class Transitions:
 
     def fail(self, task: Task) -> None:
         """The caller has recorded the failure."""
+        self.doubt_inputs(task)
         self._end(task)
         task.state = _TO[FAILED][task.state]
         for result in task.results:
             self.notify(result)
+
+    def doubt_inputs(self, task: Task) -> None:
+        if task.tile is not None and task.active:
+            self.doubted.extend(dep.task for dep in task.deps if dep.task.may_cut)
 
     def forget(self, task: Task) -> None:
         if task.state == DONE:

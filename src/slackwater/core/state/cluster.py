@@ -100,7 +100,8 @@ class Cluster:
                 self.requested_copies.pop(result.key, None)
         if self.meanings:
             self.meanings.pop(task.key, None)
-        task.deps, task.payload, task.result, task.exchange = (), b"", NO_RESULT, None
+        task.deps, task.payload, task.result = (), b"", NO_RESULT
+        task.exchange = task.tile = None
         group = task.group
         group.live -= 1
         group.job.live -= 1
@@ -209,7 +210,7 @@ class Cluster:
             self.weakened[result.key] = result
 
     def mark_hot(self, result: Result) -> None:
-        if not result.stays:
+        if not result.stays and result.task.members == 1:
             result.hot = True
             self.hot[result.key] = result
 

@@ -27,6 +27,7 @@ class Fact(IntEnum):
     MEANING = 10  # a digest that leaves out bytes which carry no value
     EQUIVALENT = 11  # an earlier checksum with the same meaning
     SAVED = 12  # as a literal of this size, in place of its lineage
+    CUT = 13  # a tile keeps this many members; 0 is one, with only its own inputs
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure) -> None:

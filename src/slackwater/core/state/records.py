@@ -5,6 +5,7 @@ The garbage collector skips tasks and results, of which there are millions.
 
 from __future__ import annotations
 
+from array import array
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
@@ -96,6 +97,15 @@ class Result(Struct, gc=False, eq=False):
 NO_RESULT = Result(0, cast("Task", None), cast("Group", None))
 
 
+class Tile(Struct, gc=False, eq=False):
+    """Which members of a tile's payload a task runs: see `core.scheduler.tiles`."""
+
+    first: int  # the key of the payload's first member,
+    count: int  # and how many it has
+    members: int  # that this task runs, from its own key on
+    roster: bytes
+
+
 class Task(Struct, gc=False, eq=False):
     """A step of a graph. It has one result, unless it is an exchange."""
 
@@ -108,6 +118,7 @@ class Task(Struct, gc=False, eq=False):
     steps: int
     options: Options | None
     result: Result  # its first
+    tile: Tile | None = None
     exchange: Exchange | None = None
     state: int = IDLE
     unchecked: int = 0  # how many of its deps are not yet known to be ready
@@ -126,6 +137,14 @@ class Task(Struct, gc=False, eq=False):
     @property
     def active(self) -> bool:
         return IDLE < self.state < DONE
+
+    @property
+    def members(self) -> int:
+        return 1 if self.tile is None else self.tile.members
+
+    @property
+    def may_cut(self) -> bool:
+        return self.tile is not None and self.tile.members > 1 and not self.made
 
     @property
     def in_gang(self) -> bool:
@@ -202,7 +221,7 @@ class Batch:
     key: int
     live: int = 0
     files: int = 0  # the version of the uploaded files that its tasks run with
-    keys: Sequence[int] = ()  # of its tasks
+    keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
     facts: list[tuple[int, int, int | Failure]] = field(default_factory=list)  # not yet written
 
 
@@ -255,6 +274,7 @@ class Job:
     in_memory: int = 0  # bytes of every copy of its results
     spilled_bytes: int = 0  # and of those that are only on disk
     peak: int = 0
+    unsuited_tiles: int = 0
     groups: dict[str, Group] = field(default_factory=dict)
 
     @property

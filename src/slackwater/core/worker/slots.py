@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
+from slackwater.config.limits import TILE_SHARE
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.events import Ended
@@ -78,6 +79,10 @@ class Slots:
         code = self.files.code(task.run.files, session_of(order.key), task.run.user)
         if (context := self._setup.context(slot, code)) != slot.context:
             slot.context = order.context = context
+        if (run := task.run).members:
+            order.members, order.keys = run.members, [(e.key, e.members) for e in run.inputs]
+            # Twice what the client plans for, as it can only guess.
+            order.most_bytes = 2 * self.share // TILE_SHARE if run.may_cut else 0
         if slot is self._setup.base:
             order.sets_up = True
             self._setup.began(context)

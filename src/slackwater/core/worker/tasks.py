@@ -22,12 +22,13 @@ from slackwater.protocol import tasks as link
 from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_of
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.live import Loaded, Stale
-from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
+from slackwater.protocol.memory import FromGate, Halt, Halted, Holding, NeedMemory, Stage
 from slackwater.protocol.workers import FromWorker, Health
 
 RECENT_RESULTS = 1_024
 MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
 UNWIND_SECONDS = 5.0  # for a cancelled task's `finally` blocks
+LONGEST_TILE_SECONDS = 10.0  # bounds what a fault undoes, and a wait for a later member
 LONG_TASK_SECONDS = 1.0  # between looks at what such a task holds
 
 
@@ -69,6 +70,9 @@ class Tasks:
                 self._slots.rested(slot)
             case process.Raised():
                 self.raised(slot, message)
+            case Halted():
+                if slot.task is not None and slot.task.run.key == message.key:
+                    self._cut(slot.task, link.Cut(message.key, message.begun))
             case Output():
                 self._outbox.append(message)
             case NeedMemory():
@@ -107,6 +111,8 @@ class Tasks:
                 self._forget(task)
             elif now > slot.started + LONG_TASK_SECONDS and slot.waiting_since is None:
                 long_running.append(slot)
+            if now > slot.started + LONGEST_TILE_SECONDS:
+                self._halt(slot)
         self.admission.reclaimer.recount(long_running, LONG_TASK_SECONDS)
         self.seceding.tick(paused)
 
@@ -141,6 +147,11 @@ class Tasks:
             self.admission.queue.insert(0, task)
         else:
             self._enqueue(task)
+            if (
+                run.urgent
+                and sum(each.task is not None for each in self._slots.all) >= self._slots.count
+            ):
+                self._make_way(session_of(run.key))
 
     def recall(self, recall: link.Recall) -> None:
         for task in filter(None, map(self.assigned.get, recall.keys)):
@@ -149,6 +160,9 @@ class Tasks:
             if task in self.admission.queue:
                 self.admission.queue.remove(task)
                 self.end(task, None)
+        for slot in () if recall.stop else self._slots.all:
+            if slot.task is not None and slot.task.run.key in recall.keys:
+                self._halt(slot)
         for slot in self._slots.everyone if recall.stop else ():
             if slot.task is not None and slot.task.abandoned and slot.interrupted is not slot.task:
                 self._slots.interrupt(slot)
@@ -169,12 +183,14 @@ class Tasks:
         task = slot.task
         assert task is not None
         run = task.run
+        if result.cut is not None:
+            self._cut(task, result.cut)
         if result.data is None:
             copy = self._slots.take_output(slot, result.size)
         else:
             copy = Copy(run.key, result.size, 0, data=result.data)
         copy.checksum, copy.ready, copy.next_use = result.checksum, copy.disk < 0, run.next_use
-        copy.basis = basis_of([each.checksum for each in run.inputs])
+        copy.basis = basis_of([each.checksum for each in run.inputs], run.members)
         task.copies_inputs |= result.tainted
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
@@ -209,6 +225,8 @@ class Tasks:
         task, failure = slot.task, raised.failure
         assert task is not None
         self._leave(slot, raised.tainted)
+        if raised.cut is not None:
+            self._cut(task, raised.cut)
         if failure.cause is Cause.CANCELLED:
             self.restart(task, Reason.WANTED_AGAIN)
         elif failure.cause is Cause.MEMORY:
@@ -244,12 +262,13 @@ class Tasks:
         self, task: Task, reason: Reason, has_run: bool = True, last_words: str = ""
     ) -> None:
         """Queues a task that has left its process, or fails it if it may not start again."""
-        if not task.may_restart(reason) or (has_run and task.run.once):
+        is_tile = task.run.may_cut and task.run.members > 1  # the scheduler opens it, and warns
+        if not task.may_restart(reason) or (has_run and (task.run.once or is_tile)):
             cause = Cause.MEMORY if task.run.once and reason.is_for_memory else reason.cause
             text = last_words or f"was stopped, because {reason.words}"
             return self._fail(task, Failure(cause, text))
         task.reasons += (reason,)
-        task.losses_when_staged = -1
+        task.losses_when_staged, task.halted = -1, False
         if has_run and not task.abandoned:
             task.restarts += reason.is_for_memory
             text = f"a task was stopped and will start again, because {reason.words}"
@@ -314,6 +333,26 @@ class Tasks:
         queue = self.admission.queue
         while len(queue) > keep and not (queue[-1].run.sets_up and self._store.connected):
             self.end(queue.pop(), None)
+
+    def _halt(self, slot: Process) -> bool:
+        """Has a running tile give back its tail. False if there is none."""
+        task = slot.task
+        if task is None or task.halted or not (task.run.may_cut and self._store.connected):
+            return False
+        task.halted = True
+        self._slots.tell(slot, Halt(task.run.key))
+        return True
+
+    def _make_way(self, session: int) -> None:
+        """So that an urgent task waits for one member of another client's tile, not for all."""
+        for slot in self._slots.all:
+            if slot.task and session_of(slot.task.run.key) != session and self._halt(slot):
+                return
+
+    def _cut(self, task: Task, cut: link.Cut) -> None:
+        if cut.members < task.run.members or cut.failure is not None:
+            task.run.members = cut.members
+            self._outbox.append(cut)
 
     def _enqueue(self, task: Task) -> None:
         """Sessions take turns as their tasks arrive; within one, the lower order goes first."""

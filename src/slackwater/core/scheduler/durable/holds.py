@@ -21,6 +21,8 @@ class Holds:
         self._delivery = engine.delivery
         self._history = history
         self._quota = quota
+        self._tiles = engine.tiles
+        self._tiles.hold = self.hold
         self.detached: dict[int, Result] = {}
 
     def commit(self, result: Result, fact: int, value: int) -> None:
@@ -31,6 +33,8 @@ class Holds:
         if fact == Fact.SAVED and isinstance(value, int):
             self._lifecycle.save(result, value)
             self._quota.charge(LITERAL, result.key, result.group.session.principal, value)
+        elif fact == Fact.CUT and isinstance(value, int):
+            self._tiles.apply(result.task, value)
         elif isinstance(value, Failure) or not Fact.HELD <= fact <= Fact.DETACHED:
             facts.apply(self._cluster, result, fact, value)
         elif fact == Fact.RELEASED:

@@ -69,6 +69,10 @@ class Placement:
         """Whether any client still has tasks out at workers, or in lanes."""
         return bool(self._shares.active or self._lanes)
 
+    @property
+    def idle_workers(self) -> int:
+        return len(self._idle.workers)
+
     def count_ready(self) -> int:
         """About how many tasks are queued or running. Cancelled ones may still be counted."""
         backlogs = sum(

@@ -212,7 +212,11 @@ class Lanes:
 def _foreseen(lane: Lane, head: Task) -> int:
     """The tasks of this round and all later ones."""
     job = head.group.job
-    return lane.dealt + len(lane) + max(job.declared - job.received, 0) // TASKS_A_ROOT
+    return (
+        lane.dealt
+        + len(lane)
+        + max(job.declared - job.received, 0) // (TASKS_A_ROOT * head.members)
+    )
 
 
 def _take_out(index: dict[_Key, dict[Share, None]], key: _Key, share: Share) -> None:

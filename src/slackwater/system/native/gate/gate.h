@@ -66,6 +66,8 @@ struct page {
     cell peak;    /* of the total without it, */
     cell waited;  /* and microseconds spent waiting, since the latest task began */
     cell stage;   /* protocol.memory.Stage */
+    cell begun;   /* members of the running tile, */
+    cell halt;    /* which begins no more once the worker has set this */
     cell in_task;
     cell shared;     /* shared memory ever mapped */
     cell correction; /* set by a survey: what is gone of that, and what only it has found, */

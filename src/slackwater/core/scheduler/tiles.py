@@ -1,0 +1,178 @@
+"""Cuts tiles: a tile keeps its first members, and each of the others becomes a task.
+
+A tile costs the scheduler what one task does, for as long as nothing needs its members told apart.
+It is cut when one fails or is no longer needed, when an input fails, when its results are large or
+its inputs far apart, and when it holds up work that others could do. To *open* a tile is to cut it
+down to one member before it runs. A tile that has finished once is never cut, since other results
+were made from its bytes.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Callable
+from itertools import chain, islice
+
+from slackwater.config.limits import TILE_SHARE
+from slackwater.core.scheduler.batches import Batches, inputs_of, roster_of
+from slackwater.core.scheduler.chores import Chore, some_of
+from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.scheduler.tuning import (
+    FEW_INPUTS,
+    MOSTLY_LOCAL,
+    OPENED_AT_ONCE,
+    OVERDUE_TIMES,
+    UNSUITED_TILES,
+)
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, apply
+from slackwater.core.state.history import History
+from slackwater.core.state.records import RUNNING, Job, Result, Session, Task, Tile, Worker
+from slackwater.protocol.clients import TaskSpec
+
+OPEN = 0  # in place of the number of members that a tile keeps
+
+
+class Tiles:
+    hold: Callable[[Session, Result, bool], None]
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        history: History,
+        states: Transitions,
+        lifecycle: Lifecycle,
+        batches: Batches,
+    ) -> None:
+        self._cluster = cluster
+        self._history = history
+        self._states = states
+        self._lifecycle = lifecycle
+        self._batches = batches
+        self._running_since: dict[Task, float] = {}  # noted only while slots are idle
+
+    def cut(self, task: Task, members: int) -> None:
+        self._history.fact(task.result, Fact.CUT, members)
+        self.apply(task, members)
+
+    def open(self, task: Task) -> None:
+        self.cut(task, OPEN)
+
+    def apply(self, task: Task, members: int) -> None:
+        """Used as a cut is journalled and as it is read back."""
+        tile = task.tile
+        assert tile is not None
+        roster, job, kept = roster_of(tile), task.group.job, max(members, 1)
+        others, tile.members = range(kept, tile.members), kept
+        steps = sum(roster.steps[:kept])
+        job.received -= task.steps - steps
+        task.steps, task.result.uses = steps, roster.uses[0] if kept == 1 else 0
+        users = [each for each in task.result.dependents or () if each.deps]
+        if members == OPEN:
+            self._connect(task, roster.groups[0])
+        specs = [
+            TaskSpec(
+                *(task.key + at, roster.names[at], index, [], task.payload),
+                *(roster.uses[at], roster.steps[at], task.options),
+            )
+            for index, at in enumerate(others)
+        ]
+        groups = [self._batches.group(job, roster.groups[at]) for at in others]
+        views = [Tile(task.key, tile.count, 1, tile.roster) for _ in others]
+        parts = self._batches.insert(job, groups, specs, task.batch, views)
+        if task.key in job.session.held:  # for batches that are yet to come
+            taken = Counter(roster.sources[at] for at in chain.from_iterable(roster.takes))
+            for part in parts:
+                if taken[part.key] < part.result.uses:
+                    self.hold(job.session, part.result, False)
+        for user in users:
+            self._connect(user)
+        self._lifecycle.added([task, *parts])
+
+    def opens_for(self, task: Task, worker: Worker) -> bool:
+        """Opens a tile that is about to be sent, if its members are better off apart."""
+        is_unsuited = task.group.job.unsuited_tiles >= UNSUITED_TILES
+        if opens := is_unsuited or task.reserves or _has_awkward_inputs(task, worker):
+            self.open(task)
+        return opens
+
+    def unsuited(self, task: Task) -> None:
+        """Its results were too large to keep together, or could not be stored."""
+        job = task.group.job
+        if job.unsuited_tiles * task.steps >= task.group.report.tasks // 4:  # not a rare one
+            job.unsuited_tiles += 1
+            if job.unsuited_tiles == UNSUITED_TILES:
+                self._lifecycle.chores.start(self._open_all(job))
+
+    def advance(self) -> None:
+        """Once all that is unneeded has gone, cuts the tiles that have lost only some users."""
+        if self._states.doubted and not self._lifecycle.is_letting_go:
+            for task in some_of(self._states.doubted):
+                if task.may_cut and task.state == RUNNING:
+                    self._states.recall(task, stop=False)
+                elif task.may_cut and task.active:
+                    self.open(task)
+
+    def cycle(self, idle_workers: int) -> None:
+        """While workers are idle, asks for the tails of tiles that are taking unusually long."""
+        since, self._running_since, now = self._running_since, {}, self._cluster.now
+        for worker in self._cluster.workers.values() if idle_workers else ():
+            for task in islice(worker.assigned.values(), worker.slots):
+                if not task.may_cut:
+                    continue
+                self._running_since[task] = began = since.get(task, now)
+                if idle_workers > 0 and now - began > OVERDUE_TIMES * task.group.seconds:
+                    self._states.recall(task, stop=False)
+                    idle_workers -= 1
+
+    def _connect(self, task: Task, group: str | None = None) -> None:
+        """Gives a task the inputs that now have its sources, and an opened one its own group."""
+        assert task.tile is not None
+        if task.active:
+            self._states.idle(task)
+        if group is not None:
+            task.group.live -= 1
+            task.group = task.result.group = self._batches.group(task.group.job, group)
+            task.group.live += 1
+            task.group.last_key = max(task.group.last_key, task.key)
+        try:
+            before, task.deps = task.deps, inputs_of(task.key, task.tile, self._cluster.result)
+        except KeyError:  # as the journal is read back: it has been forgotten, with an input
+            return
+        if group is not None and task.failure is not None:  # that input was another member's
+            apply(self._cluster, task.result, Fact.CLEARED, 1)
+        for dep in before:
+            if dep not in task.deps and dep.dependents:
+                dep.children -= 1
+                dep.dependents.remove(task)
+                self._states.unneeded.append(dep)
+        for dep in task.deps:
+            if dep not in before:
+                dep.children += 1
+                dep.dependents = dep.dependents or []
+                dep.dependents.append(task)
+        if group is None:
+            self._lifecycle.activate(task.result)
+
+    def _open_all(self, job: Job) -> Chore:
+        for tasks in self._cluster.tasks.pages():
+            tiles = [task for task in tasks if task.may_cut and task.group.job is job]
+            for start in range(0, len(tiles) or 1, OPENED_AT_ONCE):
+                for task in tiles[start : start + OPENED_AT_ONCE]:
+                    if task.may_cut and task.active and task.state != RUNNING:
+                        self.open(task)
+                yield
+
+
+def _has_awkward_inputs(task: Task, worker: Worker) -> bool:
+    """Whether they are too large to have in memory together, or mostly on different workers."""
+    inputs = [dep for dep in task.deps if dep.holders and not dep.hot and dep.data is None]
+    size = sum(dep.size for dep in inputs)
+    budget = worker.memory_limit // worker.slots // TILE_SHARE
+    if len(inputs) <= FEW_INPUTS or size < budget // 8:
+        return False
+    held = Counter[Worker]()
+    for dep in inputs:
+        held[next(iter(dep.holders or ()))] += dep.size
+    return size > 2 * FEW_INPUTS * budget or max(held.values()) < MOSTLY_LOCAL * size

@@ -1,0 +1,112 @@
+"""Cuts a graph of very many chains into tiles, each of which is scheduled as one task.
+
+Neighbouring roots make a *band*, and every other chain joins the band of its inputs. A chain's
+*level* is the most times that any path to it crosses between tiles. A tile is the chains of one
+band and level. So tiles form no cycle, and no path through them crosses more often than it must.
+
+The results that leave a tile are stored together, so they had better be wanted together. A result
+that is kept for much later, or that a user or many tasks want, therefore ends its tile.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from slackwater.config.limits import MIB, MOST_MEMBERS, TILE_SHARE
+from slackwater.graph import native
+from slackwater.graph.edges import Edges, Numbers
+from slackwater.graph.fusion import WIDELY_SHARED
+
+FEWEST_CHAINS = 4_096  # a smaller graph costs the scheduler less than half a second
+BANDS_A_SLOT = 32  # at least, so that the last tiles leave slots idle for little of the time
+NARROWEST, WIDEST = 4, 32  # roots in a band
+ASSUMED_BYTES = MIB  # of a result whose size is not known; a tile of larger ones is cut as it runs
+USES_A_SLOT = 4  # of an input that every worker will hold
+MOST_INPUTS = 1_024  # of a member, so that a tile is within the limit on inputs
+LEAST_GAIN = 1.5  # times fewer tasks for the scheduler
+MOST_WASTE = 3.0  # results that tiles are brought, for each that they take
+
+Flags = NDArray[np.bool_]
+Room = Callable[[], tuple[int, int]]  # the cluster's slots, and the least memory for one
+
+
+@dataclass(slots=True)
+class Tiles:
+    """Tiles are numbered from 0."""
+
+    tile: Numbers  # by chain
+    members: Numbers  # every chain, tile by tile, each after its inputs
+    edges: Edges  # between tiles
+
+
+def cut(edges: Edges, outputs: Numbers, result_bytes: float, room: Room) -> Tiles | None:
+    """None if tiles would not pay. `result_bytes` is the usual size, or 0 if that isn't known."""
+    if edges.size < FEWEST_CHAINS:
+        return None
+    slots, memory = room()
+    uses = edges.uses()
+    popular = uses >= WIDELY_SHARED
+    local = edges.where(uses[edges.needed] < max(WIDELY_SHARED, USES_A_SLOT * slots))
+    roots = np.count_nonzero(local.reversed().uses() == 0)
+    fitting = memory // TILE_SHARE / (result_bytes or ASSUMED_BYTES)
+    if not slots or not (width := band_width(roots / slots, fitting)):
+        return None
+    edges, starts = edges.sorted()
+    if (order := _depth_first(edges, starts, outputs)) is None:
+        return None
+    band, (local, local_starts) = np.empty(edges.size, np.int32), local.sorted()
+    native.call("find_bands", edges.size, order, local_starts, local.needed, popular, width, band)
+    alone = popular | (np.diff(starts) > MOST_INPUTS)
+    alone[outputs] = True
+    tiles = _grouped(edges, order, band, _levels(edges, starts, order, band, alone), alone)
+    return tiles if pays(tiles, edges) else None
+
+
+def band_width(roots_a_slot: float, fitting: float) -> int:
+    """A power of two, as the branches of Dask's reductions are. 0 if it would be too narrow."""
+    most = int(min(roots_a_slot / BANDS_A_SLOT, fitting, WIDEST))
+    return 1 << most.bit_length() - 1 if most >= NARROWEST else 0
+
+
+def pays(tiles: Tiles, edges: Edges) -> bool:
+    tile, count = tiles.tile, tiles.edges.size
+    leaving = edges.where(tile[edges.owners] != tile[edges.needed])
+    stored = np.bincount(tile[leaving.uses() > 0], minlength=count)
+    taken = Edges(edges.size, tile[leaving.owners], leaving.needed).distinct()
+    brought = stored[tiles.edges.needed].sum()
+    return count * LEAST_GAIN <= edges.size and brought <= MOST_WASTE * len(taken.needed)
+
+
+def _depth_first(edges: Edges, starts: Numbers, outputs: Numbers) -> Numbers | None:
+    """None if there is a cycle, which ordering then reports."""
+    order, stack = np.empty(edges.size, np.int32), np.empty(edges.size, np.int32)
+    scratch = starts.copy(), np.zeros(edges.size, np.uint8), stack
+    count = native.call("walk", starts, edges.needed, len(outputs), outputs, *scratch, order)
+    return order if count == edges.size else None
+
+
+def _levels(edges: Edges, starts: Numbers, order: Numbers, band: Numbers, alone: Flags) -> Numbers:
+    owners, needed, level = edges.owners, edges.needed, np.empty(edges.size, np.int32)
+    crosses = (band[owners] != band[needed]) | alone[owners] | alone[needed]
+    native.call("find_levels", edges.size, order, starts, needed, crosses, level)
+    kept = np.zeros(edges.size, np.bool_)
+    kept[needed[level[owners] > level[needed] + 1]] = True
+    native.call("find_levels", edges.size, order, starts, needed, crosses | kept[needed], level)
+    return level
+
+
+def _grouped(edges: Edges, order: Numbers, band: Numbers, level: Numbers, alone: Flags) -> Tiles:
+    place = level.astype(np.int64) << 33 | (band.astype(np.int64) + edges.size) << 1 | alone
+    members = order[np.argsort(place[order], kind="stable")]
+    place, count = place[members], np.arange(edges.size, dtype=np.int32)
+    begins = alone[members]
+    begins[0], begins[1:] = True, begins[1:] | (place[1:] != place[:-1])
+    begins |= (count - np.maximum.accumulate(np.where(begins, count, 0))) % MOST_MEMBERS == 0
+    tile = np.empty(edges.size, np.int32)
+    tile[members] = np.cumsum(begins, dtype=np.int32) - 1
+    between = Edges(int(begins.sum()), tile[edges.owners], tile[edges.needed])
+    return Tiles(tile, members, between.where(between.owners != between.needed).distinct())

@@ -1,0 +1,131 @@
+"""Tiles on real workers: errors, retries, crashes and waits still go by the user's task."""
+
+import os
+import signal
+import time
+from collections import Counter
+from pathlib import Path
+
+import pytest
+from dask import delayed
+from graph.test_tiles import random_graph
+
+from slackwater import KilledWorker, wait
+
+
+def step(log, number, *inputs, act=None):
+    with open(log, "a") as file:
+        file.write(f"{number}\n")
+    return sum(inputs) + 1 if act is None else act(log)
+
+
+def runs(log):
+    return Counter(map(int, Path(log).read_text().split()))
+
+
+def rows(log, acts, count=8):
+    """Each output takes two members, of which the second takes the first."""
+    outputs = []
+    for row in range(count):
+        first = delayed(step)(log, row, act=acts.get(row), dask_key_name=f"first-{row}-{id(acts)}")
+        second = delayed(step)(log, 100 + row, first)
+        outputs.append(delayed(lambda *parts: parts)(first, second))
+    return outputs
+
+
+@pytest.fixture
+def log(tmp_path, tiled):
+    tiled(8)
+    return str(tmp_path / "log")
+
+
+def fail(log):
+    raise ValueError("only this row")
+
+
+@pytest.mark.parametrize("bad", [0, 1, 5, 7])
+def test_an_error_fails_only_its_own_users_and_nothing_runs_twice(client, log, bad):
+    futures = client.compute(rows(log, {bad: fail}))
+    wait(futures)
+    assert [each.status == "error" for each in futures] == [row == bad for row in range(8)]
+    with pytest.raises(ValueError, match="only this row"):
+        futures[bad].result()
+    assert client.gather(futures, errors="skip") == [(1, 2)] * 7
+    assert set(runs(log).values()) == {1} and len(runs(log)) == 15
+    with pytest.raises(ValueError, match="only this row"):
+        client.recreate_error_locally(futures[bad])
+    assert client.recreate_task_locally(futures[bad - 1]) == (1, 2)
+
+
+def test_only_the_member_that_failed_is_retried(client, log):
+    def flaky(log):
+        return 1 / (runs(log)[3] > 2)
+
+    assert client.gather(client.compute(rows(log, {3: flaky}), retries=2)) == [(1, 2)] * 8
+    assert {number: times for number, times in runs(log).items() if times > 1} == {3: 3}
+
+
+def test_a_crash_is_pinned_on_its_member(client, log):
+    with pytest.warns(RuntimeWarning) as warned:
+        futures = client.compute(rows(log, {2: lambda _: os.kill(os.getpid(), signal.SIGKILL)}))
+        wait(futures)
+    assert any("one by one" in str(each.message) for each in warned)
+    assert [each.status == "error" for each in futures] == [row == 2 for row in range(8)]
+    assert isinstance(futures[2].exception(), KilledWorker)
+
+
+def test_an_idle_worker_gets_the_tail_of_a_tile_that_waits(client, log):
+    def await_last_row(log):
+        while 107 not in runs(log):
+            time.sleep(0.01)
+        return 1
+
+    assert client.gather(client.compute(rows(log, {1: await_last_row}))) == [(1, 2)] * 8
+    assert set(runs(log).values()) == {1}
+
+
+def test_a_cancelled_output_takes_its_own_members_with_it(client, log):
+    go = Path(f"{log}-go")
+
+    def gate(log):
+        while not go.exists():
+            time.sleep(0.01)
+        return 0
+
+    start = delayed(step)(log, 99, act=gate)
+    firsts = [delayed(step)(log, row, start) for row in range(8)]
+    outputs = [delayed(max)(each, delayed(step)(log, 100, each)) for each in firsts]
+    opened, *futures = client.compute([start, *outputs])
+    futures[4].cancel()
+    client.scheduler_info()
+    go.touch()
+    assert client.gather(futures[:4] + futures[5:]) == [2] * 7 and opened.result() == 0
+    assert 4 not in runs(log) and runs(log)[100] == 7
+
+
+def test_large_and_unpicklable_results_end_a_tile(client, log):
+    sizes = [delayed(bytes)(12_000_000 + row) for row in range(16)]
+    pairs = [delayed(lambda a, b: len(a) + b)(each, delayed(len)(each)) for each in sizes]
+    assert client.compute(delayed(sum)(pairs)).result() == 2 * (16 * 12_000_000 + 120)
+    with pytest.warns(RuntimeWarning, match="can't be pickled"):
+        streams = [delayed(lambda n: n if n < 3 else (i for i in [n]))(row) for row in range(8)]
+        ends = [delayed(lambda a, _: a if type(a) is int else next(a)) for _ in streams]
+        ends = [end(each, delayed(id)(each)) for end, each in zip(ends, streams, strict=True)]
+        assert client.compute(delayed(sum)(ends)).result() == 28
+
+
+def test_a_member_can_be_explained(client, log):
+    acts = {}
+    futures = client.compute(rows(log, acts))
+    wait(futures)
+    (found,) = client.ask("explain", name=f"first-5-{id(acts)}")
+    assert found["name"] == f"first-5-{id(acts)}"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_graphs_give_one_answer_whatever_the_width(client, tiled, seed):
+    graph, keys = random_graph(seed)
+    expected = client.get(graph, keys)
+    for width in (2, 8, 64):
+        tiled(width)
+        assert client.get(graph, keys) == expected
