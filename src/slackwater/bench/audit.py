@@ -132,12 +132,11 @@ def _stopped(root: int) -> Iterator[list[int]]:
     with contextlib.ExitStack() as stack:
         while new := [pid for pid in process_tree(root) if pid not in seen]:
             seen += new
-            running = [pid for pid in new if _is_running(pid)]
-            for pid in running:
+            for pid in filter(_is_running, new):  # oldest first, as those stop and wake the others
                 _signal(pid, signal.SIGSTOP)
                 stack.callback(_signal, pid, signal.SIGCONT)
             deadline = time.monotonic() + STOP_SECONDS
-            while any(map(_is_running, running)) and time.monotonic() < deadline:
+            while any(map(_is_running, new)) and time.monotonic() < deadline:
                 time.sleep(0.0005)
         yield seen
 
