@@ -28,7 +28,6 @@ from slackwater import Client, LocalCluster, wait, worker_client
 from slackwater.bench.audit import Audit, process_tree, read_counters
 from slackwater.config.limits import KIB, MIB
 
-CAP_A_SLOT = 128 * MIB
 BLOCK = 16 * MIB  # of the results that fill a worker
 FULL = 0.9  # of the cap, in such results
 ROUND_SECONDS = 20  # after which all users rest, and the ledger is compared with what is held
@@ -63,6 +62,10 @@ def grow(mib):
     pieces = [np.ones(4 * MIB, "B") for _ in range(mib // 4)]
     time.sleep(0.05)
     return sum(int(piece[-1]) for piece in pieces)
+
+
+def look_up_and_grow(values, mib):
+    return look_up(values, 0) + grow(mib)
 
 
 def with_polars(rows):
@@ -136,12 +139,15 @@ class User:
             seed, rows = self.random.randrange(10**6), self.random.randint(50_000, 300_000)
             self.table = seed, rows, self.client.submit(table, seed, rows)
         seed, rows, future = self.table
-        return [(row + seed, look_up, future, row) for row in self.random.sample(range(rows), 50)]
+        calls = [(row + seed, look_up, future, row) for row in self.random.sample(range(rows), 20)]
+        return calls + [
+            (seed + mib // 4, look_up_and_grow, future, mib) for mib in self.some(4, 96)
+        ]
 
     def growing(self):
-        sizes = self.some(4, 96)
-        if self.random.random() < 0.1:
-            sizes.append(self.soak.cap // MIB // 3)
+        sizes, cap = self.some(4, 96), self.soak.cap // MIB
+        if self.random.random() < 0.3:  # far more than similar tasks have needed
+            sizes.append(self.random.randint(cap // 5, cap // 2))
         return [(mib // 4, grow, mib) for mib in sizes]
 
     def polars(self):
@@ -173,7 +179,7 @@ class User:
 
 class Soak:
     def __init__(self, options, slots, folder):
-        self.seed, self.slots, self.cap = options.seed, slots, slots * CAP_A_SLOT
+        self.seed, self.slots, self.cap = options.seed, slots, slots * options.mib_a_slot * MIB
         self.log = str(folder / f"starts-{slots}")
         self.faults, self.longest, self.strays = [], (0.0, ""), []
         self.cluster = LocalCluster(
@@ -237,6 +243,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--minutes", type=float, default=30)
     parser.add_argument("--slots", type=int, nargs="+", default=[8, 16, 32])
+    parser.add_argument("--mib-a-slot", type=int, default=128)
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--users", type=int, default=4)
     parser.add_argument("--seed", type=int, default=1)
