@@ -386,3 +386,9 @@ def test_threads_of_an_unknown_library_forbid_forking_and_numpys_do_not(worker, 
 
 def test_programs_that_a_task_starts_may_have_a_heap_for_each_thread(worker):
     assert "MALLOC_ARENA_MAX" not in worker.run(lambda: subprocess.getoutput("env"))
+
+
+def test_a_task_that_can_be_stopped_is_not_killed_however_full_its_node_is(worker):
+    worker.gate._page.largest = 160 * MIB
+    ballast = b"1" * 160 * MIB  # this process stands for the worker
+    assert worker.run(with_signals_blocked) is None and ballast

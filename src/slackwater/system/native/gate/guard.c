@@ -34,6 +34,7 @@
 #define THOROUGH_US 200000 /* between searches for children and files that nothing has hinted at */
 #define RING_US 100000     /* between reminders that a tree is stopped, as in the gate */
 #define LEAST_GROWTH (256 << 10)
+#define LAST_GROWTH (3 * MIB) /* what a stopped tree may still finish: a huge page, or a piece of a write */
 #define STORING 2 /* protocol.memory.Stage */
 
 struct tree {
@@ -43,6 +44,7 @@ struct tree {
     struct holding last;
     int64_t cpu, surveyed_cpu, newest_pid, mapped; /* as they were at the last look, or search */
     int64_t grew_at, searched_at, rang_at;
+    int64_t halted_at; /* what it held just after it was stopped */
     int64_t ran, queued, crowding; /* the last is how many times slower it runs for queueing */
     int answers, was_running;
 };
@@ -152,9 +154,11 @@ static int look(struct tree *tree, int64_t now) {
     int is_over = holding.held + (page->untidy ? 0 : page->surge) > page->limit;
     if (page->stopped && !is_over) resume(tree);
     else if (is_over && unannounced >= LEAST_GROWTH) {
-        if (page->stopped && holding.held > page->limit && node_memory(page) + page->surge > page->largest)
-            page->outgrew = holding.held;
+        int is_unstoppable = page->stopped && holding.held > MAX(page->limit, tree->halted_at + LAST_GROWTH);
+        if (is_unstoppable && node_memory(page) + page->surge > page->largest) page->outgrew = holding.held;
+        int was_stopped = page->stopped;
         halt(tree, page->outgrew ? SIGKILL : SIGSTOP);
+        if (!was_stopped) survey(tree, now, 1), tree->halted_at = holding_of(page).held;
         tree->rang_at = 0;
     }
     if (page->stopped && (page->answers != tree->answers || now > tree->rang_at + RING_US)) {
