@@ -246,7 +246,32 @@ def test_arrays(seed):
         x = da.from_array(data, old, asarray=False)
         if mixed:
             x = da.from_array(np.arange(600).reshape(20, 30), old).map_blocks(cast, dtype=mixed[0])
-        # In several steps, Dask would also round such blocks through each step's types.
-        return x.rechunk(new, method="tasks", threshold=1000 if mixed else None)
+        return x.rechunk(new, method="tasks")
+
+    check(build, describe_block)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_blocks_of_several_types_are_rounded_by_each_of_dasks_steps(seed):
+    pick = random.Random(seed)
+    shape = 18, 24, 6
+
+    def widths(length, count):
+        ends = sorted(pick.sample(range(pick.random() > 0.1, length), count - 1))
+        return tuple(stop - start for start, stop in pairwise([0, *ends, length]))
+
+    old = tuple(map(widths, shape, (pick.randint(6, 10), pick.randint(1, 3), pick.randint(1, 2))))
+    new = tuple(map(widths, shape, (pick.randint(1, 3), pick.randint(6, 10), pick.randint(1, 2))))
+    types = pick.choice([["f8", "i8"], ["f8", "f8", "f4"], ["O", "?", "i2"], ["f8", "f4", "mask"]])
+    limit = pick.choice([2_000, 5_000, 20_000])
+
+    def cast(block, block_id=None):
+        kind = random.Random(f"{seed} {block_id}").choice(types)
+        return np.ma.masked_less(block % 5, 1) if kind == "mask" else (block / 7).astype(kind)
+
+    def build():
+        x = da.from_array(np.arange(np.prod(shape)).reshape(shape), old)
+        x = x.map_blocks(cast, dtype="f8")
+        return x.rechunk(new, method="tasks", threshold=1, block_size_limit=limit)
 
     check(build, describe_block)

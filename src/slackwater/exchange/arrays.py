@@ -7,7 +7,7 @@ any other kind are pickled. Widths are given as runs, each a width and how often
 from __future__ import annotations
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import accumulate, pairwise, product
 from typing import Any, NamedTuple
 
@@ -32,7 +32,7 @@ class Axis(NamedTuple):
 
 def cut(block: Any, *spans: Span) -> Rows:
     axes = [Axis(*span) for span in spans]
-    slices = [_slices(axis.widths, axis.start) for axis in axes]
+    slices = [slices_of(axis.widths, axis.start) for axis in axes]
     places = (axis.first_output + np.arange(len(s)) for axis, s in zip(axes, slices, strict=True))
     labels = np.ravel_multi_index(np.ix_(*places), [axis.outputs for axis in axes]).ravel()
     code = dtype_code(block.dtype) if type(block) is np.ndarray else None
@@ -43,12 +43,11 @@ def cut(block: Any, *spans: Span) -> Rows:
 
 
 def join(runs: list[Rows], *widths: Runs) -> Any:
-    slices = [_slices(each) for each in widths]
-    shapes = product(*([part.stop - part.start for part in axis] for axis in slices))
+    slices = [slices_of(each) for each in widths]
     if len(runs) > 1 or not runs[0].layout:
         from dask.array.core import concatenate_shaped
 
-        pieces = list(_pieces(runs, shapes))
+        pieces = pieces_of(runs, *widths)
         return concatenate_shaped(pieces, list(map(len, slices))) if len(pieces) > 1 else pieces[0]
     whole = np.empty([axis[-1].stop for axis in slices], runs[0].layout.decode())
     last_cut = max((place for place, axis in enumerate(slices) if len(axis) > 1), default=0)
@@ -58,20 +57,28 @@ def join(runs: list[Rows], *widths: Runs) -> Any:
             view[at : at + len(chunk)] = chunk
             at += len(chunk)
     else:
-        for index, shape, chunk in zip(product(*slices), shapes, chunks_of(runs), strict=True):
+        placed = zip(product(*slices), _shapes(widths), chunks_of(runs), strict=True)
+        for index, shape, chunk in placed:
             whole[index] = np.ndarray(shape, whole.dtype, chunk)
     return whole
 
 
-def _slices(widths: Runs, start: int = 0) -> list[slice]:
+def slices_of(widths: Runs, start: int = 0) -> list[slice]:
     each = [width for width, count in widths for _ in range(count)]
     return [slice(*ends) for ends in pairwise(accumulate(each, initial=start))]
 
 
-def _pieces(runs: list[Rows], shapes: Iterator[tuple[int, ...]]) -> Iterator[Any]:
-    for run in runs:
-        for chunk, shape in zip(chunks_of([run]), shapes, strict=False):
-            if run.layout:
-                yield np.ndarray(shape, run.layout.decode(), chunk).copy()
-            else:
-                yield deserialize(chunk, copy=True)
+def pieces_of(runs: list[Rows], *widths: Runs) -> list[Any]:
+    """Each of an output's pieces as an array of its own."""
+    shapes = _shapes(widths)
+    return [
+        np.ndarray(shape, run.layout.decode(), chunk).copy()
+        if run.layout
+        else deserialize(chunk, copy=True)
+        for run in runs
+        for chunk, shape in zip(chunks_of([run]), shapes, strict=False)
+    ]
+
+
+def _shapes(widths: Iterable[Runs]) -> Iterator[tuple[int, ...]]:
+    return product(*([width for width, count in axis for _ in range(count)] for axis in widths))
