@@ -1,5 +1,7 @@
 # Holding a task's child processes to the cap
 
+Superseded by [waiting-for-memory.md](waiting-for-memory.md) and [guard.md](guard.md).
+
 `RLIMIT_DATA` limits one process. Tasks that fork, spawn or map shared memory were run on a full
 256 MiB worker, measured from outside every few milliseconds on a heavily loaded 32-core machine.
 

@@ -1,0 +1,76 @@
+# A guard behind the gate
+
+The gate ([waiting-for-memory.md](waiting-for-memory.md)) lives inside the task's process. Tasks on a
+512 MiB worker reached 1,200 MiB by `preadv`, `writev`, `mmap.resize`, System V memory, a file on a
+tmpfs other than `/dev/shm`, blocked signals, and a Go library that took over `SIGURG`. Each could
+have had a wrapper, and the next way would have needed another.
+
+All figures are single runs on a virtual machine of 32 cores, with a load of 25 to 85.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A cgroup for each node | Exact, but it needs rights that many users lack, and it kills where we want to wait. Not built |
+| A native thread in the worker | It stops when the worker is stopped, so the thread in the task that watched static programs would have had to stay. Not built |
+| Timers on each task's CPU clock | 12 to 34 µs a wake-up, and none while tasks sleep. But a kernel with `POSIX_CPU_TIMERS_TASK_WORK` fires them on the way back to user code, so not during the long calls that matter most. Only the wake-up was measured |
+| **A process that polls `/proc`** | Chosen. 1.3 MiB a node, and the CPU time below |
+
+The guard is the gate's own library, preloaded into an interpreter that never gets to run, so there
+is no second program to build. The worker calls the same survey, which replaced its Python one. The
+lookout thread, the wrappers of `exec`, `posix_spawn` and `sigaction`, and the counting of writes went.
+
+Wrappers that cut a long `read` or `write` into pieces stay. `SIGSTOP` takes effect only when a system
+call returns, so without them a task that fits would be killed and started again, where now it waits.
+
+## What it costs
+
+We guessed 10 µs a look. A bare wake-up cost 20 µs on a busy core and 60 on an idle one, and a look
+at every descriptor 110 more. For 70 nodes at 250 looks a second, wake-ups alone would be 0.35 to 1 core.
+
+| Change | `nightly` |
+|---|---|
+| A survey every 4 ms of each tree that has run | 185 µs a look, on 6 nodes |
+| No survey until the tree has used enough CPU time to fill its unused grant | 134 µs |
+| Fewer looks while tasks queue for cores | 330 looks a node in a run of 24 nodes on 4 cores, against 1,430 on 6 nodes with cores to spare. The runs lasted 4.1 and 5.4 s |
+| All that, and the root's first descriptors looked at only five times a second | By `perf`, 1.8% of all CPU time on 4 nodes, and 2.6% on 35 nodes that share 4 cores |
+
+## What it holds
+
+Each task ran three times on a 256 MiB worker that was full of results, measured from outside every 5 ms.
+
+| Way | Peak in MiB when it takes 600 MiB, and fails | When it takes 150 MiB |
+|---|---|---|
+| One `preadv` | 251 | Not run |
+| `writev`, 1 MiB a call | 254 | 245 |
+| One `writev` | 249 | 249; one of the three started again |
+| A reserve, with signals blocked | 254 | 247 |
+| A program without the gate | 248 | 246 |
+
+## What went wrong
+
+- A fork that is forked twice has a dead parent for a moment. It was taken for a foreign program, and
+  its template was charged for all of it, in 1 run of 12.
+- What a tree touched between a survey and the stop looked like a system call that can't be stopped,
+  and had it killed. A kill now needs 3 MiB of growth after the stop.
+
+## Threads that a fork would miss
+
+Go's threads have no names, so they passed for those of OpenBLAS, which starts its own again after a
+fork. ADBC's drivers export none of Go's symbols to test for. So the rule was turned round: the gate
+names each thread after the library that started it, unless that library is known to survive a fork.
+An unknown library now costs sharing, where it used to cost a hang.
+
+## The soak
+
+`benchmarks/soak.py` found that forks stayed charged for about 10 MiB each that they still shared:
+page faults had brought the estimate of what was shared to zero, and no survey could raise it from
+there. At rest the ledger was 13 to 14% of the cap above what was held, at 8 slots, and is now under 10%.
+Its mix starts few tasks again even in version 0.2 (2 of 4,321), so it is weak evidence on that count.
+
+## What is left
+
+- A file in memory that a task has closed is not counted without a cgroup.
+- Two tasks that attach one segment are each charged for it. Charging one would leave it uncharged
+  between that task's end and the other's next grant.
+- Huge pages and many threads can fill more than the slack between two looks.
