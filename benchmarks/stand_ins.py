@@ -186,11 +186,13 @@ class StandIn:
         self.work([self.finish(run)])
 
     def finish(self, run: link.Run) -> link.Done:
-        basis = basis_of(each.checksum for each in run.inputs)
+        basis = basis_of((each.checksum for each in run.inputs), run.members)
         seconds = max(self.fleet.pace * run.steps, LEAST_SECONDS)
-        done = link.Done(run.key, 1, MIB, as_checksum(run.key), basis, seconds)
+        done = link.Done(run.key, 1, max(run.members, 1) * MIB, as_checksum(run.key), basis, seconds)
         if (b"summary" in run.payload or b"total" in run.payload) and b"fit" not in run.payload:
             done.size, done.checksum, done.data = SUMMARY.size, SUMMARY_CHECKSUM, SUMMARY_BYTES
+            if run.members > 1:  # a bundle is too large to travel in the report
+                done.size, done.data = run.members * SUMMARY.size, None
         self.held[run.key] = link.Held(run.key, 1, done.size, done.checksum, basis, False)
         self.recent.append((run.key, done.checksum, basis))
         if run.group not in self.spent:

@@ -34,10 +34,15 @@ class _Line:
     health: Health | None = None  # the latest
     is_new: bool = True
     ended: bool = False
+    size: int = 0  # of the frames read since its news was last taken
+
+    def decode(self, frame: memoryview) -> list[FromWorker]:
+        self.size += len(frame)
+        return _FROM_WORKER.decode(frame)
 
 
 class Switchboard:
-    """Frames wait in their channels until `take`, so a worker that floods fills only its own."""
+    """Behind news that has not been taken, frames wait in their channel, which then stops reading."""
 
     def __init__(self, first_link: int, wake: Callable[[], None]) -> None:
         """`wake` is called when there is something to take."""
@@ -47,7 +52,6 @@ class Switchboard:
         self._unread: OrderedDict[_Line, float] = OrderedDict()  # since when
         self._heard: set[int] = set()
         self.beat_due = False
-        self._bytes_read = 0
 
     @property
     def has_news(self) -> bool:
@@ -62,21 +66,31 @@ class Switchboard:
         line = _Line(next(self._numbers), channel, time.monotonic(), [hello])
 
         def arrived() -> None:
-            if line not in self._unread:
-                self._unread[line] = time.monotonic()
-                self._wake()
+            if not line.news:
+                self._read(line)
+            if line.news:
+                self._queue(line)
+            else:
+                line.size = 0
+                self._heard.add(line.number)
 
         self._lines[line.number] = line
         await channel.watch(arrived)
         self._read(line)
         line.ended = True
-        arrived()
+        self._queue(line)
+
+    def _queue(self, line: _Line) -> None:
+        if line not in self._unread:
+            self._unread[line] = time.monotonic()
+            self._wake()
 
     def take(self) -> Reports:
-        reports, self._bytes_read = Reports(time.monotonic()), 0
-        while self._unread and self._bytes_read < MOST_BYTES:
+        reports, size = Reports(time.monotonic()), 0
+        while self._unread and size < MOST_BYTES:
             line, _ = self._unread.popitem(last=False)
             self._read(line)
+            size, line.size = size + line.size, 0
             self._report(line, reports)
         if self.beat_due:
             reports.heard = [*self._heard, *(line.number for line in self._unread)]
@@ -84,7 +98,7 @@ class Switchboard:
         return reports
 
     def _read(self, line: _Line) -> None:
-        for messages in line.channel.frames(self):
+        for messages in line.channel.frames(line):
             for message in messages:
                 if type(message) is Health:
                     if message == line.health:
@@ -99,15 +113,9 @@ class Switchboard:
         if line.news:
             reports.spoke.append((line.number, line.news))
             line.news = []
-        else:
-            self._heard.add(line.number)
         if line.ended:
             reports.closed.append(line.number)
             del self._lines[line.number]
-
-    def decode(self, frame: memoryview) -> list[FromWorker]:
-        self._bytes_read += len(frame)
-        return _FROM_WORKER.decode(frame)
 
     def send(self, mail: Iterable[Mail]) -> None:
         now = time.monotonic()

@@ -42,7 +42,7 @@ from slackwater.protocol.base import Failure, Output
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Spent
 
-SAMPLED_RATES = 64  # workers whose measured network rate stands for the cluster's
+SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
 
 
 class Engine:
@@ -243,10 +243,9 @@ class Engine:
         self.capacity.cycle(elapsed)
         self.placement.tick()
         self.tiles.cycle(self.placement.idle_workers)
-        rates = (worker.health.network_rate for worker in cluster.workers.values())
-        if measured := list(islice(filter(None, rates), SAMPLED_RATES)):
+        sample = islice(cluster.workers.values(), SAMPLED_RATES)
+        if measured := [rate for worker in sample if (rate := worker.health.network_rate)]:
             cluster.network_rate = median(measured)
         if self.manager.policies:
-            cluster.room = sum(worker.health.room for worker in cluster.workers.values())
-            cluster.room += cluster.idle_replica_bytes()
+            cluster.room = self.membership.room + cluster.idle_replica_bytes()
         self.manager.cycle()

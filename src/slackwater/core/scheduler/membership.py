@@ -54,6 +54,7 @@ class Membership:
         self._transfers = transfers
         self._on_leaving = on_leaving
         self.listening = 0.0  # that clock
+        self.room = 0  # for results in memory, on all workers
         self._heard_any = False
         self._quiet = 0.0
         self._roster_changed = False
@@ -106,6 +107,7 @@ class Membership:
             self._history.replace(Shelf.WORKERS, DRAINED, list(cluster.drained))
         cluster.hosts[host] += 1
         cluster.slots += worker.slots
+        self.room += worker.health.room
         if cluster.hosts[host] == 1 and len(cluster.hosts) == 2:
             cluster.weaken_replicated()
         self._roster_changed = True
@@ -133,6 +135,7 @@ class Membership:
         if health.stalled != worker.health.stalled:  # brief pauses are too common to note
             action = "pause" if health.stalled else "resume"
             cluster.note(action, None, worker, health.paused or "it has room again")
+        self.room += health.room - worker.health.room
         worker.health = health
         self._set_capacity(worker, health.room + health.on_disk + health.disk_room)
         if health.draining and not worker.retiring:
@@ -257,6 +260,7 @@ class Membership:
         if not cluster.hosts[worker.host]:
             del cluster.hosts[worker.host]
         cluster.slots -= worker.slots
+        self.room -= worker.health.room
         self._set_capacity(worker, 0)
         cluster.retiring.pop(worker, None)
         cluster.worker_mail[worker] = None

@@ -85,7 +85,7 @@ class Accounts:
         for worker in list(takewhile(lambda each: each.time < long_ago, cluster.lost.values())):
             del cluster.lost[worker.name]
         self._on_silent, self._seceded = Counter(), Counter()
-        for each in cluster.workers.values():
+        for each in cluster.workers.values() if self._running else ():
             if each.assigned and self._silence(each) > OVERDUE_SECONDS:
                 self._on_silent.update(task.group.job for task in each.assigned.values())
             if each.seceded:
