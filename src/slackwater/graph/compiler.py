@@ -137,6 +137,8 @@ class Compiled:
         self._heads = compact(heads)  # for each place, that of its tile's first member
         last_nodes = exchanges.reorder(chains.last[sequence])
         self._last_nodes = compact(last_nodes)
+        self._starts = compact(topology.starts)
+        self._next_reference = -1  # of a plain call, which are resolved in order with no look-up
         self._previous = compact(chains.previous)
         place = np.where(topology.live, _INSIDE_CHAIN, _CONSTANT).astype(np.int32)
         place[last_nodes] = np.arange(len(sequence))
@@ -194,10 +196,13 @@ class Compiled:
 
     def _resolver(self, encoder: Encoder) -> Resolve:
         topology, first, places = self._topology, self._first_key, self._places
-        index = topology.index
+        references = compact(topology.references)
 
         def resolve(scope: Scope, key: Hashable) -> Expression:
-            number = index[key]
+            if (at := self._next_reference) < 0:
+                number = topology.index[key]
+            else:
+                number, self._next_reference = references[at], at + 1
             if (place := places[number]) >= 0:
                 return scope.take(first + place)
             if place == _INSIDE_CHAIN:
@@ -258,7 +263,7 @@ class Compiled:
         nodes, keys, used = self._topology.nodes, self._topology.keys, scope.used
         steps: list[EncodedStep] = []
         for number in members:
-            name = name_of(keys[number])
+            name, self._next_reference = name_of(keys[number]), self._starts[number]
             try:
                 expression = encoder.node(nodes[number], scope)
             except Exception as error:
@@ -273,7 +278,7 @@ class Compiled:
     def _encode_exchange(self, place: int, encoder: Encoder, resolve: Resolve) -> int:
         """A meeting and the sections that follow it are one task. Returns how many those are."""
         nodes, scope = self._topology.nodes, Scope(resolve)
-        meeting = nodes[self._last_nodes[place]]
+        meeting, self._next_reference = nodes[self._last_nodes[place]], -1
         for block in meeting.args[1:]:
             resolve(scope, block.key)
         following = self._last_nodes[place + 1 : place + 1 + self._uses[place]]

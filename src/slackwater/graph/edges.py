@@ -22,13 +22,15 @@ class Edges:
     needed: Numbers
 
     def where(self, chosen: NDArray[np.bool_] | NDArray[np.integer]) -> Edges:
+        if chosen.dtype == np.bool_ and chosen.all():
+            return self
         return Edges(self.size, self.owners[chosen], self.needed[chosen])
 
     def distinct(self) -> Edges:
         count, seen = len(self.owners), np.full(self.size, -1, np.int32)
         places, is_first = self._places()[0], np.empty(count, np.bool_)
         native.call("mark_distinct", count, places, self.owners, self.needed, seen, is_first)
-        return self if is_first.all() else self.where(is_first)
+        return self.where(is_first)
 
     def uses(self) -> NDArray[np.intp]:
         return np.bincount(self.needed, minlength=self.size)

@@ -181,10 +181,8 @@ def _takes_once(node: Any, key: Hashable) -> bool:
 
 
 def of_kind(topology: Topology, kind: type) -> list[int]:
-    nodes = topology.nodes
-    if kind not in set(map(type, nodes)):
-        return []
-    return [each for each in np.flatnonzero(topology.live).tolist() if type(nodes[each]) is kind]
+    nodes, others = topology.nodes, topology.others
+    return [each for each in others[topology.live[others]].tolist() if type(nodes[each]) is kind]
 
 
 class Layout:

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-from array import array
 from collections.abc import Hashable, Mapping, Sequence
+from functools import cached_property
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -15,7 +16,7 @@ from slackwater.graph.batch import GraphError, Handle, MissingKey
 from slackwater.graph.edges import Edges, Numbers, follow
 from slackwater.graph.nodes import Reader, modernise
 
-READ_AT_ONCE = 1 << 16  # nodes or references, after which other threads get the interpreter
+READ_AT_ONCE = 1 << 16  # nodes, after which other threads get the interpreter
 _KNOWN = Task, TaskRef, GraphNode, execute_subgraph, "func", "args", "kwargs", "key"
 
 
@@ -34,18 +35,24 @@ class Topology:
     ) -> None:
         self.keys = list(graph)
         self.nodes = list(graph.values())
-        self.index = dict(zip(self.keys, range(len(self.keys)), strict=True))
+        self._given = len(self.keys)  # later ones are absent from the graph
+        self._added: dict[Hashable, int] = {}
+        self._table = np.zeros(2 << (2 * self._given).bit_length(), np.int32)
+        for at in range(0, self._given, READ_AT_ONCE):
+            self._in_table("add_keys", at, min(at + READ_AT_ONCE, self._given))
         self.reader = Reader()
         self.constants: dict[int, Any] = {}
-        self._aliases: dict[int, int] = {}
+        self._aliases: dict[int, Hashable] = {}
         self._absent: list[int] = []
         owners, needed = self._read(graph)
-        outputs = [self._number(key) for key in wanted]
+        outputs = self._numbers(list(wanted))
+        aliased = self._numbers(list(self._aliases.values()))
         size = len(self.keys)
 
-        self.target = self._look_through_aliases(size)
+        self.target = self._look_through_aliases(size, aliased)
         self.outputs: Numbers = self.target[outputs]
-        edges = Edges(size, owners, self.target[needed]).distinct()
+        self.references: Numbers = self.target[needed]  # of each node, in argument order
+        edges = Edges(size, owners, self.references).distinct()
         self.live = self._reachable(edges)
         edges = edges.where(self.live[edges.owners])
         self.uses = edges.uses()
@@ -57,24 +64,30 @@ class Topology:
         self.live[list(self.constants)] = False
         self.edges = edges.where(self.live[edges.needed])
 
+    @cached_property
+    def index(self) -> dict[Hashable, int]:
+        """Each key's number. A graph of plain calls does without it."""
+        return dict(zip(self.keys, range(len(self.keys)), strict=True))
+
     def _read(self, graph: Mapping[Hashable, Any]) -> tuple[Numbers, Numbers]:
         """Every reference, as its owner and what it names. Plain calls are read natively."""
-        size, at = len(self.nodes), 0
-        counts, parts = np.empty(size, np.int32), [np.empty(0, np.int32)]
-        while at < size:
-            start, part = at, np.empty(READ_AT_ONCE, np.int32)
-            span = start, min(start + READ_AT_ONCE, size), counts, part, len(part)
-            at = native.call("read_calls", self.nodes, self.index, _KNOWN, *span)
-            parts.append(part[: counts[start:at].clip(0).sum()])
-        others = np.flatnonzero(counts < 0).astype(np.int32)
-        other_counts, needed = array("i"), array("i")
-        for number in others.tolist():
-            found = self._read_node(number, graph)
-            other_counts.append(len(found))
-            needed.extend(map(self._number, found))
-        plain = np.repeat(np.arange(size, dtype=np.int32), counts.clip(0))
-        owners = np.concatenate([plain, np.repeat(others, other_counts)])
-        return owners, np.concatenate([*parts, np.asarray(needed)])
+        size = self._given
+        counts, parts = np.empty(size, np.int32), []
+        for at in range(0, size, READ_AT_ONCE):
+            wanted: list[Hashable] = []
+            stop = min(at + READ_AT_ONCE, size)
+            native.call("read_calls", self.nodes, _KNOWN, at, stop, counts, wanted)
+            parts.append(self._numbers(wanted))
+        self.others = np.flatnonzero(counts < 0).astype(np.int32)  # nodes that are no plain calls
+        counts[self.others] = 0
+        # Where a plain call's references begin, and -1 for any other node.
+        self.starts = np.cumsum(counts, dtype=np.int32) - counts
+        self.starts[self.others] = -1
+        found = [self._read_node(number, graph) for number in self.others.tolist()]
+        parts.append(self._numbers(list(chain.from_iterable(found))))
+        plain = np.repeat(np.arange(size, dtype=np.int32), counts)
+        others = np.repeat(self.others, np.fromiter(map(len, found), np.intp, len(found)))
+        return np.concatenate([plain, others]), np.concatenate(parts)
 
     def _read_node(self, number: int, graph: Mapping[Hashable, Any]) -> list[Hashable]:
         node = self.nodes[number]
@@ -91,22 +104,29 @@ class Topology:
             if found[0] == self.keys[number]:  # how Dask marks a key that lives elsewhere
                 self._absent.append(number)
             else:
-                self._aliases[number] = self._number(found[0])
+                self._aliases[number] = found[0]
             return []
         return found
 
-    def _number(self, key: Hashable) -> int:
-        if (number := self.index.get(key)) is None:
-            number = self.index[key] = len(self.keys)
-            self.keys.append(key)
-            self.nodes.append(None)
-            self._absent.append(number)
-        return number
+    def _numbers(self, keys: list[Hashable]) -> Numbers:
+        """A key that the graph lacks gets a new number."""
+        numbers = np.empty(len(keys), np.int32)
+        self._in_table("find_keys", keys, len(keys), numbers)
+        for at in np.flatnonzero(numbers < 0).tolist():
+            number = numbers[at] = self._added.setdefault(keys[at], len(self.keys))
+            if number == len(self.keys):
+                self.keys.append(keys[at])
+                self.nodes.append(None)
+                self._absent.append(number)
+        return numbers
 
-    def _look_through_aliases(self, size: int) -> Numbers:
+    def _in_table(self, function: str, *arguments: Any) -> None:
+        native.call(function, self._table, len(self._table) // 2 - 1, self.keys, *arguments)
+
+    def _look_through_aliases(self, size: int, aliased: Numbers) -> Numbers:
         target = np.arange(size, dtype=np.int32)
         if self._aliases:
-            target[list(self._aliases)] = list(self._aliases.values())
+            target[list(self._aliases)] = aliased
             target, _ = follow(target)
             for number in self._aliases:
                 if (end := int(target[number])) in self._aliases:

@@ -1,61 +1,9 @@
-/* The loops that pass over every task of a graph before any can be sent: see graph/native.py. */
+/* Walks over a numbered graph: see graph/native.py. */
 
 #include <stdint.h>
-#include <sys/types.h>
 
 #define EXPORTED __attribute__((visibility("default")))
 #define MOST_COMPARED 32 /* inputs whose bands are sorted to find the middle one */
-
-/* Only CPython's stable interface is used, so no header is needed. */
-typedef struct object {
-    ssize_t references;
-    struct object *type;
-} object;
-object *PyObject_GetAttr(object *, object *), *PyDict_GetItem(object *, object *);
-object *PyList_GetItem(object *, ssize_t), *PyTuple_GetItem(object *, ssize_t);
-ssize_t PyTuple_Size(object *), PyDict_Size(object *);
-int PyType_IsSubtype(object *, object *);
-long PyLong_AsLong(object *);
-void Py_DecRef(object *);
-
-enum { TASK, TASK_REF, GRAPH_NODE, FUSED, FUNC, ARGS, KWARGS, KEY }; /* the items of `known` */
-
-/* The attribute is a slot, so its owner keeps it alive. NULL leaves an exception set. */
-static object *slot(object *owner, object *name) {
-    object *value = PyObject_GetAttr(owner, name);
-    Py_DecRef(value);
-    return value;
-}
-
-/* Reads plain calls from node `at` on, until `stop` or until `needed` is full. Returns where it
-   stopped. `counts` gets each node's references, or -1 for a node that Python has to read. */
-EXPORTED int read_calls(object *nodes, object *index, object *known, int at, int stop,
-                        int32_t *counts, int32_t *needed, int room) {
-    object *k[KEY + 1];
-    for (int i = 0; i <= KEY; i++) k[i] = PyTuple_GetItem(known, i);
-    for (int used = 0; at < stop; at++) {
-        object *node = PyList_GetItem(nodes, at), *func, *args, *kwargs;
-        counts[at] = -1;
-        if (node->type != k[TASK]) continue;
-        if (!(func = slot(node, k[FUNC])) || !(args = slot(node, k[ARGS])) ||
-            !(kwargs = slot(node, k[KWARGS])))
-            return -1;
-        ssize_t length = PyTuple_Size(args), found = 0, i = 0;
-        if (func == k[FUSED] || PyDict_Size(kwargs) || length > room) continue;
-        if (used + length > room) break;
-        for (; i < length; i++) {
-            object *argument = PyTuple_GetItem(args, i), *kind = argument->type, *key, *number;
-            if (kind == k[TASK_REF]) {
-                if (!(key = slot(argument, k[KEY]))) return -1;
-                if (!(number = PyDict_GetItem(index, key))) break;
-                needed[used + found++] = PyLong_AsLong(number);
-            } else if (PyType_IsSubtype(kind, k[GRAPH_NODE]) || PyType_IsSubtype(kind, k[TASK_REF]))
-                break;
-        }
-        if (i == length) used += counts[at] = found;
-    }
-    return at;
-}
 
 /* A stable counting sort. `next` comes in as each owner's first place in `places`. */
 EXPORTED void sort_by_owner(int edges, const int32_t *owners, int32_t *next, int32_t *places) {
