@@ -9,15 +9,16 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Sequence
+from itertools import count
 from typing import Any
 
 from dask.task_spec import GraphNode, Task, TaskRef
 
+from slackwater.dask_compat.expansion.templates import Template, make_task
 from slackwater.dask_compat.private import (
     Expr,
     HLGExpr,
     column_operations,
-    execute_subgraph,
     name_of_expression,
 )
 from slackwater.graph.nodes import modernise
@@ -30,13 +31,36 @@ def fuse_columns(expr: Any, graph: dict[Hashable, Any], wanted: Sequence[Hashabl
         return
     users = _users(graph, wanted)
     for region in _regions(ordered, simple, users):
+        names = [name_of_expression(member) for member in region]
+        templates: dict[Hashable, Template] = {}
         for index in range(region[0].npartitions):
-            keys = [(name_of_expression(member), index) for member in region]
+            keys = [(name, index) for name in names]
             if all(type(graph.get(key)) is Task for key in keys):
                 inner = {key: graph.pop(key) for key in keys}
-                outer = tuple({key for t in inner.values() for key in t.dependencies} - {*keys})
-                arguments = inner, keys[0], outer, *map(TaskRef, outer)
-                graph[keys[0]] = Task(keys[0], execute_subgraph, *arguments)
+                shape, outer = _shape(inner)
+                if (template := templates.get(shape)) is None:
+                    template = templates[shape] = Template(inner, keys[0], outer)
+                graph[keys[0]] = make_task(keys[0], template, (*map(TaskRef, outer),), outer)
+
+
+def _shape(tasks: dict[Any, Task]) -> tuple[Hashable, tuple[Any, ...]]:
+    """What is equal for partitions that can share a template, and the keys that this one takes.
+
+    It has the identities of objects, so the tasks must be kept for as long as it is.
+    """
+    numbers = dict(zip(tasks, count(), strict=False))
+    shape: list[Hashable] = []
+    for task in tasks.values():
+        shape += None, id(task.func), *task.kwargs
+        for argument in (*task.args, *task.kwargs.values()):
+            if type(argument) is TaskRef:
+                shape.append(~numbers.setdefault(argument.key, len(numbers)))
+                continue
+            shape.append(id(argument))
+            if isinstance(argument, GraphNode):
+                for key in sorted(argument.dependencies, key=str):
+                    shape += ((key, numbers.setdefault(key, len(numbers))),)
+    return tuple(shape), tuple(numbers)[len(tasks) :]
 
 
 def _users(graph: dict[Hashable, Any], wanted: Sequence[Hashable]) -> dict[Hashable, set[Hashable]]:

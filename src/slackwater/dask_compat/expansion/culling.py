@@ -90,7 +90,7 @@ class _Culling:
             if callable(function) and (shape := self._shape(legacy[1], keys)):
                 if (template := self._templates.get((id(function), shape))) is None:
                     template = self._templates[id(function), shape] = _template(function, shape)
-                return make_task(key, template, tuple(map(TaskRef, keys)), keys, _NO_KEYWORDS)
+                return make_task(key, template, tuple(map(TaskRef, keys)), keys)
         node = convert_legacy_task(key, legacy, self)
         return node if isinstance(node, GraphNode) else DataNode(key, node)
 
@@ -114,9 +114,6 @@ class _Culling:
             return False
 
 
-_NO_KEYWORDS: dict[str, Any] = {}
-
-
 def _template(function: Callable[..., Any], shape: tuple[Any, ...]) -> Template:
     numbers = count()
 
@@ -124,4 +121,4 @@ def _template(function: Callable[..., Any], shape: tuple[Any, ...]) -> Template:
         return blank(next(numbers)) if shape is None else List(*map(blanks, shape))
 
     task = Task(None, function, blanks(shape))
-    return Template(task, [blank(number).key for number in range(next(numbers))])
+    return Template.of(task, [blank(number).key for number in range(next(numbers))])

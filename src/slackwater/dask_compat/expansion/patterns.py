@@ -45,7 +45,7 @@ def _blockwise(layer: Any, keys: Keys, need: Need) -> Graph:
     columns |= {key: Column(repeat(TaskRef(key)), repeat(key)) for key in shared}
     if (plain := _as_plain_call(task, columns)) is not None:
         return make_tasks(keys, task.func, plain, task.kwargs)
-    return make_tasks(keys, Template(task, [*columns]), [*columns.values()])
+    return make_tasks(keys, Template.of(task, [*columns]), [*columns.values()])
 
 
 def _fill(layer: Any, keys: Keys, need: Need) -> tuple[Task, dict[Any, Column]] | None:
@@ -163,7 +163,7 @@ def _overlap(layer: Any, keys: Keys, need: Need) -> Graph:
             columns.append(Column.of_keys(inputs))
         blanks = [blank(number) for number in range(len(columns))]
         task = Task(None, concatenate_shaped, List(*blanks), tuple(map(len, steps_by_axis)))
-        made |= make_tasks(blocks, Template(task, [each.key for each in blanks]), columns)
+        made |= make_tasks(blocks, Template.of(task, [each.key for each in blanks]), columns)
     return made
 
 

@@ -13,6 +13,7 @@ from dask.task_spec import Task, TaskRef
 Graph = dict[Any, Any]
 
 _OUTPUT = "slackwater-output"
+_NO_KEYWORDS: dict[str, Any] = {}
 
 
 def blank(number: int) -> TaskRef:
@@ -20,11 +21,17 @@ def blank(number: int) -> TaskRef:
     return TaskRef(f"slackwater-argument-{number}")
 
 
+@dataclass(slots=True, eq=False)
 class Template:
-    """A task with blanks, as a function of what fills them. The encoder writes its body once."""
+    """Tasks with blanks, as a function of what fills them. The encoder writes its body once."""
 
-    def __init__(self, task: Task, inputs: Sequence[Hashable]) -> None:
-        self.graph, self.output, self.inputs = {_OUTPUT: task}, _OUTPUT, tuple(inputs)
+    graph: Graph
+    output: Hashable
+    inputs: tuple[Hashable, ...]
+
+    @classmethod
+    def of(cls, task: Task, inputs: Iterable[Hashable]) -> Template:
+        return cls({_OUTPUT: task}, _OUTPUT, tuple(inputs))
 
     def __call__(self, *arguments: Any) -> Any:
         return _execute_subgraph(self.graph, self.output, self.inputs, *arguments)
@@ -46,12 +53,12 @@ def make_tasks(
     keys: Sequence[Hashable],
     function: Callable[..., Any],
     columns: Sequence[Column],
-    keywords: dict[str, Any] | None = None,
+    keywords: dict[str, Any] = _NO_KEYWORDS,
 ) -> Graph:
     """Neither the keywords nor the columns without keys may refer to anything."""
     arguments = _rows([column.arguments for column in columns])
     needs = _rows([column.keys for column in columns if column.keys is not None])
-    made = map(make_task, keys, repeat(function), arguments, needs, repeat(keywords or {}))
+    made = map(make_task, keys, repeat(function), arguments, needs, repeat(keywords))
     return dict(zip(keys, made, strict=True))
 
 
@@ -60,7 +67,7 @@ def make_task(
     function: Callable[..., Any],
     arguments: tuple[Any, ...],
     needs: Iterable[Any],
-    keywords: dict[str, Any],
+    keywords: dict[str, Any] = _NO_KEYWORDS,
 ) -> Task:
     """Spares `Task` its search of the arguments for what they need."""
     task = _new(Task)
