@@ -7,6 +7,7 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
 from contextvars import copy_context
+from functools import partial
 from itertools import chain
 from operator import getitem
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
@@ -24,6 +25,7 @@ from slackwater.config.limits import (
     MAX_PAYLOAD_BYTES,
     MIB,
 )
+from slackwater.dask_compat.expansion.templates import Template
 from slackwater.graph import hazards
 from slackwater.graph.batch import (
     BATCH_BYTES,
@@ -35,7 +37,16 @@ from slackwater.graph.batch import (
     Reserve,
     split,
 )
-from slackwater.graph.nodes import ATOMS, INERT, MEMO_ENTRIES, TRANSPARENT, Layout, Reader, is_fused
+from slackwater.graph.nodes import (
+    ATOMS,
+    INERT,
+    MEMO_ENTRIES,
+    SUBGRAPH_ARGUMENTS,
+    TRANSPARENT,
+    Layout,
+    Reader,
+    is_fused,
+)
 from slackwater.program import (
     CACHED,
     CALL,
@@ -120,7 +131,7 @@ class Encoder:
         # Entries keep their objects alive, so that an identity is never reused.
         self._small: dict[int, tuple[Expression, Any]] = {}
         self._large: dict[int, tuple[int, Any]] = {}
-        self._bodies: dict[int, tuple[Any, list[Any], Layout]] = {}
+        self._bodies: dict[int, tuple[Any, list[Any], Any]] = {}
         self._referents: list[Handle] = []
         self._new_literals: list[int] = []
         self._held_literals: list[int] = []
@@ -241,6 +252,8 @@ class Encoder:
             resolve, small, function = scope.resolve, self._small, node.func
             if entry := small.get(id(function)):
                 function = entry[0]
+            elif type(function) is Template:
+                return self._filled(function, node.args, scope)
             elif is_fused(node):
                 return self._subgraph(node, scope)
             else:
@@ -367,24 +380,46 @@ class Encoder:
         layout = self._reader.layout(fused)
         if not layout.order:
             return self.node(fused.args[layout.inputs[fused.args[1]]], scope)
-        if entry := self._bodies.get(id(layout)):
-            body, sources, _ = entry
-            if type(body) is list:  # it is shared, so from now on it is worth caching
-                data = serialize(body)
-                small = data.size <= EMBEDDED_ARGUMENT_BYTES
-                body = (CACHED, data.tobytes()) if small else self._literal(data, "subgraph")
-        else:
-            body, sources = self._body(layout)
-            if len(self._bodies) >= MEMO_ENTRIES:
-                self._bodies.clear()
-        self._bodies[id(layout)] = body, sources, layout
+        body, sources, _ = self._shared_body(layout, partial(self._body, layout))
         arguments = [
             scope.take(source) if type(source) is int else self.node(fused.args[source[0]], scope)
             for source in sources
         ]
         return SUBGRAPH, scope.take(body) if type(body) is int else body, *arguments
 
-    def _body(self, layout: Layout) -> tuple[list[Any], list[Any]]:
+    def _filled(self, template: Template, arguments: Sequence[Any], scope: Scope) -> Expression:
+        entry = self._bodies.get(id(template))
+        if entry is None or type(entry[0]) is list:
+            entry = self._shared_body(template, partial(self._template_body, template))
+        body, literals, _ = entry
+        parts = [SUBGRAPH, scope.take(body) if type(body) is int else body]
+        for each in arguments:
+            is_key = type(each) is TaskRef
+            parts.append(scope.resolve(scope, each.key) if is_key else self.node(each, scope))
+        return (*parts, *map(scope.take, literals)) if literals else tuple(parts)
+
+    def _template_body(self, template: Template) -> tuple[list[Any], list[Any]]:
+        """It takes the template's arguments in order, and then the cluster keys that follow it."""
+        assert self._reader
+        layout = self._reader.lay_out(template.graph, template.output, template.inputs)
+        body, sources = self._body(layout, len(template.inputs))
+        return body, sources[len(template.inputs) :]
+
+    def _shared_body(self, owner: Any, make: Callable[[], Any]) -> tuple[Any, list[Any], Any]:
+        if entry := self._bodies.get(id(owner)):
+            body, sources, _ = entry
+            if type(body) is list:  # it is shared, so from now on it is worth caching
+                data = serialize(body)
+                small = data.size <= EMBEDDED_ARGUMENT_BYTES
+                body = (CACHED, data.tobytes()) if small else self._literal(data, "subgraph")
+        else:
+            body, sources = make()
+            if len(self._bodies) >= MEMO_ENTRIES:
+                self._bodies.clear()
+        entry = self._bodies[id(owner)] = body, sources, owner
+        return entry
+
+    def _body(self, layout: Layout, in_order: int = 0) -> tuple[list[Any], list[Any]]:
         """Returns the body, and for each input a cluster key or (the outer argument's place,)."""
         local = {key: -1 - number for number, key in enumerate(layout.order)}
 
@@ -393,6 +428,7 @@ class Encoder:
 
         last_user = {used: key for key, needs in layout.order.items() for used in needs}
         inner = Scope(resolve)
+        inner.positions = {(SUBGRAPH_ARGUMENTS + at,): at for at in range(in_order)}
         body = []
         for key, needs in layout.order.items():
             finished = {local[used] for used in needs if last_user[used] is key and used in local}

@@ -124,10 +124,10 @@ class Reader:
         if (entry := self._layouts.get(identity)) is None:
             if len(self._layouts) >= MEMO_ENTRIES:
                 self._layouts.clear()
-            entry = self._layouts[identity] = (self._lay_out(graph, output, inputs), fused)
+            entry = self._layouts[identity] = (self.lay_out(graph, output, inputs), fused)
         return entry[0]
 
-    def _lay_out(self, graph: dict[Hashable, Any], output: Hashable, inputs: Any) -> Layout:
+    def lay_out(self, graph: dict[Hashable, Any], output: Hashable, inputs: Any) -> Layout:
         outside = {key: position for position, key in enumerate(inputs, SUBGRAPH_ARGUMENTS)}
         layout = Layout(graph, {}, {})
         opened: dict[Hashable, list[Hashable]] = {}

@@ -3,8 +3,15 @@
 from __future__ import annotations
 
 import gc
+import itertools
 from collections.abc import Iterator
 from contextlib import contextmanager
+
+MANY_OBJECTS = 200_000  # a collection of fewer takes under 50 ms
+COLLECTED_EVERY = 8  # pauses that made that many, which bounds the cycles that they leave behind
+FROZEN_AT_START = 1_000  # at most, by Python itself; more are someone's, and must stay frozen
+
+_large_pauses = itertools.count(1)
 
 
 @contextmanager
@@ -16,4 +23,15 @@ def collector_paused() -> Iterator[None]:
         yield
     finally:
         if was_enabled:
+            if gc.get_count()[0] > MANY_OBJECTS and gc.get_freeze_count() < FROZEN_AT_START:
+                _age_new_objects()
             gc.enable()
+
+
+def _age_new_objects() -> None:
+    """Python would now walk them once for each of its generations."""
+    if next(_large_pauses) % COLLECTED_EVERY:
+        gc.freeze()
+        gc.unfreeze()  # into the oldest generation
+    else:
+        gc.collect()

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable
-from itertools import count
+from itertools import count, filterfalse
 from typing import Any
 
 from dask._task_spec import List, convert_legacy_task
@@ -57,10 +57,13 @@ class _Culling:
     def run(self, wanted: Iterable[Hashable]) -> Graph:
         self._waiting += wanted
         made: Graph = {}
+        done = set()
         self._follow_written()
         while self._asked:  # once, unless the layers' dependencies are incomplete
             for name, layer in reversed(self._patterns.items()):
-                if keys := sorted(set(self._asked.pop(name, ())).difference(made)):
+                asked = dict.fromkeys(self._asked.pop(name, ()))
+                if keys := sorted(filterfalse(made.__contains__, asked) if name in done else asked):
+                    done.add(name)
                     made |= expand(layer, keys, self._need)
                     self._follow_written()
         for key in self._unreached:

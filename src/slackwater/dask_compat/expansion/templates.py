@@ -71,9 +71,6 @@ def make_task(
 ) -> Task:
     """Spares `Task` its search of the arguments for what they need."""
     task = _new(Task)
-    if type(function) is Template:
-        arguments = function.graph, function.output, function.inputs, *arguments
-        function = _execute_subgraph
     task.key = key
     task.func = function
     task.args = arguments
