@@ -1,5 +1,6 @@
 """What expanding an array's layers must keep of Dask's optimiser, besides the answers."""
 
+import gc
 import pickle
 
 import dask
@@ -7,8 +8,12 @@ import dask.array as da
 import numpy as np
 import pytest
 from dask.highlevelgraph import HighLevelGraph, Layer
+from dask.task_spec import Task, TaskRef
+from dask.tokenize import tokenize
 
 from slackwater.dask_compat.exchanges import declaring
+from slackwater.dask_compat.expansion.reductions import Reduction
+from slackwater.system.collector import collector_paused
 
 reads = []
 
@@ -88,3 +93,36 @@ def test_blocks_may_take_a_list_of_delayed_values():
     """Dask's own culling loses these, in about half of its runs."""
     x = da.ones(4, chunks=2).map_blocks(np.add, [dask.delayed(1), 2], dtype=float)
     assert (x + 1).compute().tolist() == [3, 4, 3, 4]
+
+
+@pytest.mark.parametrize("keepdims", [False, True])
+@pytest.mark.parametrize("axis", [None, 1, (0, 2)])
+def test_a_reduction_has_dasks_own_name_and_tasks(machine, axis, keepdims):
+    x = da.arange(7 * 9 * 5).reshape(7, 9, 5).rechunk((1, 2, 2))
+    ours = x.sum(axis, keepdims=keepdims, split_every=3)
+    with dask.config.set(scheduler="sync"):
+        theirs = x.sum(axis, keepdims=keepdims, split_every=3)
+        expected = theirs.compute()
+    assert isinstance(ours.dask.layers[ours.name], Reduction)
+    assert (ours.name, ours.chunks, ours.dtype) == (theirs.name, theirs.chunks, theirs.dtype)
+    np.testing.assert_array_equal(ours.compute(), expected, strict=True)
+    assert len(ours.dask) == len(theirs.dask)
+    assert tokenize(dict(ours.dask)) == tokenize(dict(theirs.dask))
+    assert tokenize(dict(pickle.loads(pickle.dumps(ours)).dask)) == tokenize(dict(theirs.dask))
+
+
+def test_a_graph_is_freed_without_the_collector(machine):
+    """A large one is aged unseen, so a cycle through it would keep it for long."""
+
+    def tasks():
+        return sum(type(each) in (Task, TaskRef) for each in gc.get_objects())
+
+    x = (
+        da.random.default_rng(0)
+        .random((600, 4), chunks=2)
+        .map_overlap(np.negative, 1, boundary="none")
+    )
+    with collector_paused():
+        before = tasks()
+        (x @ x[:4] + da.from_delayed(dask.delayed(abs)(x.sum()), (), float)).max().compute()
+        assert tasks() - before < 300

@@ -21,6 +21,7 @@ from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.dask_compat.expansion.culling import is_known, needed_tasks
 from slackwater.dask_compat.expansion.fusing import fuse_roots, fuse_slices
+from slackwater.dask_compat.expansion.reductions import partial_reduce
 from slackwater.dask_compat.expansion.renaming import renamed
 from slackwater.dask_compat.expansion.templates import Graph
 from slackwater.system.collector import collector_paused
@@ -61,6 +62,10 @@ def as_layer(tasks: Graph) -> Layer:
 
 def install_for_arrays(module: Any) -> None:
     divert(module.optimize, _optimise_array)
+
+
+def install_for_reductions(module: Any) -> None:
+    divert(module.partial_reduce, partial_reduce)
 
 
 def install_for_expressions(module: Any) -> None:

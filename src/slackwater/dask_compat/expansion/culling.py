@@ -3,17 +3,17 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable
-from itertools import count, filterfalse
+from collections.abc import Hashable, Iterable
+from itertools import filterfalse
 from typing import Any
 
-from dask._task_spec import List, convert_legacy_task
+from dask._task_spec import convert_legacy_task
 from dask.blockwise import Blockwise
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
-from dask.task_spec import DataNode, GraphNode, Task, TaskRef
+from dask.task_spec import DataNode, GraphNode
 
 from slackwater.dask_compat.expansion.patterns import expand, name_of_pattern
-from slackwater.dask_compat.expansion.templates import Graph, Template, blank, make_task
+from slackwater.dask_compat.expansion.templates import Graph
 
 
 def is_known(graph: Any) -> bool:
@@ -45,7 +45,6 @@ class _Culling:
         self._unreached = self._written.copy()
         self._waiting: list[Hashable] = []
         self._asked: defaultdict[Any, list[Any]] = defaultdict(list)  # by a pattern's name
-        self._templates: dict[tuple[int, Any], Template] = {}
         self._shared_names = {key[0] for key in self._written if type(key) is tuple and key}
 
     def __contains__(self, key: Any) -> bool:
@@ -87,41 +86,5 @@ class _Culling:
                 self._asked[key[0]].append(key)
 
     def _modern(self, key: Any, legacy: Any) -> GraphNode:
-        """A reduction's steps, which are a function and nested lists of keys, get templates."""
-        if type(legacy) is tuple and len(legacy) == 2 and type(legacy[1]) is list:
-            function, keys = legacy[0], list[Any]()
-            if callable(function) and (shape := self._shape(legacy[1], keys)):
-                if (template := self._templates.get((id(function), shape))) is None:
-                    template = self._templates[id(function), shape] = _template(function, shape)
-                return make_task(key, template, tuple(map(TaskRef, keys)), keys)
         node = convert_legacy_task(key, legacy, self)
         return node if isinstance(node, GraphNode) else DataNode(key, node)
-
-    def _shape(self, nested: list[Any], keys: list[Any]) -> tuple[Any, ...] | None:
-        """Like `nested` with None for each key, if it holds only keys, which go to `keys`."""
-        shape: list[Any] = []
-        for item in nested:
-            if type(item) is list and (inner := self._shape(item, keys)):
-                shape.append(inner)
-            elif type(item) is tuple and item and type(item[0]) is str and self._is_key(item):
-                shape.append(None)
-                keys.append(item)
-            else:
-                return None
-        return tuple(shape)
-
-    def _is_key(self, item: tuple[Any, ...]) -> bool:
-        try:
-            return item[0] in self._patterns or item in self._written
-        except TypeError:
-            return False
-
-
-def _template(function: Callable[..., Any], shape: tuple[Any, ...]) -> Template:
-    numbers = count()
-
-    def blanks(shape: Any) -> Any:
-        return blank(next(numbers)) if shape is None else List(*map(blanks, shape))
-
-    task = Task(None, function, blanks(shape))
-    return Template.of(task, [blank(number).key for number in range(next(numbers))])

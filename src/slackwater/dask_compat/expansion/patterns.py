@@ -5,6 +5,7 @@ from __future__ import annotations
 import operator
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
+from functools import partial
 from itertools import product, repeat
 from typing import Any
 
@@ -13,6 +14,7 @@ from dask.blockwise import BlockIndex, Blockwise, _get_coord_mapping, blockwise_
 from dask.layers import ArrayBlockIdDep, ArrayChunkShapeDep, ArrayOverlapLayer, ArraySliceDep
 from dask.task_spec import DataNode, GraphNode, Task, TaskRef
 
+from slackwater.dask_compat.expansion.reductions import Reduction
 from slackwater.dask_compat.expansion.templates import Column, Graph, Template, blank, make_tasks
 
 Keys = Sequence[tuple[Any, ...]]
@@ -26,11 +28,13 @@ def name_of_pattern(layer: Any) -> str | None:
     """The name in its keys, if `expand` knows the layer."""
     if type(layer) is Blockwise and not layer.output_blocks:
         return layer.output
+    if type(layer) is Reduction:
+        return layer.name
     return f"overlap-{layer.token}" if type(layer) is ArrayOverlapLayer else None
 
 
 def expand(layer: Any, keys: Keys, need: Need) -> Graph:
-    return (_blockwise if type(layer) is Blockwise else _overlap)(layer, keys, need)
+    return _EXPANDERS[type(layer)](layer, keys, need)
 
 
 def _blockwise(layer: Any, keys: Keys, need: Need) -> Graph:
@@ -59,18 +63,9 @@ def _fill(layer: Any, keys: Keys, need: Need) -> tuple[Task, dict[Any, Column]] 
     places = (*(tuple(map(operator.itemgetter(at), keys)) for at in range(1, len(keys[0]))), *fixed)
     columns: dict[Any, Column] = {}
 
-    def add(column: Column) -> TaskRef:
-        columns[(reference := blank(len(columns))).key] = column
-        return reference
-
-    def blocks(name: str, place: list[Any]) -> Any:
-        for axis, along in enumerate(place):
-            if type(along) is list:
-                return List(
-                    *(blocks(name, [*place[:axis], at, *place[axis + 1 :]]) for at in along)
-                )
+    def block(name: str, place: list[Any]) -> TaskRef:
         need(name, inputs := _zipped(len(keys), name, *place))
-        return add(Column.of_keys(inputs))
+        return _add(columns, Column.of_keys(inputs))
 
     fills = {}
     for number, (source, indexes) in enumerate(layer.indices):
@@ -85,12 +80,27 @@ def _fill(layer: Any, keys: Keys, need: Need) -> tuple[Task, dict[Any, Column]] 
             values = None if axes else _values(layer.io_deps[source], _zipped(len(keys), *place))
             if values is None:
                 return None
-            fills[token] = add(Column(values))
+            fills[token] = _add(columns, Column(values))
         elif axes and layer.concatenate:
-            fills[token] = Task(token, concatenate_axes, blocks(source, place), axes)
+            fills[token] = Task(
+                token, concatenate_axes, _nested(partial(block, source), place), axes
+            )
         else:
-            fills[token] = blocks(source, place)
+            fills[token] = _nested(partial(block, source), place)
     return layer.task.substitute(fills), columns
+
+
+def _add(columns: dict[Any, Column], column: Column) -> TaskRef:
+    columns[(reference := blank(len(columns))).key] = column
+    return reference
+
+
+def _nested(block: Callable[[list[Any]], TaskRef], place: list[Any]) -> Any:
+    """Lists of `block(place)`, with a level for each index that is a list."""
+    for axis, along in enumerate(place):
+        if type(along) is list:
+            return List(*(_nested(block, [*place[:axis], at, *place[axis + 1 :]]) for at in along))
+    return block(place)
 
 
 def _zipped(count: int, *parts: Any) -> Keys:
@@ -135,17 +145,15 @@ def _overlap(layer: Any, keys: Keys, need: Need) -> Graph:
 
     depths = [layer.axes.get(axis, 0) for axis in range(len(layer.numblocks))]
     depths = [depth if isinstance(depth, tuple) else (depth, depth) for depth in depths]
-    sides = [
-        [_SIDES[bool(before and at > 0)][bool(after and at < count - 1)] for at in range(count)]
-        for (before, after), count in zip(depths, layer.numblocks, strict=True)
-    ]
-    alike = defaultdict(list)
-    for key in keys:
-        alike[tuple(map(operator.getitem, sides, key[1:]))].append(key)
+
+    def sides(axis: int, at: int) -> tuple[int, ...]:
+        (before, after), last = depths[axis], layer.numblocks[axis] - 1
+        return (-1,) * bool(before and at > 0) + (0,) + (1,) * bool(after and at < last)
+
     made: Graph = {}
-    for steps_by_axis, blocks in alike.items():
+    for steps_by_axis, blocks in _alike(keys, sides).items():
         _, *place = zip(*blocks, strict=True)
-        columns = []
+        columns: dict[Any, Column] = {}
         for steps in product(*steps_by_axis):
             need(layer.name, inputs := _moved(layer.name, place, steps, 1))
             if any(steps):
@@ -160,14 +168,44 @@ def _overlap(layer: Any, keys: Keys, need: Need) -> Graph:
                 arguments = Column.of_keys(inputs), Column(repeat(index))
                 inputs = _moved(f"getitem-{layer.token}", place, steps, 0.9)
                 made |= make_tasks(inputs, operator.getitem, arguments)
-            columns.append(Column.of_keys(inputs))
-        blanks = [blank(number) for number in range(len(columns))]
-        task = Task(None, concatenate_shaped, List(*blanks), tuple(map(len, steps_by_axis)))
-        made |= make_tasks(blocks, Template.of(task, [each.key for each in blanks]), columns)
+            _add(columns, Column.of_keys(inputs))
+        parts, shape = List(*map(TaskRef, columns)), tuple(map(len, steps_by_axis))
+        template = Template.of(Task(None, concatenate_shaped, parts, shape), columns)
+        made |= make_tasks(blocks, template, [*columns.values()])
     return made
 
 
-_SIDES: Any = ((0,), (0, 1)), ((-1, 0), (-1, 0, 1))  # by whether there is an edge before, and after
+def _reduction(layer: Reduction, keys: Keys, need: Need) -> Graph:
+    def width(kept: int, at: int) -> int:
+        return len(layer.blocks_along(layer.kept_axes[kept], at))
+
+    def block(columns: dict[Any, Column], starts: list[Any], steps: list[int]) -> TaskRef:
+        need(layer.source, inputs := _moved(layer.source, starts, steps, 1))
+        return _add(columns, Column.of_keys(inputs))
+
+    made: Graph = {}
+    for widths, blocks in _alike(keys, width).items():
+        counts = list(layer.numblocks)
+        starts: list[Any] = [(0,) * len(blocks)] * len(counts)
+        _, *place = zip(*blocks, strict=True)
+        for axis, count, along in zip(layer.kept_axes, widths, place, strict=True):
+            counts[axis] = count
+            starts[axis] = tuple(map(operator.mul, along, repeat(layer.widths.get(axis, 1))))
+        columns: dict[Any, Column] = {}
+        steps = [[*range(count)] if n in layer.widths else 0 for n, count in enumerate(counts)]
+        task = Task(None, layer.function, _nested(partial(block, columns, starts), steps))
+        made |= make_tasks(blocks, Template.of(task, columns), [*columns.values()])
+    return made
+
+
+def _alike(keys: Keys, kind: Callable[[int, int], Any]) -> dict[tuple[Any, ...], Keys]:
+    """Groups keys by the `kind(axis, at)` of each of their indexes."""
+    _, *place = zip(*keys, strict=True)
+    kinds = [map({at: kind(n, at) for at in set(ats)}.get, ats) for n, ats in enumerate(place)]
+    groups = defaultdict(list)
+    for key, its_kinds in zip(keys, zip(*kinds, strict=True) if kinds else [()], strict=True):
+        groups[its_kinds].append(key)
+    return dict(groups)
 
 
 def _moved(name: str, place: list[Any], steps: Sequence[int], length: float) -> Keys:
@@ -176,3 +214,10 @@ def _moved(name: str, place: list[Any], steps: Sequence[int], length: float) -> 
         for along, step in zip(place, steps, strict=True)
     ]
     return list(zip(repeat(name), *moved, strict=False))
+
+
+_EXPANDERS: dict[type, Callable[[Any, Keys, Need], Graph]] = {
+    Blockwise: _blockwise,
+    ArrayOverlapLayer: _overlap,
+    Reduction: _reduction,
+}
