@@ -27,6 +27,7 @@ class Forking(Busy):
     def __init__(self, slots, size=100):
         super().__init__(slots)
         self.slots, self.size, self.loads, self.imports = self.machine.slots, size, [], 0
+        self.unforkable = set()
         self.keys = iter(range(1000, 100_000))
 
     def start(self, *values, user=ANN, stays=False, **more):
@@ -55,7 +56,8 @@ class Forking(Busy):
                 self.loads += keys
                 self.held[each.index] = held, _ = each.held // MIB + self.size * len(keys), 0
                 costly = [value.key for value in each.offered] + keys
-                self.says(each.index, Holding(held * MIB, 0), Loaded(costly, bool(keys), True))
+                loaded = Loaded(costly, bool(keys), each not in self.unforkable)
+                self.says(each.index, Holding(held * MIB, 0), loaded)
         if orders or self.unsettled:
             self.answer()
 
@@ -104,6 +106,15 @@ def test_occasional_plain_tasks_keep_their_process_beside_a_job_on_a_value():
         node.answer()
         assert node.start() is plain
         node.end(plain)
+
+
+def test_a_value_is_shared_although_earlier_tasks_left_connections_in_every_process():
+    node = Forking(4)
+    for process in [node.start() for _ in range(4)]:
+        node.end(process)
+        node.unforkable.add(process)
+    table = node.acquire(5 * MIB)
+    assert all(node.start(table).holder for _ in range(4)) and len(node.loads) == 2
 
 
 def test_a_loop_of_new_values_leaves_no_pile_of_holders():

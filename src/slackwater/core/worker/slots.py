@@ -159,6 +159,7 @@ class Slots:
         self.drop_output(slot)
         slot.move(State.IDLE)
         task, slot.task, slot.shrunk, slot.is_blocked = slot.task, None, False, False
+        slot.is_used |= task is not None
         if slot is self._setup.base:
             user = task.run.user if task else None
             self._setup.finished(slot, user)

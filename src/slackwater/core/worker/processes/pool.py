@@ -55,7 +55,7 @@ class Pool:
         if self.staying.keepers and (keeper := self.staying.keeper_for(task)):
             return keeper if keeper.is_idle else None
         values = self._values.of(task) if task.reused else None
-        holder = None
+        holder, must_be_new = None, False
         if values:
             if self.sharing.is_loading(values):
                 return None
@@ -65,8 +65,12 @@ class Pool:
             if self.sharing.must_take_turns(task, values):
                 return None
             holder = self.sharing.holder_for(task, values)
+            # Only a new process shows whether it is the value that can't be forked.
+            must_be_new = any(each.refusals and not each.is_apart for each in values)
+            must_be_new &= not (holder and holder.values.issuperset(values))
         for each in self._all:
-            if each.state is State.IDLE and self._is_of(each, holder):
+            is_ready = each.state is State.IDLE and not (must_be_new and each.is_used)
+            if is_ready and self._is_of(each, holder):
                 return each
         self._provide(task, holder)
         return None

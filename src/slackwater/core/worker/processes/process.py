@@ -46,6 +46,7 @@ class Process(Account):
     holder: Holder | None = None  # its origin, if that is one
     values: set[Value] = field(default_factory=set)  # that it has loaded for itself
     users: set[int] = field(default_factory=set)  # for whom it has kept or held values
+    is_used: bool = False  # a task has ended in it
     has_imported: bool = False  # a library that could be shared
     has_worn: bool = False  # a task in it has used its holder's values
     is_spent: bool = False  # it takes only the tasks that can run nowhere else
