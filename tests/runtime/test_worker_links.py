@@ -16,10 +16,12 @@ from slackwater.core.scheduler.events import Closed, WorkerSpoke
 from slackwater.core.scheduler.machine import TICK_SECONDS
 from slackwater.net.certificate import make_certificate
 from slackwater.net.links import Purpose, WrongToken, connect, listen
+from slackwater.net.schedulers import SUSPECT_SECONDS
 from slackwater.protocol import workers
 from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.trunk import Mail, Setup
-from slackwater.runtime import worker_links
+from slackwater.runtime import worker, worker_links
+from slackwater.runtime.link_process import ping_seconds
 from slackwater.runtime.worker_links import WorkerLinks
 from tests.deploy.processes import descendants, eventually, is_running
 
@@ -59,7 +61,8 @@ class Desk:
             while not condition():
                 await asyncio.sleep(TICK_SECONDS)
                 self.links.read(time.monotonic() + 1)
-                self.heard += self.links.tick()
+                heard, self.is_deaf = self.links.tick()
+                self.heard += heard
 
     def said(self, link):
         spoke = (each for each in self.events if type(each) is WorkerSpoke and each.link == link)
@@ -118,7 +121,7 @@ def test_mail_comes_before_the_close_and_a_refused_worker_is_not_heard(play):
     play(story)
 
 
-def test_any_byte_is_a_sign_of_life_and_garbage_closes_only_its_own_link(play, monkeypatch):
+def test_any_byte_is_a_sign_of_life_and_garbage_closes_only_its_own_link(play):
     async def story(desk):
         (slow, slow_link), (bad, bad_link) = await desk.join(), await desk.join()
         _, silent_link = await desk.join()
@@ -134,20 +137,37 @@ def test_any_byte_is_a_sign_of_life_and_garbage_closes_only_its_own_link(play, m
         slow.write(frame[1:])
         await desk.until(lambda: desk.said(slow_link) == [workers.Declined(1)])
 
-    monkeypatch.setattr(worker_links, "LATE_TICKS", 10**6)
     play(story)
 
 
 def test_a_link_process_that_hangs_blames_no_worker_and_is_replaced(play, monkeypatch):
     async def story(desk):
         channel, link = await desk.join()
+        await desk.until(lambda: not desk.is_deaf)
         (hung := desk.process).send_signal(signal.SIGSTOP)
-        monkeypatch.setattr(worker_links, "HUNG_TICKS", 2 * worker_links.LATE_TICKS)
+        await desk.until(lambda: desk.is_deaf)
+        monkeypatch.setattr(worker_links, "HUNG_TICKS", 1)
         await desk.until(lambda: Closed(link, by_own_fault=True) in desk.events)
-        assert link in desk.heard and hung.returncode == -signal.SIGKILL
+        assert hung.returncode == -signal.SIGKILL
         monkeypatch.setattr(worker_links, "HUNG_TICKS", 10**6)
         await desk.until(lambda: channel.closed)
         assert (await desk.join())[1] != link
+
+    play(story)
+
+
+def test_workers_of_a_stalled_scheduler_look_for_another_and_give_up_only_on_a_hung_one():
+    patience = worker.SILENT_TICKS * worker.TICK_SECONDS
+    assert ping_seconds(0.3) < SUSPECT_SECONDS < ping_seconds(2) == ping_seconds(30) < patience
+    assert ping_seconds(100) > patience
+
+
+def test_a_link_that_gets_no_mail_is_pinged(play):
+    async def story(desk):
+        channel, _ = await desk.join()
+        joined = channel.last_heard
+        await desk.until(lambda: channel.last_heard != joined)
+        assert await channel.receive(TO_WORKER) == [Ping()]
 
     play(story)
 

@@ -30,5 +30,5 @@ class Reports(Record):
     sent: float  # on the machine's monotonic clock
     opened: list[int] = []
     spoke: list[tuple[int, list[FromWorker]]] = []
-    heard: list[int] = []  # have lately sent some bytes, whether or not those said anything new
+    heard: list[int] | None = None  # once a beat: those that have sent bytes, but no news
     closed: list[int] = []

@@ -10,6 +10,7 @@ import signal
 import socket
 import sys
 import time
+from math import inf
 
 import uvloop
 from msgspec.msgpack import Decoder
@@ -27,9 +28,8 @@ TRUNK_FRAME_BYTES = (1 << 32) - 1  # it has parts of many frames, or all one wor
 # Each turn of the scheduler has a fixed cost. So after passing on several workers' reports, this
 # gathers the next for a while. A lone task's report is never held. See journal/link-processes.md.
 GATHER_SECONDS_A_LINK, MOST_GATHER_SECONDS = 0.002, 0.01
-# A scheduler that has not turned for a while may be busy, or frozen and replaced. Pings are then
-# so far apart that workers look for another leader, and so close that none gives up on this one.
 STALLED_SECONDS, STALLED_PING_SECONDS = 1.0, 8.0
+HUNG_SECONDS = 60.0  # after which workers are let go: its address may lead to another by now
 
 _SETUP, _MAIL = Decoder(Setup), Decoder(Mail)
 _HELLO = Decoder(tuple[Inventory | Register])
@@ -70,9 +70,7 @@ class LinkProcess:
             while board.has_news:
                 while trunk.unsent:  # however long the scheduler is busy
                     await asyncio.sleep(MOST_GATHER_SECONDS)
-                is_beat, reports = board.beat_due, board.take()
-                if is_beat or reports.spoke or reports.closed:
-                    trunk.send(reports)
+                trunk.send(reports := board.take())
                 links += len(reports.spoke)
             if links > 1:
                 await _next_multiple_of(
@@ -82,8 +80,15 @@ class LinkProcess:
     async def _beat(self) -> None:
         while True:
             await _next_multiple_of(BEAT_SECONDS)
-            is_stalled = self._loop.time() - self._trunk.last_heard > STALLED_SECONDS
-            self._board.beat(STALLED_PING_SECONDS if is_stalled else PING_SECONDS)
+            self._board.beat(ping_seconds(self._loop.time() - self._trunk.last_heard))
+
+
+def ping_seconds(stalled_for: float) -> float:
+    """A scheduler that has not turned for a while may be busy, or frozen and replaced. Pings are
+    then so far apart that workers look for another leader, and so close that none gives up."""
+    if stalled_for < STALLED_SECONDS:
+        return PING_SECONDS
+    return STALLED_PING_SECONDS if stalled_for < HUNG_SECONDS else inf
 
 
 async def _next_multiple_of(seconds: float) -> None:

@@ -316,7 +316,8 @@ class Scheduler:
                 self._announce(self._leading.address, self._leading.view())
             self._now = began = now()
             late = max(began - due, self._workers.waited)
-            self._handle(events.Tick(self._workers.tick(), late, self._tick_took))
+            heard, is_deaf = self._workers.tick()
+            self._handle(events.Tick(heard, late, self._tick_took, is_deaf))
             self._tick_took = now() - began
             self._ping(number % round(PING_SECONDS / TICK_SECONDS))
             gc.collect(0)  # frees cancel out of the threshold, so the young could pile up unseen

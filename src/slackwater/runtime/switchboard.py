@@ -42,7 +42,7 @@ class _Line:
 
 
 class Switchboard:
-    """Behind news that has not been taken, frames wait in their channel, which then stops reading."""
+    """Frames that follow untaken news wait in their channel, which stops reading once full."""
 
     def __init__(self, first_link: int, wake: Callable[[], None]) -> None:
         """`wake` is called when there is something to take."""
@@ -51,15 +51,15 @@ class Switchboard:
         self._lines: dict[int, _Line] = {}
         self._unread: OrderedDict[_Line, float] = OrderedDict()  # since when
         self._heard: set[int] = set()
-        self.beat_due = False
+        self._beaten = inf  # when, until that is taken
 
     @property
     def has_news(self) -> bool:
-        return bool(self._unread) or self.beat_due
+        return bool(self._unread) or self._beaten < inf
 
     @property
     def waiting_since(self) -> float:
-        return next(iter(self._unread.values()), inf)
+        return min(next(iter(self._unread.values()), inf), self._beaten)
 
     async def serve(self, channel: Channel, hello: FromWorker) -> None:
         """Returns once the link has closed."""
@@ -92,9 +92,9 @@ class Switchboard:
             self._read(line)
             size, line.size = size + line.size, 0
             self._report(line, reports)
-        if self.beat_due:
+        if self._beaten < inf:
             reports.heard = [*self._heard, *(line.number for line in self._unread)]
-            self.beat_due, self._heard = False, set()
+            self._beaten, self._heard = inf, set()
         return reports
 
     def _read(self, line: _Line) -> None:
@@ -131,5 +131,5 @@ class Switchboard:
         """Due every BEAT_SECONDS."""
         due = time.monotonic() + BEAT_SECONDS - ping_seconds
         self.send([Mail(n, [Ping()]) for n, line in self._lines.items() if line.mailed < due])
-        self.beat_due = True
+        self._beaten = min(self._beaten, time.monotonic())
         self._wake()

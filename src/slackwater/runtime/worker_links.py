@@ -30,10 +30,10 @@ log = logging.getLogger(__name__)
 FEW_WORKERS = 32  # whose links it keeps itself, so a small cluster starts no process and has no hop
 MOST_PROCESSES = 6  # two carry 2,000 workers, but after a takeover all shake hands at once
 NUMBER_BITS = 40  # of a link's number, below those that say who keeps it
-# Counted in the scheduler's ticks, so that its own stall is not taken for a link process's.
-BEAT_TICKS = round(BEAT_SECONDS / TICK_SECONDS)
-LATE_TICKS = 2 * BEAT_TICKS  # after which nothing is known of its workers, so none is blamed
-HUNG_TICKS = 40 * BEAT_TICKS  # after which it is ended, before its workers give up on their links
+LATE_SECONDS = 2 * BEAT_SECONDS  # without a beat, after which no worker's silence means anything
+# After which a link process is ended, before its workers give up on their links. It is counted in
+# the scheduler's ticks, so that its own stall is not taken for the other's.
+HUNG_TICKS = round(10 / TICK_SECONDS)
 
 _REPORTS = Decoder(Reports)
 _WAITING_SINCE = attrgetter("waiting_since")
@@ -114,7 +114,9 @@ class WorkerLinks:
         # By the upper bits of their links' numbers.
         self._keepers: dict[int, Switchboard | _Trunk] = {0: self.board}
         self._most_trunks = max(min(usable_cores() - 2, MOST_PROCESSES), 1)
-        self._started = self._diverted = self._ticks = 0
+        self._beats: dict[Switchboard | _Trunk, float] = {}  # when each one's latest was read
+        self._started = self._diverted = 0
+        self._next_beat = 0.0
 
     @property
     def has_news(self) -> bool:
@@ -154,6 +156,9 @@ class WorkerLinks:
                 return
             if (reports := keeper.take()) is not None:
                 self._hand_on(reports)
+                if reports.heard is not None:
+                    self._heard += reports.heard
+                    self._beats[keeper] = time.monotonic()
             elif isinstance(keeper, _Trunk) and keeper.ended:
                 self._bury(keeper)
             if time.monotonic() > deadline:
@@ -171,7 +176,6 @@ class WorkerLinks:
         for link, messages in reports.spoke:
             if link in is_open:
                 handle(WorkerSpoke(link, messages))
-        self._heard += reports.heard
         for link in reports.closed:
             is_open.discard(link)
             handle(Closed(link))
@@ -179,7 +183,9 @@ class WorkerLinks:
     def _bury(self, trunk: _Trunk) -> None:
         del self._keepers[trunk.number]
         trunk.close()
-        links, status = self._links_of(trunk.number), trunk.process.returncode
+        self._beats.pop(trunk, None)
+        links = [link for link in self.open if link >> NUMBER_BITS == trunk.number]
+        status = trunk.process.returncode
         log.warning("a link process ended (%d), so %d workers must reconnect", status, len(links))
         for link in links:
             self.open.remove(link)
@@ -190,9 +196,6 @@ class WorkerLinks:
         self._announcement = ping
         self.send([Mail(link, [ping]) for link in self.open])
 
-    def _links_of(self, trunk: int) -> list[int]:
-        return [link for link in self.open if link >> NUMBER_BITS == trunk]
-
     def send(self, mail: list[Mail]) -> None:
         sorted_mail: dict[int, list[Mail]] = {}
         for each in mail:
@@ -201,22 +204,20 @@ class WorkerLinks:
             if keeper := self._keepers.get(number):
                 keeper.send(some)
 
-    def tick(self) -> list[int]:
-        """Returns the links that can't be called silent since the last tick."""
-        heard, self._heard = self._heard, []
-        self._ticks += 1
-        is_beat = self._ticks % BEAT_TICKS == 0
-        if is_beat:
+    def tick(self) -> tuple[list[int], bool]:
+        """Returns the links heard since the last tick, and whether others may have gone unheard."""
+        heard, self._heard, now = self._heard, [], time.monotonic()
+        if now >= self._next_beat:
+            self._next_beat = now - now % BEAT_SECONDS + BEAT_SECONDS
             self.board.beat()
+            for trunk in self._trunks:
+                trunk.send([Mail()])
         for trunk in self._trunks:
             trunk.quiet_ticks += not trunk.has_news
-            if is_beat:
-                trunk.send([Mail()])
-                if trunk.quiet_ticks >= LATE_TICKS:
-                    heard += self._links_of(trunk.number)
-                if trunk.quiet_ticks >= HUNG_TICKS:
-                    trunk.process.kill()
-        return heard
+            if trunk.quiet_ticks >= HUNG_TICKS:
+                trunk.process.kill()
+        oldest = min(self._beats.get(keeper, -inf) for keeper in self._keepers.values())
+        return heard, now - oldest > LATE_SECONDS
 
     def close(self) -> None:
         for trunk in self._trunks:

@@ -129,8 +129,8 @@ class Engine:
             self.reservations.offered(worker)
         return worker
 
-    def worker_left(self, worker: Worker, by_own_fault: bool = False) -> None:
-        self.membership.link_closed(worker, by_own_fault)
+    def worker_left(self, worker: Worker) -> None:
+        self.membership.link_closed(worker)
 
     def worker_said(self, worker: Worker, messages: list[workers.FromWorker]) -> None:
         if not worker.alive:

@@ -59,7 +59,9 @@ class ClientSpoke(Event[None]):
 @dataclass(slots=True)
 class Closed(Event[None]):
     link: Link
-    by_own_fault: bool = False  # the driver lost it, so its worker is likely to call again
+    by_own_fault: bool = (
+        False  # the driver lost it, so its worker is only silent until it calls again
+    )
 
 
 @dataclass(slots=True)
@@ -69,6 +71,7 @@ class Tick(Event[None]):
     heard: Collection[Link] = ()  # whose workers are not silent, though no report may have come
     late: float = 0.0  # seconds, for which this tick or a report has waited
     last_took: float = 0.0  # seconds that the previous tick took to handle
+    is_deaf: bool = False  # the driver is behind with some links, so silence means nothing now
 
 
 @dataclass(slots=True)

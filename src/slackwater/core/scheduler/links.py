@@ -75,7 +75,8 @@ class Links:
     def closed(self, event: Closed) -> None:
         self._newcomers.pop(event.link, None)
         if worker := self.workers.get(event.link):
-            self._engine.worker_left(worker, event.by_own_fault)  # it may stay on record
+            if not event.by_own_fault:
+                self._engine.worker_left(worker)  # it may be kept on record for a while
         elif session := self.sessions.pop(event.link, None):
             del self._link_of[session]
             self._clients.leave(session)

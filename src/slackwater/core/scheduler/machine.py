@@ -178,6 +178,7 @@ class SchedulerMachine:
         waited = max(event.late, self.engine.placement.longest_wait(cluster.now))
         cluster.lag = 0.8 * cluster.lag + 0.2 * min(waited, 1)
         self.links.excuse_silence(event.heard)
+        self.engine.membership.is_deaf = event.is_deaf
         self.engine.tick()
         self.questions.pursue()
         self.coordination.tick()

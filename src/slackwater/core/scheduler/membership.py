@@ -53,8 +53,9 @@ class Membership:
         self._placement = placement
         self._transfers = transfers
         self._on_leaving = on_leaving
-        self.listening = 0.0  # that clock
         self.room = 0  # for results in memory, on all workers
+        self.listening = 0.0  # that clock
+        self.is_deaf = False  # to some links, which stops it too
         self._heard_any = False
         self._quiet = 0.0
         self._roster_changed = False
@@ -200,14 +201,12 @@ class Membership:
         elif not was_open:
             self._placement.opened(worker)
 
-    def link_closed(self, worker: Worker, by_own_fault: bool) -> None:
+    def link_closed(self, worker: Worker) -> None:
         """Its results are lost at once, unless it is likely to be back with them."""
         now = self._cluster.now
         self._note_contact()
         # One that was retiring reconnects, or restarts with its results in its spill file.
-        will_return = by_own_fault or (worker.retiring and worker.held) or now < self._patient_until
-        if worker.alive and will_return:
-            worker.heard = self.listening
+        if worker.alive and ((worker.retiring and worker.held) or now < self._patient_until):
             self._expected_back[worker] = now + self._cluster.settings.worker_timeout
         else:
             self.leave(worker, "its connection closed")
@@ -243,7 +242,7 @@ class Membership:
         timeout = cluster.settings.worker_timeout
         self._quiet = 0.0 if self._heard_any else self._quiet + elapsed
         self._heard_any = False
-        if self._quiet < min(2 * HEARTBEAT_SECONDS, timeout / 4):
+        if self._quiet < min(2 * HEARTBEAT_SECONDS, timeout / 4) and not self.is_deaf:
             self.listening += elapsed
         for worker in [w for w in cluster.workers.values() if w.heard < self.listening - timeout]:
             self.leave(worker, f"silent for {timeout:g} s")

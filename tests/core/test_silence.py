@@ -1,0 +1,25 @@
+"""Silence that is the scheduler's own doing."""
+
+from slackwater.config.limits import GIB
+from slackwater.config.settings import SchedulerSettings
+from slackwater.core.scheduler.events import Closed, Tick, WorkerSpoke
+from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
+from slackwater.protocol import workers
+
+
+def test_silence_counts_only_while_every_link_is_being_read():
+    machine = SchedulerMachine(settings := SchedulerSettings(), 0.0, [], [])
+    for n in (1, 2):
+        hello = workers.Register(f"w{n}", f"host:{n}", n, 1, GIB, {}, [], [], [], workers.Health())
+        machine.handle(WorkerSpoke(n, [hello]), 0.0)
+
+    def wait(seconds, is_deaf):
+        for _ in range(round(seconds / TICK_SECONDS)):
+            machine.handle(Tick([1], is_deaf=is_deaf), machine.cluster.now + TICK_SECONDS)
+
+    machine.handle(Closed(2, by_own_fault=True), 0.0)
+    wait(settings.worker_timeout - 1, False)
+    wait(10, True)
+    assert list(machine.cluster.workers) == ["w1", "w2"]
+    wait(1.5, False)
+    assert list(machine.cluster.workers) == ["w1"]
