@@ -87,6 +87,7 @@ _NIGHT = partial(Scenario, _of(shapes.nightly, 12 * 37), 12, machines=3)
 _WIDE = partial(Scenario, workers=2, slots=8, memory=2 * GIB)
 SCENARIOS = {
     "nightly": _NIGHT(),
+    "wide-night": Scenario(_of(shapes.nightly, 64 * 10), 64, machines=4),
     "large-parts": _WIDE(_of(shapes.nightly, 150, 128 * MIB, 0.1), slots=16, memory=8 * GIB),
     "small-job": _NIGHT(small_jobs=True),
     "many-users": Scenario(_of(shapes.pipeline, 20), 4, 4, GIB, 2, users=20, small_jobs=True),
@@ -97,9 +98,9 @@ SCENARIOS = {
     "anomalies": Scenario(_of(shapes.anomalies, 14, 30)),
     "tall-anomalies": Scenario(_of(shapes.anomalies, 5, 90, 0.4)),
     "slow-anomalies": Scenario(_of(shapes.anomalies, 4, 90, 2.0, 0.3)),
-    "steady-anomalies": Scenario(_of(shapes.anomalies, 4, 110, 0.01, 0.1)),
     "families": _WIDE(_of(shapes.families, 40, 48 * MIB), slots=16),
     "prefix-scan": _WIDE(_of(shapes.prefix_scan, 250, 32 * MIB), memory=GIB),
+    "distant-scan": Scenario(_of(shapes.prefix_scan, 600, 8 * MIB), latency=0.004, disk_rate=2e9),
     "product": Scenario(_of(shapes.product, 8, 8 * MIB), 4, memory=512 * MIB),
     "maps-of-maps": Scenario(_of(shapes.maps_of_maps, 200), 4),
     "persist-and-mean": Scenario(_of(shapes.persist_and_mean, 300), 4),

@@ -24,6 +24,8 @@ _SCHEDULER = [
     "engine.transfers._tried",
     "cluster.further_results",
     "cluster.meanings",
+    "cluster.steered",
+    "cluster.retries_used",
     "cluster.stored",
     "engine.placement.in_use",
     "engine.generations.unsettled",
@@ -33,6 +35,7 @@ _SCHEDULER = [
     "engine.orders._short",
     "engine.reservations.booked",
     "engine.reservations._queues",
+    "engine.reservations._near",
     "engine.gangs._gangs",
     "engine.saving._held",
 ]

@@ -157,10 +157,18 @@ def test_a_few_tasks_are_spread_over_workers_with_many_slots():
 
 
 def test_a_window_is_deeper_for_shorter_tasks():
-    for seconds, depth in (1.0, tuning.LEAST_DEPTH), (0.001, tuning.MOST_DEPTH):
+    for seconds, depth in (1.0, 2), (0.011, 7), (1e-6, 1 + tuning.MOST_QUEUED):
         scene = Scene(workers=1, slots=2)
-        scene.ready(*(scene.task(seconds=seconds) for _ in range(100)))
+        scene.ready(*(scene.task(seconds=seconds) for _ in range(300)))
         assert len(sent(scene.workers[0])) == 2 * depth
+
+
+def test_a_window_is_shallower_for_larger_results():
+    for size, tasks in (MIB, 42), (16 * MIB, 10), (GIB, 8):
+        scene = Scene(workers=1, slots=6)
+        scene.cluster.room = 0  # so that none is paced
+        scene.ready(*(scene.task(seconds=0.011, size=size) for _ in range(100)))
+        assert len(sent(scene.workers[0])) == tasks
 
 
 def test_priority_comes_before_the_graphs_order_and_cancelled_tasks_are_skipped():
@@ -189,7 +197,7 @@ def test_a_task_that_names_a_worker_is_parked_until_that_worker_opens():
     strict, lenient = scene.ready(
         scene.task(workers=["w01"]), scene.task(workers=["w01"], allow_other_workers=True)
     )
-    assert scene.placement.parked() == [(strict, [])]
+    assert scene.placement.parked() == [strict]
     assert lenient.worker is scene.workers[0]
     named = scene.join("m", slots=1)
     scene.dispatch()

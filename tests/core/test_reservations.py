@@ -3,6 +3,7 @@
 import pytest
 from core.graph_rig import Rig, holders, sent, state
 
+from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SettingError, WorkerSettings
 from slackwater.core.scheduler.tuning import GANG_SECONDS
 from slackwater.protocol.base import Cause, Failure
@@ -202,3 +203,28 @@ def test_distinct_amounts_share_few_queues_and_one_that_fits_nowhere_blocks_none
     rig.join("b", MEM=800)
     rig.pass_time(0.25)
     assert where(too_large) == "b"
+
+
+def test_tasks_with_a_resource_wait_for_the_holder_of_their_inputs_unless_copying_is_sooner():
+    for size, moved in (2 * GIB, False), (MIB, True):
+        rig = Rig()
+        rig.join("a", GPU=1), rig.join("b", GPU=1)
+        parts = [rig.submit(on="a") for _ in range(2)]
+        for part in parts:
+            rig.finish(part, size=size)
+        first, second = (rig.submit(part, resources={"GPU": 1}) for part in parts)
+        assert (where(first), state(second)) == ("a", "running" if moved else "reserving")
+        rig.finish(first)
+        assert where(second) == ("b" if moved else "a")
+
+
+def test_what_is_learnt_of_a_task_leaves_its_options_as_they_were():
+    rig = Rig("small")
+    task = rig.submit(retries=1)
+    options = task.task.options
+    rig.join("large").memory_limit *= 2
+    for cause in Cause.MEMORY, Cause.RAISED:
+        rig.say(task.task.worker, Erred(task.key, Failure(cause, "failed")))
+        assert where(task) == "large" and task.task.options is options
+    rig.say(task.task.worker, Erred(task.key, Failure(Cause.RAISED, "failed")))
+    assert state(task) == "failed"

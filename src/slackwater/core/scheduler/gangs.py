@@ -10,7 +10,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.reservations import Reservations, keepers, tied_to
+from slackwater.core.scheduler.placement.constraints import candidates, keepers, preferred, tied_to
+from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.scheduler.tuning import GANG_SECONDS
 from slackwater.core.state.cluster import Cluster
@@ -132,11 +133,10 @@ class Gangs:
         cluster, places = self._cluster, {}
         placed = defaultdict[Worker, list[Task]](list)
         for task in sorted(gang.ranks, key=lambda each: not (tied_to(each) or keepers(each))):
-            named = cluster.find_workers(task.options.workers) if task.options else []
-            pool = keepers(task) or (named if tied_to(task) else cluster.workers.values())
+            named = preferred(cluster, task)
             able = [
                 worker
-                for worker in pool
+                for worker in candidates(cluster, task)
                 if worker in free
                 and len(placed[worker]) < worker.slots
                 and self._reservations.fits(task, worker, placed[worker])

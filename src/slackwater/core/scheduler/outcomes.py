@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-from msgspec.structs import replace
-
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.replicas.transfers import Transfers
@@ -16,7 +14,7 @@ from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment
-from slackwater.core.scheduler.reservations import could_run, keepers
+from slackwater.core.scheduler.placement.constraints import candidates, eligible
 from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.tiles import Tiles
@@ -26,7 +24,6 @@ from slackwater.core.state.history import History
 from slackwater.core.state.records import QUEUED, Result, Task, Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure, Output
-from slackwater.protocol.clients import Options
 
 
 class Outcomes:
@@ -84,7 +81,7 @@ class Outcomes:
         for task in tasks:
             assert task.worker is not None
             self._states.book(task)
-            if keepers(task) <= {task.worker}:
+            if eligible(self._cluster, task, task.worker):
                 assignments.append((task, task.worker, task.in_gang))
             else:  # an input was made again elsewhere while it waited
                 self._states.wait_again(task)
@@ -108,6 +105,7 @@ class Outcomes:
         if done.drew and (failure := self._draws.note(task, done.drew)):
             cluster.discard(worker, key, done.copy)
             return self._lifecycle.fail(task, failure)
+        worker.busy_since = cluster.now
         self._count(task, done)
         if not self._generations.accept(task, done.checksum, done.meaning):
             return cluster.discard(worker, key, done.copy)
@@ -216,26 +214,21 @@ class Outcomes:
             totals.tasks_recomputed += task.steps
 
     def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
-        cluster, options = self._cluster, task.options or Options()
+        cluster = self._cluster
         if task.in_gang:
             return False
         if failure.cause is Cause.NO_ROOM:
             return self._capacity.may_retry(task, worker)
         if failure.cause is Cause.MEMORY:
-            tied = options.workers and not options.allow_other_workers
-            pool = cluster.find_workers(options.workers) if tied else cluster.workers.values()
-            usable = (each for each in pool if not (each.retiring or each.health.out_of_room))
-            able = (each for each in usable if could_run(task, each))
-            if not (larger := [each for each in able if each.memory_limit > worker.memory_limit]):
-                return False
-            larger[0].missed |= all(each.shunned for each in larger)
-            names = [each.name for each in larger]
-            task.options = replace(options, workers=names, allow_other_workers=not tied)
-        elif options.retries > 0:
-            task.options = replace(options, retries=options.retries - 1)
-        else:
-            return False
-        return True
+            usable = (w for w in candidates(cluster, task) if w.memory_limit > worker.memory_limit)
+            if larger := [w for w in usable if not (w.retiring or w.health.out_of_room)]:
+                larger[0].missed |= all(each.shunned for each in larger)
+                cluster.steered[task.key] = [each.name for each in larger]
+            return bool(larger)
+        used = cluster.retries_used.get(task.key, 0)
+        if may := task.options is not None and used < task.options.retries:
+            cluster.retries_used[task.key] = used + 1
+        return may
 
     def _lose(self, result: Result, worker: Worker, reason: str) -> None:
         self._transfers.lost(result, worker)

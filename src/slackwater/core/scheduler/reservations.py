@@ -10,12 +10,24 @@ from itertools import chain, islice
 from typing import NamedTuple
 
 from slackwater.core.scheduler.placement import Placement
-from slackwater.core.scheduler.placement.queues import rank
-from slackwater.core.scheduler.tuning import MOST_PARKED, RESERVED_A_SLOT, WORKERS_COMPARED
+from slackwater.core.scheduler.placement.constraints import (
+    candidates,
+    eligible,
+    has_resources,
+    keepers,
+    preferred,
+    resources_of,
+    tied_to,
+)
+from slackwater.core.scheduler.placement.estimate import ending
+from slackwater.core.scheduler.placement.queues import priority, rank
+from slackwater.core.scheduler.tuning import RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RESERVING, Task, Worker
 from slackwater.core.state.users import User
 from slackwater.protocol.base import KEY_MASK
+
+__all__ = ["Reservations", "keepers", "tied_to"]
 
 LEAST_CLASS = -10  # so amounts below a thousandth share one queue
 ROUNDING = 1e-9  # so that ten tasks of 0.1 fit in 1
@@ -35,31 +47,6 @@ def _class_of(amount: float) -> int:
     return max(math.frexp(amount)[1], LEAST_CLASS)
 
 
-def resources_of(task: Task) -> dict[str, float]:
-    return task.options.resources if task.options else {}
-
-
-def tied_to(task: Task) -> list[str]:
-    """The only workers that its user allows it, if it may not run just anywhere."""
-    options = task.options
-    return options.workers if options and not options.allow_other_workers else []
-
-
-def keepers(task: Task) -> set[Worker]:
-    """The workers whose processes keep inputs of this task."""
-    return {worker for dep in task.deps if dep.stays for worker in dep.holders or ()}
-
-
-def could_run(task: Task, worker: Worker) -> bool:
-    """Whether a worker has the resources and the staying inputs that a task needs, if idle."""
-    return _has_enough(task, worker) and keepers(task) <= {worker}
-
-
-def _has_enough(task: Task, worker: Worker) -> bool:
-    needs = resources_of(task).items()
-    return all(amount <= worker.resources.get(name, 0.0) for name, amount in needs)
-
-
 class Reservations:
     """Sends a worker only tasks that fit its resources together, so it need not count them.
 
@@ -73,6 +60,9 @@ class Reservations:
         self._by_worker: dict[Worker, list[Task]] = {}
         self._by_user: Counter[User] = Counter()
         self._queues: dict[_Demand, list[int]] = {}  # heaps of ranks; stale entries are skipped
+        # The same tasks again, by the worker that holds their largest input.
+        self._near: dict[tuple[_Demand, Worker], list[int]] = {}
+        self._left: list[Task] = []  # to that worker alone, until the next tick
         self._untried: set[_Demand] = set()  # any worker may suit these
         self._freed: dict[Worker, None] = {}  # only these may suit the rest
         self._offering: list[Worker] = []  # those with resources, as of the last review
@@ -86,11 +76,13 @@ class Reservations:
         workers = [each.name for each in keepers(task)] or tied_to(task)
         resources = tuple(sorted((name, _class_of(n)) for name, n in resources_of(task).items()))
         able = self._cluster.find_workers(workers) if workers else self._kinds
-        is_possible = not resources or any(_has_enough(task, each) for each in able)
+        is_possible = not resources or any(has_resources(task, each) for each in able)
         demand = _Demand(task.group.session.principal, resources, tuple(workers), is_possible)
-        if demand not in self._queues:
+        if not self._queues.get(demand):
             self._untried.add(demand)
         heappush(self._queues.setdefault(demand, []), rank(task))
+        if home := self._home(task):
+            heappush(self._near.setdefault((demand, home), []), rank(task))
 
     def offered(self, worker: Worker) -> None:
         """A worker with resources has joined. If it is like another, the next tick will do."""
@@ -101,7 +93,7 @@ class Reservations:
         """Sorts the waiting tasks again if a worker with resources has come or gone."""
         offering = [each for each in self._cluster.workers.values() if each.resources]
         if offering != self._offering:
-            self._offering = offering
+            self._offering, self._near = offering, {}
             self._kinds = list({str(each.resources): each for each in offering}.values())
             queues, self._queues, self._untried = self._queues, {}, set()
             for entry in chain.from_iterable(queues.values()):
@@ -143,72 +135,97 @@ class Reservations:
             demand = demands[index]
             if (actual := self._by_user[demand.user] / demand.user.weight) > usage:
                 heapreplace(turns, (actual, index))
-            elif (task := self._first(demand)) and (worker := self._choose(task, pools[index])):
-                heappop(self._queues[demand])
-                self.book(task, worker)
-                booked.append(task)
+            elif match := self._match(demand, pools[index]):
+                self.book(*match)
+                booked.append(match[0])
             else:
                 heappop(turns)
         return booked
 
     def tick(self) -> list[Task]:
         """Workers may have come or gone. Returns the tasks that wait for one that has gone."""
+        left, self._left = self._left, []
+        for each in left:
+            if each.state == RESERVING:
+                self.add(each)
         self._review()
+        self._queues = {each: queue for each, queue in self._queues.items() if self._first(queue)}
+        self._near = {each: queue for each, queue in self._near.items() if self._first(queue)}
         self._untried = set(self._queues)
         stranded = []
         for demand in [each for each in self._queues if not self._pool(each, None)]:
-            while (task := self._first(demand)) and any(dep.stays for dep in task.deps):
+            while (task := self._first(self._queues[demand])) and any(d.stays for d in task.deps):
                 if tuple(each.name for each in keepers(task)) == demand.workers:
                     break
                 heappop(self._queues[demand])
                 stranded.append(task)
         return stranded
 
-    def parked(self) -> list[tuple[Task, list[Worker]]]:
-        """Some of the tasks that no open worker could ever run, with the workers that could."""
-        parked = []
-        for demand, queue in self._queues.items():
-            if (head := self._cluster.tasks.get(queue[0] & KEY_MASK) if queue else None) is None:
-                continue
-            able = [worker for worker in self._pool(demand, None) if _has_enough(head, worker)]
-            if not any(worker.open for worker in able):
-                tasks = (self._cluster.tasks.get(entry & KEY_MASK) for entry in queue[:MOST_PARKED])
-                parked += [(task, able) for task in tasks if task and task.state == RESERVING]
-        return parked
+    def parked(self) -> list[Task]:
+        """The first task of each queue that no open worker could ever run."""
+        heads = filter(None, map(self._first, self._queues.values()))
+        return [t for t in heads if not any(each.open for each in candidates(self._cluster, t))]
 
     def _pool(self, demand: _Demand, among: list[Worker] | None) -> dict[Worker, None]:
-        cluster = self._cluster
         if demand.workers:
-            among = cluster.find_workers(list(demand.workers))
-        elif among is None:
-            among = list(cluster.workers.values())
-        return dict.fromkeys(worker for worker in among if worker.alive)
+            among = self._cluster.find_workers(list(demand.workers))
+        workers = self._cluster.workers.values() if among is None else among
+        return dict.fromkeys(worker for worker in workers if worker.alive)
 
-    def _first(self, demand: _Demand) -> Task | None:
-        queue = self._queues[demand]
+    def _first(self, queue: list[int]) -> Task | None:
         while queue:
             task = self._cluster.tasks.get(queue[0] & KEY_MASK)
             if task is not None and task.state == RESERVING and task not in self.booked:
                 return task
             heappop(queue)
-        del self._queues[demand]
-        self._untried.discard(demand)
         return None
+
+    def _match(self, demand: _Demand, pool: dict[Worker, None]) -> tuple[Task, Worker] | None:
+        """A task goes away from its inputs only if it would end sooner for that. [resources]"""
+        queue, cluster = self._queues[demand], self._cluster
+        head = self._first(queue)
+        for worker in islice(pool, WORKERS_COMPARED) if self._near else ():
+            own = self._first(self._near.get((demand, worker), []))
+            if own and self._takes(own, worker) and not (head and self._precedes(head, own)):
+                return own, worker
+        while (head := self._first(queue)) and (taker := self._choose(head, pool)):
+            home = self._home(head)
+            if home is None or home is taker or not (booked := self._by_worker.get(home)):
+                return head, taker
+            near = self._near.setdefault((demand, home), [])
+            there = ending(cluster, head, home, home.slots * (1 + len(near) / len(booked)))
+            if ending(cluster, head, taker, 0) < there:
+                return head, taker
+            heappush(near, heappop(queue))
+            self._left.append(head)
+        return None
+
+    def _home(self, task: Task) -> Worker | None:
+        """The holder of its inputs, if it may run there and prefers no other."""
+        home = self._placement.home(task)
+        is_free = home and not preferred(self._cluster, task)
+        return home if home and is_free and eligible(self._cluster, task, home) else None
+
+    def _precedes(self, head: Task, own: Task) -> bool:
+        """Whether the first of a queue goes before a task whose inputs are at hand."""
+        if priority(head) != priority(own):
+            return priority(head) > priority(own)
+        return head.key < own.key and self._home(head) is None
 
     def _choose(self, task: Task, pool: dict[Worker, None]) -> Worker | None:
         """Takes out of `pool` the workers that it finds full."""
-        held = Counter[Worker]()
-        for dep in task.deps:
-            for holder in islice(dep.holders or (), WORKERS_COMPARED):
-                held[holder] += dep.size
-        named = self._cluster.find_workers(task.options.workers) if task.options else []
+        wished, home = preferred(self._cluster, task), self._home(task)
 
-        def cost(worker: Worker) -> tuple[bool, bool, int, float]:
-            taken = len(worker.assigned) / worker.slots
-            return worker not in named, taken >= 1, -held[worker], taken
+        def cost(worker: Worker) -> tuple[bool, float, float]:
+            ahead = len(worker.assigned)
+            return (
+                worker not in wished,
+                ending(self._cluster, task, worker, ahead),
+                ahead / worker.slots,
+            )
 
         while pool:
-            some = dict.fromkeys([*islice(pool, WORKERS_COMPARED), *held, *named])
+            some = dict.fromkeys([*islice(pool, WORKERS_COMPARED), *wished, *filter(None, [home])])
             for worker in sorted(filter(pool.__contains__, some), key=cost):
                 pool.pop(worker)
                 if self._takes(task, worker):

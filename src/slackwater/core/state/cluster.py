@@ -27,7 +27,6 @@ from slackwater.protocol.workers import ToWorker
 REMEMBERED_DECISIONS = 20_000  # for `explain`; a few MiB
 TRACKED_LARGEST = 64  # results, for `status`, which then needs no search
 SAMPLED_HOT = 500  # the newest, which bounds the time of a policy cycle
-LAGGING_SECONDS = 0.004  # well above the millisecond by which an idle scheduler's timers are late
 ASSUMED_NETWORK_RATE = 250e6  # bytes a second, until workers have measured it
 
 
@@ -42,6 +41,9 @@ class Cluster:
         self.tasks: KeyMap[Task] = KeyMap()
         self.further_results: KeyMap[Result] = KeyMap()  # all but each task's first
         self.meanings: dict[int, Meaning] = {}
+        # What has been learnt of a few tasks. Their users' options never change.
+        self.steered: dict[int, list[str]] = {}  # to these workers, as others had no room
+        self.retries_used: dict[int, int] = {}
         self.workers: dict[str, Worker] = {}  # by name
         self.addresses: dict[str, Worker] = {}
         self.hosts: Counter[str] = Counter()
@@ -77,10 +79,6 @@ class Cluster:
         return len(self.workers) - len(self.retiring)
 
     @property
-    def is_lagging(self) -> bool:
-        return self.lag > LAGGING_SECONDS
-
-    @property
     def stored(self) -> int:
         return self.in_memory + self.spilled_bytes
 
@@ -98,8 +96,9 @@ class Cluster:
                 del self.hot[result.key]
             if self.requested_copies:
                 self.requested_copies.pop(result.key, None)
-        if self.meanings:
-            self.meanings.pop(task.key, None)
+        if self.meanings or self.steered or self.retries_used:
+            for notes in self.meanings, self.steered, self.retries_used:
+                notes.pop(task.key, None)
         task.deps, task.payload, task.result = (), b"", NO_RESULT
         task.exchange = task.tile = None
         group = task.group

@@ -332,6 +332,7 @@ class Worker:
     spilled_bytes: int = 0  # of the results in `on_disk`
     capacity: int = 0  # for results in memory and on disk, short of pausing
     assigned: dict[int, Task] = field(default_factory=dict)  # its window: running or queued there
+    busy_since: float = 0.0  # when it last finished a task, or was sent one while it had none
     seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered

@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import KeysView
+from collections import Counter, deque
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from operator import attrgetter
 
+from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Share
-from slackwater.core.scheduler.placement.tuning import FILLING
+from slackwater.core.scheduler.placement.tuning import FILLING, SAMPLE
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 
@@ -19,27 +20,11 @@ class Backlog:
 
     worker: Worker
     queues: dict[Share, Queue] = field(default_factory=dict)
-    due: float = 0.0  # when one of the worker's slots is expected to come free
-    _urgent: list[Task] = field(default_factory=list)  # sent as such; some may have ended
+    urgent: dict[int, float] = field(default_factory=dict)  # slots' seconds, of those sent as such
 
     @property
     def queued_and_sent(self) -> int:
         return len(self.worker.assigned) + sum(map(len, self.queues.values()))
-
-    def add_urgent(self, task: Task) -> None:
-        self._forget_ended()
-        self._urgent.append(task)
-
-    def urgent_seconds(self) -> float:
-        """How long the urgent tasks that were sent would hold up another."""
-        self._forget_ended()
-        return sum(task.group.seconds for task in self._urgent) / self.worker.slots
-
-    def _forget_ended(self) -> None:
-        self._urgent = [task for task in self._urgent if task.key in self.worker.assigned]
-
-    def seconds_to_a_free_slot(self, now: float) -> float:
-        return abs(self.due - now)  # an overdue task is likely to stay so for as long again
 
 
 class Backlogs(dict[Worker, Backlog]):
@@ -47,27 +32,23 @@ class Backlogs(dict[Worker, Backlog]):
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._changed: dict[Worker, None] = {}
-        self._long: dict[Worker, None] = {}  # may have more tasks than slots
+        self.changed: dict[Worker, None] = {}  # may have room in their windows
+        self.long: dict[Worker, None] = {}  # may have more tasks than slots
+        # Open, with a free slot and nothing to put in it, in the order to use them.
+        self.idle: dict[Worker, None] = {}
+        self._rotation: deque[Worker] = deque()
 
     def __missing__(self, worker: Worker) -> Backlog:
         backlog = self[worker] = Backlog(worker)
+        self._rotation.append(worker)
         return backlog
-
-    @property
-    def any_changed(self) -> bool:
-        return bool(self._changed)
-
-    @property
-    def any_long(self) -> bool:
-        return bool(self._long)
 
     def add(self, task: Task, share: Share, worker: Worker, hurried: bool = False) -> None:
         queues = self[worker].queues
         if (queue := queues.get(share)) is None:
             queue = queues[share] = Queue(self._cluster.tasks, worker)
         queue.push(task, hurried)
-        self._changed[worker] = self._long[worker] = None
+        self.changed[worker] = self.long[worker] = None
 
     def empty(self, worker: Worker) -> list[Task]:
         queues = self[worker].queues
@@ -77,56 +58,48 @@ class Backlogs(dict[Worker, Backlog]):
             task.worker = None
         return tasks
 
-    def touch(self, worker: Worker) -> None:
-        """Notes that a worker may have room in its window."""
-        self._changed[worker] = None
+    def sample(self, count: int = SAMPLE) -> list[Worker]:
+        """Some open workers, and others the next time."""
+        self._rotation.rotate(-count)
+        some = (self._rotation[-at] for at in range(min(count, len(self._rotation)), 0, -1))
+        return [worker for worker in some if worker.open]
 
-    def take_changed(self) -> dict[Worker, None]:
-        changed, self._changed = self._changed, {}
-        return changed
+    def soonest(self, task: Task, workers: Iterable[Worker]) -> Worker | None:
+        """The one where the task would end first, if it waited its turn."""
+
+        def end(worker: Worker) -> tuple[float, float]:
+            ahead = self[worker].queued_and_sent
+            return ending(self._cluster, task, worker, ahead), ahead / worker.slots
+
+        return min(workers, key=end, default=None)
 
     def surpluses(self) -> list[tuple[Worker, int]]:
         """The workers that have more tasks than they can run now, with how many more."""
-        counts = ((w, self[w].queued_and_sent - w.slots * w.open) for w in self._long if w.alive)
+        counts = ((w, self[w].queued_and_sent - w.slots * w.open) for w in self.long if w.alive)
         surpluses = [each for each in counts if each[1] > 0]
-        self._long = dict.fromkeys(worker for worker, _ in surpluses)
+        self.long = dict.fromkeys(worker for worker, _ in surpluses)
         return surpluses
 
+    def put_last(self, worker: Worker) -> None:
+        if worker in self.idle:
+            self.idle[worker] = self.idle.pop(worker)
+
+    def arrange_idle(self, by_machine: bool) -> None:
+        """Puts each machine's workers together, or else the emptiest first, machines in turn."""
+        turns = Counter[str]()
+
+        def turn(worker: Worker) -> tuple[bool, int]:
+            turns[worker.host] += 1
+            return worker.load >= FILLING / 2, turns[worker.host]
+
+        if by_machine:
+            self.idle = dict.fromkeys(sorted(self.idle, key=lambda worker: worker.host))
+        else:
+            emptiest = sorted(self.idle, key=lambda worker: int(10 * worker.load))
+            self.idle = dict.fromkeys(sorted(emptiest, key=turn))
+
     def tick(self) -> None:
-        for worker in [each for each in self if not each.alive]:
-            del self[worker]
-
-
-class Idle:
-    """Open workers that have a free slot and nothing to put in it, in the order to use them."""
-
-    def __init__(self) -> None:
-        self._workers: dict[Worker, None] = {}
-        self.workers: KeysView[Worker] = self._workers.keys()
-
-    def add(self, worker: Worker) -> None:
-        self._workers[worker] = None
-
-    def discard(self, worker: Worker) -> None:
-        self._workers.pop(worker, None)
-
-    def move_to_end(self, worker: Worker) -> None:
-        if worker in self._workers:
-            self._workers[worker] = self._workers.pop(worker)
-
-    def sort_by_machine(self) -> None:
-        self._rearrange(sorted(self._workers, key=attrgetter("host")))
-
-    def sort(self) -> None:
-        """Puts the emptiest first, taking machines in turn."""
-        tenths = {worker: int(10 * worker.load) for worker in self._workers}
-        turns: dict[str, int] = {}
-        places = {}
-        for worker in sorted(tenths, key=tenths.__getitem__):
-            turn = turns[worker.host] = turns.get(worker.host, 0) + 1
-            places[worker] = turn + len(tenths) * (tenths[worker] >= 10 * FILLING / 2)
-        self._rearrange(sorted(places, key=places.__getitem__))
-
-    def _rearrange(self, workers: list[Worker]) -> None:
-        self._workers.clear()
-        self._workers.update(dict.fromkeys(workers))
+        if len(self) > len(self._cluster.workers):
+            for worker in [each for each in self if not each.alive]:
+                del self[worker]
+            self._rotation = deque(self)

@@ -6,29 +6,20 @@ from collections import Counter
 from collections.abc import Iterable
 from itertools import islice
 
-from slackwater.core.scheduler.placement import hot
-from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs, Idle
+from slackwater.core.scheduler.placement import locality
+from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
+from slackwater.core.scheduler.placement.constraints import preferred, tied_to
+from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.following import follows_input, partners
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
-from slackwater.core.scheduler.placement.locality import Locality
-from slackwater.core.scheduler.placement.pacing import Pacing, is_large
-from slackwater.core.scheduler.placement.queues import priority, rank
+from slackwater.core.scheduler.placement.pacing import Pacing
+from slackwater.core.scheduler.placement.queues import priority
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
 from slackwater.core.scheduler.placement.teams import Teams
-from slackwater.core.scheduler.placement.tuning import (
-    LAGS_COVERED,
-    LEAST_DEPTH,
-    MOST_DEPTH,
-    MOST_LAG_SECONDS,
-    MOST_URGENT_SECONDS,
-    SAMPLE,
-    SATURATED_DEPTH,
-    TINY_DEPTH,
-    TINY_SECONDS,
-    WINDOW_SECONDS,
-)
+from slackwater.core.scheduler.placement.tuning import FILLING, MOST_URGENT_SECONDS, SAMPLE
 from slackwater.core.scheduler.placement.turns import Turns
+from slackwater.core.scheduler.placement.windows import window
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import QUEUED, Result, Session, Task, Worker
 
@@ -45,24 +36,23 @@ class Placement:
 
     def __init__(self, cluster: Cluster, by_memory: bool) -> None:
         self._cluster = cluster
+        self._by_memory = by_memory
         self._new: list[Task] = []
-        self._freed: dict[Worker, None] = {}  # have had a task end since the last assignments
         self._parked: list[Task] = []
         self._assignments: list[Assignment] = []
         self._shares = Shares(cluster)
         self._backlogs = Backlogs(cluster)
-        self._idle = Idle()
         self._lanes = Lanes(cluster, self._shares, self._backlogs)
-        self._locality = Locality(cluster, self._backlogs, self._idle, by_memory)
-        self._stealing = Stealing(cluster, self._backlogs, self._idle)
+        self._stealing = Stealing(cluster, self._backlogs)
         self._teams = Teams(cluster, self._backlogs)
         self._pacing = Pacing(cluster)
         self._turns = Turns()
+        self._is_arranged = False  # the idle workers, in this policy cycle
 
     @property
     def busy(self) -> bool:
         """Whether `assignments` has more to do, even if nothing else happens."""
-        return bool(self._new or self._freed or self._backlogs.any_changed or self._turns)
+        return bool(self._new or self._backlogs.changed or self._turns)
 
     @property
     def in_use(self) -> bool:
@@ -71,14 +61,13 @@ class Placement:
 
     @property
     def idle_workers(self) -> int:
-        return len(self._idle.workers)
+        return len(self._backlogs.idle)
 
     def count_ready(self) -> int:
         """About how many tasks are queued or running. Cancelled ones may still be counted."""
-        backlogs = sum(
-            each.queued_and_sent for each in self._backlogs.values() if each.worker.alive
-        )
-        return len(self._new) + len(self._parked) + self._lanes.count_tasks() + backlogs
+        lanes = (len(lane) for own in self._lanes.values() for lane in own.values() if lane.first())
+        backlogs = (each.queued_and_sent for each in self._backlogs.values() if each.worker.alive)
+        return len(self._new) + len(self._parked) + sum(lanes) + sum(backlogs)
 
     def paced_slots(self) -> Counter[Session]:
         """Slots that are left empty until a client's results have been used."""
@@ -88,15 +77,17 @@ class Placement:
         """For how long some worker has waited for the scheduler to get round to filling it."""
         return self._turns.longest_wait(now)
 
-    def parked(self) -> list[tuple[Task, list[Worker]]]:
-        """The first tasks that wait for particular workers to open, with those workers."""
+    def parked(self) -> list[Task]:
+        """The first tasks that wait for particular workers to open."""
         self._parked = [task for task in self._parked if task.state == QUEUED and not task.worker]
-        find, first = self._cluster.find_workers, self._parked[: 3 * SAMPLE]
-        return [(task, find(task.options.workers)) for task in first if task.options]
+        return self._parked[: 3 * SAMPLE]
 
     def shared(self, results: Iterable[Result]) -> None:
         """These results have gained users, which may make them hot."""
-        hot.mark(self._cluster, results)
+        locality.mark_much_used(self._cluster, results)
+
+    def home(self, task: Task) -> Worker | None:
+        return locality.home(task, self._backlogs)
 
     def add(self, tasks: list[Task]) -> None:
         self._new += tasks
@@ -111,11 +102,11 @@ class Placement:
             return
         self._shares.returned(task)
         self._pacing.ended(task)
-        self._freed[worker] = None
+        self._backlogs[worker].urgent.pop(task.key, None)
+        self._backlogs.changed[worker] = None
 
     def opened(self, worker: Worker) -> None:
-        self._backlogs.touch(worker)
-        self._locality.opened(worker)
+        self._backlogs.changed[worker] = None
         self._teams.reset()
         self._new += dict.fromkeys(self._parked)
         self._parked = []
@@ -123,10 +114,10 @@ class Placement:
     def closed(self, worker: Worker) -> list[Task]:
         """A worker takes no work. Returns the tasks that no longer wait for it, to be added again.
 
-        One that will soon be back keeps its backlog. Idle workers may steal from it, but full
-        ones would only spill to take its inputs.
+        One that will soon be back keeps its backlog, since full workers would only spill to take
+        its inputs. [large-parts]
         """
-        self._idle.discard(worker)
+        self._backlogs.idle.pop(worker, None)
         self._pacing.closed(worker)
         if worker.worth_waiting_for:
             return []
@@ -135,23 +126,24 @@ class Placement:
 
     def assignments(self, behind: bool = False) -> list[Assignment]:
         """The tasks to send now. `behind` means that the scheduler has reports waiting."""
-        if self._freed:
-            self._note_freed()
+        backlogs, lanes = self._backlogs, self._lanes
         if self._new:
             new, self._new = self._new, []
-            hot.mark_inputs(self._cluster, new)
+            locality.mark_wanted_at_once(self._cluster, new)
             for task in new:
                 if task.state == QUEUED and task.worker is None:
-                    self._route(task, is_alone=len(new) == 1)
-        workers = self._turns.admit(self._backlogs.take_changed(), self._cluster.now, behind)
-        workers.update(dict.fromkeys(self._pacing.woken(self._lanes.any_grown)))
+                    self._route(task)
+        workers, backlogs.changed = backlogs.changed, {}
+        workers = self._turns.admit(workers, self._cluster.now, behind)
+        workers.update(dict.fromkeys(self._pacing.woken()))
         # Every free slot is filled before any window, so that no task queues beside an idle worker.
         for worker in workers:
             if worker.open and len(worker.assigned) < worker.slots:
                 self._fill(worker, whole_window=False)
-                if len(worker.assigned) < worker.slots and not self._pacing.is_waiting(worker):
-                    self._idle.add(worker)
-        for lane in self._lanes.take_grown():
+                if len(worker.assigned) < worker.slots and worker not in self._pacing.waits:
+                    backlogs.idle[worker] = None
+        grown, lanes.grown = lanes.grown, {}
+        for lane in grown if backlogs.idle else ():
             workers.update(dict.fromkeys(self._offer(lane)))
         for worker in workers:
             if worker.open:
@@ -168,88 +160,82 @@ class Placement:
 
     def tick(self) -> None:
         """Called once a policy cycle."""
-        self._idle.sort()
+        self._is_arranged = False
         self._lanes.tick()
         self._teams.reset()
         self._backlogs.tick()
         self._shares.tick()
-        for worker in self._backlogs if self._shares.any_nested else ():
-            self._backlogs.touch(worker)
+        if self._shares.any_nested:
+            self._backlogs.changed.update(dict.fromkeys(self._backlogs))
 
-    def _note_freed(self) -> None:
-        freed, self._freed = self._freed, {}
-        for worker in freed:
-            self._backlogs.touch(worker)
-            if following := next(iter(worker.assigned.values()), None):
-                due = self._cluster.now + following.group.seconds / worker.slots
-                self._backlogs[worker].due = due
-
-    def _route(self, task: Task, is_alone: bool) -> None:
+    def _route(self, task: Task) -> None:
         """Puts a ready task where it is to wait, or sends it at once if it is urgent."""
-        options, share = task.options, self._shares.of(task)
-        worker = None
+        cluster, backlogs = self._cluster, self._backlogs
+        options, share, worker = task.options, self._shares.of(task), None
         if self._stealing.recalled and (worker := self._stealing.thief_of(task)):
-            self._backlogs.add(task, share, worker)
-            return
-        if options is not None:
-            share.has_priorities |= bool(options.priority)
-            named = self._cluster.find_workers(options.workers)
-            if options.sets_up and named:  # it takes no slot, so nothing holds it back
-                self._assign(task, share, self._backlogs[named[0]], urgent=True)
-                return
-            if named := [each for each in named if each.open]:
-                worker = self._locality.soonest_of(task, named)
-            elif options.workers and not options.allow_other_workers:
-                self._parked.append(task)
-                return
-            elif options.team is not None:
-                worker = self._locality.home(task) or self._teams.least_loaded(options.team)
-        worker = worker or self._locality.home(task)
+            return backlogs.add(task, share, worker)
+        if options is not None or task.key in cluster.steered:
+            share.has_priorities |= bool(priority(task))
+            wished = preferred(cluster, task)
+            if wished and options and options.sets_up:  # it takes no slot, so nothing holds it up
+                return self._assign(task, share, backlogs[wished[0]], urgent=True)
+            is_steered = task.key in cluster.steered
+            waited_for = (w for w in wished if w.open or (is_steered and w.worth_waiting_for))
+            if (worker := backlogs.soonest(task, waited_for)) is None and tied_to(task):
+                return self._parked.append(task)
+        if worker is None and (worker := locality.home(task, backlogs)) is not None:
+            if backlogs.idle and self._by_memory and worker.load > FILLING:
+                worker = locality.emptier(cluster, task, worker, backlogs)
+        elif worker is None and options is not None and options.team is not None:
+            worker = self._teams.least_loaded(options.team)
         urgent = options is not None and options.urgent
         if not urgent and self._shares.is_owed_a_turn(share):
             # A large job is owed a turn too, after a barrier, and its first tasks are neighbours.
-            urgent = worker is None or self._backlogs[worker].urgent_seconds() < MOST_URGENT_SECONDS
-        if urgent and worker is None and not self._idle.workers:
-            worker = self._locality.soonest_free(task)
-        if worker is None and is_alone and (taker := self._idle_taker(task)):
-            self._assign(task, share, self._backlogs[taker], urgent=False)
-            self._idle.move_to_end(taker)
-        elif worker is None:
+            urgent = worker is None or sum(backlogs[worker].urgent.values()) < MOST_URGENT_SECONDS
+        if urgent and worker is None and not backlogs.idle:
+            worker = self._soonest_free(task)
+        if worker is None:
             self._lanes.add(task, share)
-            if share.depth and (busy := self._locality.next_in_rotation()):
-                self._backlogs.touch(busy)
+            if share.depth:
+                backlogs.changed.update(dict.fromkeys(backlogs.sample(1)))
         elif urgent and worker.open:
-            backlog = self._backlogs[worker]
-            backlog.add_urgent(task)
-            self._assign(task, share, backlog, urgent=True)
+            backlogs[worker].urgent[task.key] = task.group.seconds / worker.slots
+            self._assign(task, share, backlogs[worker], urgent=True)
         else:
-            self._backlogs.add(task, share, worker, follows_input(task, worker))
+            backlogs.add(task, share, worker, follows_input(task, worker))
 
-    def _idle_taker(self, task: Task) -> Worker | None:
-        """The worker that a lane would deal this task to at once, if that is plain to see."""
-        if task.deps or self._lanes or not self._idle.workers:
-            return None
-        worker = next(iter(self._idle.workers))
-        return None if self._backlogs[worker].queues or is_large(task, worker) else worker
+    def _soonest_free(self, task: Task) -> Worker | None:
+        """Of a sample of workers, the one where it would end first if it went ahead. [small-job]"""
+
+        def end(worker: Worker) -> float:
+            running = min(len(worker.assigned), worker.slots)
+            urgent = self._backlogs[worker].urgent
+            return ending(self._cluster, task, worker, running) + sum(urgent.values())
+
+        return min(self._backlogs.sample(2 * SAMPLE), key=end, default=None)
 
     def _offer(self, lane: Lane) -> list[Worker]:
-        """Deals a lane's runs to idle workers, those that have its inputs first. Returns them."""
-        idle, takers = self._idle.workers, []
-
-        def deal(worker: Worker) -> None:
+        """Deals a lane's runs to idle workers, and returns them."""
+        cluster, backlogs, takers = self._cluster, self._backlogs, list[Worker]()
+        if (head := lane.first()) is None:
+            return takers
+        # Where neighbouring runs meet on one machine, no link is crossed [wide-night]. A few tasks
+        # are better off apart, and in empty memory [hot-keys].
+        together = len(cluster.hosts) > 1 and lane.foreseen(head) >= 2 * cluster.slots
+        if together or not self._is_arranged:
+            backlogs.arrange_idle(together)
+            self._is_arranged = not together
+        idle, holders = backlogs.idle, (lane.hot and lane.hot[0].holders) or {}
+        fewer, more = sorted((holders.keys(), idle.keys()), key=len)
+        first = list(islice((w for w in fewer if w in more), len(lane)))[::-1]  # [dear-table]
+        while lane and idle:
+            worker = first.pop() if (is_holder := bool(first)) else next(iter(idle))
+            if not (is_holder or self._lanes.is_worth_joining(lane, worker)):
+                break
             self._lanes.take_run(lane, worker)
             self._fill(worker, whole_window=False, from_lanes=False)
-            self._idle.move_to_end(worker)
+            backlogs.put_last(worker)
             takers.append(worker)
-
-        if lane.hot and (holders := lane.hot[0].holders):
-            fewer, more = sorted((holders.keys(), idle), key=len)
-            for worker in list(islice((w for w in fewer if w in more), len(lane))):
-                deal(worker)
-        if idle and len(self._cluster.hosts) > 1 and self._lanes.has_work_for_all(lane):
-            self._idle.sort_by_machine()  # where neighbouring runs meet, no link is crossed
-        while lane and idle and self._lanes.is_worth_joining(lane, worker := next(iter(idle))):
-            deal(worker)
         return takers
 
     def _fill(self, worker: Worker, whole_window: bool, from_lanes: bool = True) -> None:
@@ -257,41 +243,29 @@ class Placement:
         backlog = self._backlogs[worker]
         while whole_window or len(worker.assigned) < worker.slots:
             if (share := self._next_share(backlog, from_lanes)) is None:
-                self._pacing.release(worker)
+                self._pacing.waits.pop(worker, None)
                 return
             if not self._serve(share, backlog, whole_window, from_lanes):
                 return
 
     def _serve(self, share: Share, backlog: Backlog, whole_window: bool, from_lanes: bool) -> bool:
-        """Assigns one task of a client's, or many if no other client waits.
-
-        Returns False once the worker should be sent no more.
-        """
-        worker, queue = backlog.worker, backlog.queues[share]
-        pacing, lanes, assigned = self._pacing, self._lanes, worker.assigned
+        """Assigns a client's task, or many if no other waits. False once the worker has enough."""
+        worker, queue, lanes = backlog.worker, backlog.queues[share], self._lanes
         in_key_order = len(backlog.queues) == 1 and not share.has_priorities  # as pacing assumes
         no_other_waits = in_key_order and not lanes.has_others_than(share)
         from_lanes = from_lanes and share in lanes
-        group, window = None, 0
+        group, most = None, worker.slots
         while (task := queue.first()) is not None:
             if task.group is not group:
                 group = task.group
-                is_saturated = self._turns or self._cluster.is_lagging
-                most = SATURATED_DEPTH if is_saturated else MOST_DEPTH
-                most = TINY_DEPTH if group.seconds < TINY_SECONDS else most
-                depth = _depth(group.seconds, most, self._cluster.lag) if whole_window else 1
-                window = worker.slots * depth
-            if len(assigned) >= window:
+                most = window(task, worker, self._cluster.lag) if whole_window else most
+            if len(worker.assigned) >= most:
                 return False
             if from_lanes and lanes.take_earlier_step(task, share, worker):
                 continue
-            if whole_window and pacing.overfills_window(task, worker):
-                return False
             hurried = queue.is_first_hurried()  # urgent at the worker, but no part of a burst
-            if in_key_order and not hurried and pacing.delays(task, share, worker):
-                if self._take_earlier_run(task, share, worker):
-                    return True
-                self._idle.discard(worker)
+            if in_key_order and not hurried and self._pacing.delays(task, share, worker):
+                self._backlogs.idle.pop(worker, None)
                 return False
             queue.drop_first()
             self._assignments.append((task, worker, hurried))
@@ -316,7 +290,7 @@ class Placement:
             if as_deep >= worker.slots or as_deep == len(worker.assigned):
                 return
             if (queue := backlog.queues.get(share)) is None:
-                lanes.take_any_run(share, worker)
+                lanes.take_run(next(iter(lanes[share].values())), worker)
             elif (task := queue.first()) is None:
                 del backlog.queues[share]
             else:
@@ -344,13 +318,6 @@ class Placement:
                 return share
         return None
 
-    def _take_earlier_run(self, delayed: Task, share: Share, worker: Worker) -> bool:
-        choice = self._lanes.choose(share, worker) if share in self._lanes else None
-        if choice is None or rank(choice[1]) > rank(delayed):
-            return False
-        self._lanes.take_run(choice[0], worker)
-        return True
-
     def _assign(self, task: Task, share: Share, backlog: Backlog, urgent: bool) -> None:
         self._enter_window(task, share, backlog, urgent)
         self._assignments.append((task, backlog.worker, urgent))
@@ -359,16 +326,8 @@ class Placement:
         worker = task.worker = backlog.worker
         assigned = worker.assigned
         if not assigned:
-            backlog.due = self._cluster.now + task.group.seconds / worker.slots
+            worker.busy_since = self._cluster.now
         assigned[task.key] = task
         if len(assigned) == worker.slots:
-            self._idle.discard(worker)
+            self._backlogs.idle.pop(worker, None)
         self._shares.sent(share, task.key, urgent)
-
-
-def _depth(seconds: float, most: int, lag: float) -> int:
-    """How many tasks of this length a worker is sent for each slot."""
-    work = WINDOW_SECONDS + min(LAGS_COVERED * lag, MOST_LAG_SECONDS)
-    if seconds * (most - LEAST_DEPTH) <= work:
-        return most
-    return LEAST_DEPTH + int(work / seconds)

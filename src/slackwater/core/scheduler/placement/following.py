@@ -7,14 +7,14 @@ later job's task are made side by side, and once a worker is filling up, it *fol
 
 from __future__ import annotations
 
-from slackwater.core.scheduler.placement.locality import memory_growth
+from slackwater.core.scheduler.placement.estimate import memory_growth
 from slackwater.core.scheduler.placement.pacing import is_large
 from slackwater.core.scheduler.placement.tuning import FEW_USERS, FILLING, SAMPLE, SMALL_PART
 from slackwater.core.state.records import QUEUED, WAITING, Task, Worker
 
 
 def follows_input(task: Task, worker: Worker) -> bool:
-    """Whether a ready task should go first, before an input from an earlier job is spilled."""
+    """Whether a ready task should go first, before its input is spilled. [persist-and-mean]"""
     for dep in task.deps[:SAMPLE]:
         is_fresh = dep.group.job is not task.group.job and dep.group.active and not dep.hot
         if is_fresh and dep.key in worker.held and dep.key not in worker.on_disk:
@@ -36,7 +36,7 @@ def follower(task: Task) -> Task | None:
 
 
 def partners(task: Task, worker: Worker) -> list[Task]:
-    """The roots that a task's follower still waits for, if they are few and can run beside it."""
+    """The few roots that a task's follower still waits for, to run beside it. [maps-of-maps]"""
     if not is_large(task, worker) or (user := follower(task)) is None:
         return []
     reached, roots = [user], []

@@ -1,33 +1,27 @@
 """Ready tasks that belong on no worker in particular, in one lane for each set of hot inputs.
 
-Workers keep to the lanes whose inputs they hold, and take runs of neighbouring tasks.
+Workers keep to the lanes whose inputs they hold [models], and take runs of neighbours [nightly].
 """
 
 from __future__ import annotations
 
 from itertools import islice
-from typing import TypeVar
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
-from slackwater.core.scheduler.placement.locality import missing_bytes
-from slackwater.core.scheduler.placement.neighbours import take_neighbours
+from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
+from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
 from slackwater.core.scheduler.placement.tuning import (
-    CHEAP_TO_JOIN,
     LANE_INPUT,
-    LEAST_DEPTH,
+    LEAST_WAITING,
     LONGEST_RUN,
     RUN_ROOM,
     SAMPLE,
-    SHORTEST_RUN_SECONDS,
-    TASK_OVERHEAD,
     TASKS_A_ROOT,
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task, Worker
-
-_Key = TypeVar("_Key")
 
 
 class Lane(Queue):
@@ -39,65 +33,50 @@ class Lane(Queue):
         super().__init__(cluster.tasks, None)
         self.share = share
         self.hot = hot
-        # Runs are dealt in rounds, so that the last are of equal length and need no stealing.
+        # Runs are dealt in rounds, so that the last are equal and need no stealing. [nightly]
         self.dealt = 0  # tasks, in this round
         self.served = 0  # slots of the workers that took them
 
+    def foreseen(self, head: Task) -> int:
+        """The tasks of this round and all later ones."""
+        unsent = max(head.group.job.declared - head.group.job.received, 0)
+        return self.dealt + len(self) + unsent // (TASKS_A_ROOT * head.members)
 
-class Lanes:
-    """Every lane. Tasks leave one only for a worker's backlog."""
+
+class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
+    """Every lane, by client. Tasks leave one only for a worker's backlog."""
 
     def __init__(self, cluster: Cluster, shares: Shares, backlogs: Backlogs) -> None:
         self._cluster = cluster
         self._shares = shares
         self._backlogs = backlogs
-        self._lanes: dict[Share, dict[tuple[Result, ...], Lane]] = {}
-        self._turns: dict[UserShare, dict[Share, None]] = {}  # the longest unserved first
-        self._grown: dict[Lane, None] = {}
-        self._nested: dict[int, dict[Share, None]] = {}  # those with a depth, by depth
-
-    def __bool__(self) -> bool:
-        return bool(self._lanes)
-
-    def __contains__(self, share: Share) -> bool:
-        return share in self._lanes
-
-    @property
-    def any_grown(self) -> bool:
-        return bool(self._grown)
-
-    def count_tasks(self) -> int:
-        lanes = (lane for lanes in self._lanes.values() for lane in lanes.values())
-        return sum(len(lane) for lane in lanes if lane.first())
+        self.grown: dict[Lane, None] = {}  # since they were offered to idle workers
+        # The clients that have lanes: of each user, the longest unserved first; and at each depth.
+        self._turns: dict[UserShare, dict[Share, None]] = {}
+        self._nested: dict[int, dict[Share, None]] = {}
 
     def add(self, task: Task, share: Share) -> None:
         hot = tuple([dep for dep in task.deps if dep.hot and dep.size >= LANE_INPUT])
-        if (lanes := self._lanes.get(share)) is None:
-            lanes = self._lanes[share] = {}
+        if (lanes := self.get(share)) is None:
+            lanes = self[share] = {}
             self._turns.setdefault(share.user, {})[share] = None
-            if share.depth:
-                self._nested.setdefault(share.depth, {})[share] = None
+            self._nested.setdefault(share.depth, {})[share] = None
         if (lane := lanes.get(hot)) is None:
             lane = lanes[hot] = Lane(self._cluster, share, hot)
         lane.push(task)
-        self._grown[lane] = None
-
-    def take_grown(self) -> dict[Lane, None]:
-        """The lanes that idle workers have not been offered since they grew."""
-        grown, self._grown = self._grown, {}
-        return grown
+        self.grown[lane] = None
 
     def tick(self) -> None:
         """Has lanes offered again, since one that was not worth joining may be by now."""
-        for lanes in self._lanes.values():
-            self._grown.update(dict.fromkeys(islice(lanes.values(), SAMPLE)))
+        for lanes in self.values():
+            self.grown.update(dict.fromkeys(islice(lanes.values(), SAMPLE)))
 
     def has_others_than(self, share: Share) -> bool:
-        return len(self._lanes) > (share in self._lanes)
+        return len(self) > (share in self)
 
     def deepest(self) -> list[Share]:
-        """One of the clients that are nested deepest in other tasks, if any is."""
-        return list(islice(self._nested[max(self._nested)], 1)) if self._nested else []
+        """One of the clients that are nested deepest in other tasks."""
+        return list(islice(self._nested[max(self._nested)], 1)) if self else []
 
     def next_in_turn(self) -> list[Share]:
         """A sample of the clients that have lanes, in which no user can crowd out another."""
@@ -106,41 +85,34 @@ class Lanes:
         return [share for shares in users for share in islice(shares, each)]
 
     def choose(self, share: Share, worker: Worker) -> tuple[Lane, Task] | None:
-        """The earliest lane whose inputs are here, or else the one that is shortest of workers.
-
-        Returns it with its first task.
-        """
-        heads = {}
-        for lane in list(islice(self._lanes[share].values(), SAMPLE)):
+        """The earliest lane whose inputs are here, or else the one that is shortest of workers."""
+        heads = []
+        for lane in list(islice(self[share].values(), SAMPLE)):
             if (head := lane.first()) is None:
                 self._close(lane)
             else:
-                heads[lane] = head
-        lanes = list(heads)
-        if len(lanes) > 1:
-            lanes.sort(key=lambda lane: rank(heads[lane]))
-            lanes = [lane for lane in lanes if priority(heads[lane]) == priority(heads[lanes[0]])]
-        for lane in lanes:
+                heads.append((lane, head))
+        if len(heads) > 1:
+            heads.sort(key=lambda each: rank(each[1]))
+            heads = [each for each in heads if priority(each[1]) == priority(heads[0][1])]
+        heads = [each for each in heads if self.is_worth_joining(each[0], worker)]
+        for lane, head in heads:
             if all(each.key in worker.held and each.key not in worker.on_disk for each in lane.hot):
-                return lane, heads[lane]
-        if len(worker.assigned) >= worker.slots:
-            # A busy worker queues only for inputs that are on their way, or that all will need.
-            lanes = [lane for lane in lanes if _is_expecting(worker, lane)] or [
-                lane for lane in lanes if len(lane) > LEAST_DEPTH * self._cluster.slots
-            ]
-        if lanes := [lane for lane in lanes if self.is_worth_joining(lane, worker)]:
-            lane = max(lanes, key=lambda lane: len(lane) / (1 + len(lane.hot[0].holders or ())))
-            return lane, heads[lane]
-        return None
+                return lane, head
+        return max(heads, key=lambda each: _want_of_workers(each[0], worker), default=None)
 
-    def has_work_for_all(self, lane: Lane) -> bool:
-        head = lane.first()
-        return head is not None and _foreseen(lane, head) >= LEAST_DEPTH * self._cluster.slots
+    def is_worth_joining(self, lane: Lane, worker: Worker) -> bool:
+        """Whether its first task would end here before its holders ran them all. [dear-table]"""
+        if not missing_bytes(lane.hot, worker) or (head := lane.first()) is None:
+            return True
+        cluster, holders = self._cluster, min((each.holders or {} for each in lane.hot), key=len)
+        here, part = ending(cluster, head, worker, 0), len(lane) / max(len(holders), 1)
+        rivals = (each for each in islice(holders, SAMPLE) if each.open)
+        return all(ending(cluster, head, w, len(w.assigned) + part) >= here for w in rivals)
 
     def take_earlier_step(self, own: Task, share: Share, worker: Worker) -> bool:
-        """Takes a task of tiny inputs that precedes a worker's own, as results may wait for it."""
-        lanes = self._lanes.get(share)
-        if lanes is None or (lane := lanes.get(())) is None or (task := lane.first()) is None:
+        """Takes a task of tiny inputs that precedes a worker's own. [prefix-scan]"""
+        if (lane := self.get(share, {}).get(())) is None or (task := lane.first()) is None:
             return False
         if rank(task) > rank(own) or all(dep.hot for dep in task.deps):
             return False
@@ -148,83 +120,58 @@ class Lanes:
         self._backlogs.add(task, share, worker)
         return True
 
-    def take_any_run(self, share: Share, worker: Worker) -> None:
-        """Whatever its inputs cost to copy."""
-        self.take_run(next(iter(self._lanes[share].values())), worker)
-
-    def is_worth_joining(self, lane: Lane, worker: Worker) -> bool:
-        """Whether a lane's tasks would wait longer for its holders than its inputs take to copy."""
-        missing = missing_bytes(lane.hot, worker)
-        if missing < CHEAP_TO_JOIN or (head := lane.first()) is None:
-            return True
-        holders = min((each.holders or {} for each in lane.hot), key=len)
-        sample = [each for each in islice(holders, SAMPLE) if each.open]
-        if not sample:
-            return True
-        now, seconds = self._cluster.now, head.group.seconds
-        wait = min(
-            self._backlogs[each].seconds_to_a_free_slot(now)
-            + len(each.assigned) * seconds / each.slots
-            for each in sample
-        )
-        slots = len(holders) * sum(each.slots for each in sample) / len(sample)
-        return wait + len(lane) * seconds / slots > missing / self._cluster.network_rate
-
     def take_run(self, lane: Lane, worker: Worker) -> None:
-        """Moves the first tasks of a lane to a worker's backlog."""
-        if (task := lane.first()) is not None:
-            length = min(self._run_length(lane, task, worker), LONGEST_RUN)
-            budget = int(RUN_ROOM * self._cluster.room * worker.slots / self._cluster.slots)
-            for each in take_neighbours(lane, length, budget):
-                self._backlogs.add(each, lane.share, worker)
+        """Moves a worker's part of a lane, from its front, to that worker's backlog."""
+        cluster, share, turns = self._cluster, lane.share, self._turns
+        if (head := lane.first()) is not None:
+            part = worker.slots / cluster.slots
+            length = min(max(round(lane.foreseen(head) * part), 1), LONGEST_RUN)
+            for task in _take_neighbours(lane, length, int(RUN_ROOM * cluster.room * part)):
+                self._backlogs.add(task, share, worker)
                 lane.dealt += 1
             lane.served += worker.slots
-            if lane.served >= self._cluster.slots:
+            if lane.served >= cluster.slots:
                 lane.dealt = lane.served = 0
-        if lane:
-            self._served(lane.share)
-        else:
-            self._close(lane)
-
-    def _served(self, share: Share) -> None:
-        user, turns = share.user, self._turns
-        turns[user][share] = turns[user].pop(share)
-        if len(turns) > SAMPLE and user.sent + 1 >= self._shares.slots_due(user):
-            turns[user] = turns.pop(user)
+        if not lane:
+            return self._close(lane)
+        turns[share.user][share] = turns[share.user].pop(share)
+        if len(turns) > SAMPLE and share.user.sent + 1 >= self._shares.slots_due(share.user):
+            turns[share.user] = turns.pop(share.user)
 
     def _close(self, lane: Lane) -> None:
         share = lane.share
-        lanes = self._lanes.get(share, {})
-        if lanes.get(lane.hot) is lane:
-            del lanes[lane.hot]
-            if not lanes:
-                del self._lanes[share]
-                _take_out(self._turns, share.user, share)
-                if share.depth:
-                    _take_out(self._nested, share.depth, share)
-
-    def _run_length(self, lane: Lane, head: Task, worker: Worker) -> int:
-        """A worker's part of the lane, but at least enough to be worth a message."""
-        part = round(_foreseen(lane, head) * worker.slots / self._cluster.slots)
-        return max(part, int(SHORTEST_RUN_SECONDS / (head.group.seconds + TASK_OVERHEAD)), 1)
+        if (lanes := self.get(share, {})).get(lane.hot) is not lane:
+            return
+        del lanes[lane.hot]
+        if not lanes:
+            del self[share], self._turns[share.user][share], self._nested[share.depth][share]
+            if not self._turns[share.user]:
+                del self._turns[share.user]
+            if not self._nested[share.depth]:
+                del self._nested[share.depth]
 
 
-def _foreseen(lane: Lane, head: Task) -> int:
-    """The tasks of this round and all later ones."""
-    job = head.group.job
-    return (
-        lane.dealt
-        + len(lane)
-        + max(job.declared - job.received, 0) // (TASKS_A_ROOT * head.members)
-    )
+def _want_of_workers(lane: Lane, worker: Worker) -> tuple[bool, float]:
+    return not missing_bytes(lane.hot, worker), len(lane) / (1 + len(lane.hot[0].holders or ()))
 
 
-def _take_out(index: dict[_Key, dict[Share, None]], key: _Key, share: Share) -> None:
-    del index[key][share]
-    if not index[key]:
-        del index[key]
+def _take_neighbours(lane: Lane, most: int, budget: int) -> list[Task]:
+    """Takes at least one task from the front of a lane, and at most `most`.
 
-
-def _is_expecting(worker: Worker, lane: Lane) -> bool:
-    latest = next(reversed(worker.assigned.values()))
-    return all(each in latest.deps for each in lane.hot)
+    Results that are soon used may add up to `budget` bytes, if that is not 0, so that all workers
+    stay near the same place in the graph and none piles up results that can't be used yet.
+    Inputs of one task stay together whatever their size, since they must meet anyway. [anomalies]
+    """
+    run: list[Task] = []
+    made = previous_use = 0
+    while len(run) < most and (task := lane.first()) is not None:
+        group, use = task.group, last_use(task.result)
+        # One that outlasts its group is kept wherever it runs, so it is no reason to stop.
+        if use and (use < group.last_key or use == previous_use):
+            made += group.size or budget // LEAST_WAITING
+            if 0 < budget < made and len(run) >= LEAST_WAITING and use != previous_use:
+                break
+        previous_use = use
+        run.append(task)
+        lane.drop_first()
+    return run

@@ -81,7 +81,7 @@ class Shares:
         return self._cluster.slots * user.weight / max(weight, user.weight)
 
     def is_owed_a_turn(self, share: Share) -> bool:
-        """Whether a client has less than its share, so that its task should go ahead of others.
+        """Whether a client has less than its share, so that its task should go first. [small-job]
 
         What one user may have out urgently is bounded, however many clients that user opens.
         """

@@ -1,8 +1,4 @@
-"""Gives idle workers tasks that would wait longer where they are than their inputs take to move.
-
-Thieves look on their own machine first. A machine's link is shared by all its workers, so
-each move between machines waits behind those already promised.
-"""
+"""Gives idle workers tasks that would end sooner with them. [heavy-tail, few-long]"""
 
 from __future__ import annotations
 
@@ -10,16 +6,15 @@ from collections import defaultdict
 from heapq import heappop, heapreplace
 from itertools import islice
 
-from slackwater.core.scheduler.placement.backlogs import Backlogs, Idle
-from slackwater.core.scheduler.placement.locality import missing_bytes
-from slackwater.core.scheduler.placement.teams import has_team, is_two_hop_source
+from slackwater.core.scheduler.placement.backlogs import Backlogs
+from slackwater.core.scheduler.placement.constraints import eligible, preferred
+from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
+from slackwater.core.scheduler.placement.teams import leaving_seconds
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_GAIN,
-    LEAST_LEAVING_SECONDS,
     LINK_SHARE,
     ROUND_SECONDS_A_WORKER,
     SAME_MACHINE_RATE,
-    SOURCE_MOVE_SECONDS,
     STOLEN_AT_ONCE,
     THIEVES_AT_ONCE,
     VICTIMS_TRIED,
@@ -34,31 +29,30 @@ _Victims = list[tuple[float, int, Worker]]  # a heap, with the most tasks for ea
 class Stealing:
     """Moves tasks between backlogs, and recalls those that were sent but have not started."""
 
-    def __init__(self, cluster: Cluster, backlogs: Backlogs, idle: Idle) -> None:
+    def __init__(self, cluster: Cluster, backlogs: Backlogs) -> None:
         self._cluster = cluster
         self._backlogs = backlogs
-        self._idle = idle
         self.recalled: dict[int, tuple[Worker, Worker]] = {}  # victim and thief
         self._link_free: defaultdict[str, float] = defaultdict(float)  # when, by machine
         self._next_round = 0.0
 
     def balance(self) -> None:
-        cluster, idle = self._cluster, self._idle
-        if not idle.workers or not self._backlogs.any_long or cluster.now < self._next_round:
+        cluster, backlogs = self._cluster, self._backlogs
+        if not (backlogs.idle and backlogs.long) or cluster.now < self._next_round:
             return
         pause = LEAST_GAIN + ROUND_SECONDS_A_WORKER * len(cluster.workers) + 2 * cluster.lag
         self._next_round = cluster.now + pause
         self.recalled = {k: pair for k, pair in self.recalled.items() if k in pair[0].assigned}
         everywhere: _Victims = sorted(
             (-surplus / worker.slots, index, worker)
-            for index, (worker, surplus) in enumerate(self._backlogs.surpluses())
+            for index, (worker, surplus) in enumerate(backlogs.surpluses())
         )
-        nearby: defaultdict[str, _Victims] = defaultdict(list)
+        nearby: defaultdict[str, _Victims] = defaultdict(list)  # tried first [heavy-tail]
         for entry in everywhere if len(cluster.hosts) > 1 else ():
             nearby[entry[2].host].append(entry)
-        for thief in list(islice(idle.workers, THIEVES_AT_ONCE)) if everywhere else ():
+        for thief in list(islice(backlogs.idle, THIEVES_AT_ONCE)) if everywhere else ():
             if not (self._try(nearby[thief.host], thief) or self._try(everywhere, thief)):
-                idle.move_to_end(thief)
+                backlogs.put_last(thief)
 
     def thief_of(self, task: Task) -> Worker | None:
         """The worker that a task was recalled for, if it can still take it."""
@@ -77,68 +71,51 @@ class Stealing:
         return False
 
     def _steal(self, victim: Worker, thief: Worker) -> bool:
-        backlog = self._backlogs[victim]
-        unstarted = list(victim.assigned.values())[victim.slots :]
-        wait = backlog.seconds_to_a_free_slot(self._cluster.now)
-        wait += sum(task.group.seconds for task in unstarted) / victim.slots
-        for share, queue in backlog.queues.items():
-            # From the far end, so that both workers keep a run of neighbours.
+        """From the far end, so that both workers keep a run of neighbours."""
+        sent = list(victim.assigned.values())
+        for share, queue in self._backlogs[victim].queues.items():
             part = -(-len(queue) * thief.slots // (thief.slots + victim.slots))
-            stolen = 0
+            ahead, stolen = max(len(sent), victim.slots) + len(queue) - 1, 0
             for task in queue.last(min(part, STOLEN_AT_ONCE)):
-                before = (len(queue) - stolen - 1) * task.group.seconds / victim.slots
-                if not self._book(task, victim, thief, wait + before, stolen):
+                if not self._book(task, victim, thief, ahead - stolen, stolen):
                     break
                 self._backlogs.add(task, share, thief)
                 stolen += 1
             if stolen:
                 queue.trim()
                 return True
-        for task in reversed(unstarted):
-            wait -= task.group.seconds / victim.slots
+        for ahead in range(len(sent) - 1, victim.slots - 1, -1):
+            task = sent[ahead]
             if victim.open and any(dep.task.exchange for dep in task.deps):
                 continue  # its inputs are being gathered there already
-            if task.key not in self.recalled and self._book(task, victim, thief, wait, 0):
+            if task.key not in self.recalled and self._book(task, victim, thief, ahead, 0):
                 self.recalled[task.key] = victim, thief
                 self._cluster.tell(victim, Recall([task.key]))
                 return True
         return False
 
     def _may_move(self, task: Task, victim: Worker, thief: Worker) -> bool:
-        job = task.group.job
-        if job.received < job.declared and task.options is not None and task.options.team:
-            return False  # the thief's own part may be yet to arrive
-        options = task.options
-        if task.reserves:
-            return False
-        if options is None or not options.workers:
-            return True
-        named = self._cluster.find_workers(options.workers)
-        return thief in named or (options.allow_other_workers and victim not in named)
-
-    def _book(self, task: Task, victim: Worker, thief: Worker, wait: float, stolen: int) -> bool:
-        """Books the links for a move, unless the task would start no sooner on the thief."""
         cluster = self._cluster
+        if task.options is None and not (cluster.steered or cluster.any_stays):
+            return True
+        wished = preferred(cluster, task)
+        is_welcome = thief in wished or victim not in wished
+        return is_welcome and not task.reserves and eligible(cluster, task, thief)
+
+    def _book(self, task: Task, victim: Worker, thief: Worker, ahead: int, stolen: int) -> bool:
+        """Books the links for a move, unless the task would end no sooner on the thief."""
+        cluster, links, is_far = self._cluster, self._link_free, victim.host != thief.host
         if not self._may_move(task, victim, thief):
             return False
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
-        is_source = is_two_hop_source(task)
-        if is_source or (has_team(task) and victim.host != thief.host):
-            running = islice(victim.assigned.values(), victim.slots)
-            if task.group.seconds < LEAST_LEAVING_SECONDS and all(map(has_team, running)):
-                return False
-            if is_source:
-                wait -= SOURCE_MOVE_SECONDS
-            else:
-                size = sum(dep.size for dep in task.deps)  # its team's machine has or wants them
-        wait -= stolen * task.group.seconds / thief.slots + LEAST_GAIN + 2 * cluster.lag
-        if victim.host == thief.host:
-            return wait > (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)
-        links = self._link_free
-        start = max(links[victim.host], links[thief.host], cluster.now) if size else cluster.now
-        arrival = start + size / (cluster.network_rate * LINK_SHARE)
-        if wait <= arrival - cluster.now:
+        copying = (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)
+        if is_far and size:  # a machine's workers share its link, so moves queue [one-link]
+            queueing = max(links[victim.host], links[thief.host], cluster.now) - cluster.now
+            copying = queueing + size / (cluster.network_rate * LINK_SHARE)
+        moving = LEAST_GAIN + 2 * cluster.lag + leaving_seconds(cluster, task, victim, thief)
+        there = ending(cluster, task, thief, len(thief.assigned) + stolen, copying + moving)
+        if ending(cluster, task, victim, ahead, 0.0) <= there:
             return False
-        if size:
-            links[victim.host] = links[thief.host] = arrival
+        if is_far and size:
+            links[victim.host] = links[thief.host] = cluster.now + copying
         return True

@@ -4,9 +4,16 @@ from __future__ import annotations
 
 from collections import Counter, deque
 from itertools import islice
+from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
-from slackwater.core.scheduler.placement.tuning import MEMBERS_COMPARED, ONE_MACHINE
+from slackwater.core.scheduler.placement.tuning import (
+    LEAST_LEAVING_SECONDS,
+    LINK_SHARE,
+    MEMBERS_COMPARED,
+    ONE_MACHINE,
+    SOURCE_MOVE_SECONDS,
+)
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 
@@ -18,6 +25,21 @@ def has_team(task: Task) -> bool:
 def is_two_hop_source(task: Task) -> bool:
     """Whether it makes a block for an exchange's first hop. Other tasks of teams take sections."""
     return has_team(task) and all(dep.task.exchange is None for dep in task.deps)
+
+
+def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker) -> float:
+    """What it costs the rest of a team if a task is stolen. journal/exchange.md has the figures."""
+    if not has_team(task):
+        return 0.0
+    if task.group.job.received < task.group.job.declared:
+        return inf  # the thief's own part may be yet to arrive
+    if not (is_source := is_two_hop_source(task)) and victim.host == thief.host:
+        return 0.0
+    running = islice(victim.assigned.values(), victim.slots)
+    if task.group.seconds < LEAST_LEAVING_SECONDS and all(map(has_team, running)):
+        return inf
+    sections = sum(dep.size for dep in task.deps if not dep.holders)
+    return SOURCE_MOVE_SECONDS if is_source else sections / (cluster.network_rate * LINK_SHARE)
 
 
 class Teams:

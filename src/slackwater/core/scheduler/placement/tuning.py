@@ -1,6 +1,6 @@
 """Placement's tuned numbers. journal/placement.md has the measurements."""
 
-from slackwater.config.limits import KIB, MIB
+from slackwater.config.limits import KIB
 
 # Workers, lanes or users looked at for one choice, so that its cost doesn't grow with the cluster.
 SAMPLE = 16
@@ -13,7 +13,7 @@ HOT_HOLDERS = 8  # also bounds the holders that are compared for each input of a
 
 # --- Locality
 
-NEGLIGIBLE_INPUT = 16 * KIB  # copied sooner than a particular worker would come free
+NEGLIGIBLE_INPUT = 16 * KIB  # copied sooner than a particular worker comes free [prefix-scan]
 CROSSING_USES = 8  # of each of two blocks; with fewer, staying with one of them saves more
 SMALL_PART = 1 / 4  # of an input; a result of no more is a summary, not a successor
 FILLING = 0.6  # of a worker's room; a growing chain that moves on here spills nothing
@@ -30,25 +30,19 @@ MEMBERS_COMPARED = 4  # for each task, in rotation, so that the rest are reached
 # --- Lanes
 
 LANE_INPUT = 256 * KIB  # a smaller hot input costs any worker about one message to fetch
-CHEAP_TO_JOIN = MIB  # of a lane's inputs; copying less needs no weighing
 LONGEST_RUN = 48  # a graph that pairs neighbours then copies about one part in fifty
-SHORTEST_RUN_SECONDS = 0.001  # of work, to be worth the frame that carries it
-TASK_OVERHEAD = 5e-5  # seconds, at the least, beyond what a task reports
 TASKS_A_ROOT = 16  # assumed of the part of a graph that has not arrived yet
 RUN_ROOM = 1 / 4  # of a worker's room, for a run's results that are waiting for their users
 LEAST_WAITING = 3  # results that may always wait there, as when their size is not yet known
 
-# --- Windows, in tasks for each slot
+# --- Windows
 
-LEAST_DEPTH = 2  # one running, and one whose inputs are being fetched
-WINDOW_SECONDS = 0.06  # of further work, to cover a round trip to a busy scheduler
+WINDOW_SECONDS = 0.06  # of work beyond a task a slot, to cover a round trip to a busy scheduler
 # A late scheduler adds this many times its lag. Each frame then carries more, so it catches up.
 LAGS_COVERED, MOST_LAG_SECONDS = 6, 1.0
-MOST_DEPTH = 16
-SATURATED_DEPTH = 48  # while workers queue for the scheduler, whose time then goes on frames
-TINY_SECONDS, TINY_DEPTH = 0.00025, 128  # such a task costs less than the frames that carry it
-LEAST_QUEUED = 1 / 3  # beside those running, however large: slots seldom come free together
-WINDOW_ROOM = 1 / 6  # of a worker's room, for results of tasks sent ahead: their inputs come early
+# For each slot. Slots seldom come free together, and a tiny task costs less than its frame.
+LEAST_QUEUED, MOST_QUEUED = 1 / 3, 127
+WINDOW_ROOM = 1 / 6  # of a worker's room, for the results of the tasks that it is sent
 
 # --- Pacing, in shares of a worker's room
 
@@ -61,14 +55,14 @@ LATEST_RESULTS = 64  # that are searched for those, or as many as fill half of t
 LEAST_PATIENCE, MOST_PATIENCE = 0.3, 10.0
 REVIEW_SECONDS = LEAST_PATIENCE / 4
 ASSUMED_DISK_RATE = 250e6  # bytes a second, until a worker has measured its own
-SPILL_RATE = 50e6  # results that are made more slowly than this are spilled at no cost in time
+SPILL_RATE = 50e6  # results that are made more slowly are spilled at no cost [slow-anomalies]
 
 # --- Shares
 
 # A client may have one urgent task out for each slot beyond its share, within these bounds. A small
 # job then goes at once, and holds up others for about one task.
 LEAST_BURST, MOST_BURST = 8, 32
-MOST_URGENT_SECONDS = 0.2  # of such work at one worker, since other urgent tasks wait behind it
+MOST_URGENT_SECONDS = 0.2  # of such work at one worker, as others wait behind it [many-users]
 
 # --- Stealing
 

@@ -1,0 +1,53 @@
+"""The one filter: where a task may run, and where it would rather."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Task, Worker
+
+
+def resources_of(task: Task) -> dict[str, float]:
+    return task.options.resources if task.options else {}
+
+
+def tied_to(task: Task) -> list[str]:
+    """The only workers that its user allows it, if it may not run just anywhere."""
+    options = task.options
+    return options.workers if options and not options.allow_other_workers else []
+
+
+def keepers(task: Task) -> set[Worker]:
+    """The workers whose processes keep inputs of this task."""
+    return {worker for dep in task.deps if dep.stays for worker in dep.holders or ()}
+
+
+def eligible(cluster: Cluster, task: Task, worker: Worker) -> bool:
+    """Whether a task may run on a worker, once that is open and idle."""
+    if (names := tied_to(task)) and worker not in cluster.find_workers(names):
+        return False
+    return _is_equipped(cluster, task, worker)
+
+
+def candidates(cluster: Cluster, task: Task) -> Iterator[Worker]:
+    """Every worker that is eligible."""
+    pool = cluster.find_workers(names) if (names := tied_to(task)) else cluster.workers.values()
+    return (worker for worker in pool if _is_equipped(cluster, task, worker))
+
+
+def preferred(cluster: Cluster, task: Task) -> list[Worker]:
+    """Those that it was steered to after it found no room, or else those that its user named."""
+    steered = cluster.find_workers(cluster.steered.get(task.key, []))
+    if steered := [worker for worker in steered if worker.worth_waiting_for]:
+        return steered
+    named = cluster.find_workers(task.options.workers) if task.options else []
+    return [worker for worker in named if worker.open] or named
+
+
+def has_resources(task: Task, worker: Worker) -> bool:
+    return all(n <= worker.resources.get(name, 0.0) for name, n in resources_of(task).items())
+
+
+def _is_equipped(cluster: Cluster, task: Task, worker: Worker) -> bool:
+    return has_resources(task, worker) and (not cluster.any_stays or keepers(task) <= {worker})

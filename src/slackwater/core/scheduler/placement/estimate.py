@@ -1,0 +1,39 @@
+"""The one estimate: in how many seconds a task would end on a worker."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Result, Task, Worker
+
+
+def missing_bytes(inputs: Iterable[Result], worker: Worker) -> int:
+    """What a worker would have to copy. An input with no holder costs the same anywhere."""
+    held, incoming = worker.held, worker.incoming
+    return sum(
+        each.size
+        for each in inputs
+        if each.key not in held and each.key not in incoming and each.holders and each.data is None
+    )
+
+
+def memory_growth(task: Task, worker: Worker) -> int:
+    """The bytes that a task is expected to add to memory, less those that it lets go there."""
+    freed = (dep for dep in task.deps if dep.refs == 1 and dep.key not in worker.on_disk)
+    return task.group.size - sum(dep.size for dep in freed)
+
+
+def ending(
+    cluster: Cluster, task: Task, worker: Worker, ahead: float, copying: float | None = None
+) -> float:
+    """`ahead` of it are that many like it, counting those that run. Copying takes its turn too."""
+    seconds, slots = task.group.seconds, worker.slots
+    if copying is None:
+        copying = missing_bytes(task.deps, worker) / cluster.network_rate
+    if ahead < slots:
+        return copying + seconds
+    due = worker.busy_since + next(iter(worker.assigned.values()), task).group.seconds / slots
+    # A task that is overdue is likely to stay so for as long again. [few-long, small-job]
+    freeing = abs(due - cluster.now) if worker.assigned else seconds / slots
+    return freeing + (ahead - slots) * seconds / slots + copying + seconds
