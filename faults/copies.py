@@ -6,8 +6,11 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+from msgspec.msgpack import decode
+
 from faults.plan import FORGETTING
 from faults.record import Link, Record, Said, Violation
+from slackwater.config.limits import MOST_MEMBERS
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import session_of
 from slackwater.protocol.stamps import Stamps
@@ -26,6 +29,7 @@ class Needs:
         self._welcomed: dict[tuple[str, int], int] = {}  # the seq that a scheduler began with
         made: dict[int, float] = {}
         released: dict[int, float] = {}
+        members: dict[int, int] = {}  # the fewest that each key was ever run with
         checksums: defaultdict[int, set[int]] = defaultdict(set)
         sessions: dict[Link, int] = {}
         for said in record.said:
@@ -40,6 +44,12 @@ class Needs:
                     for task in message.tasks:
                         self.tasks[task.key] = task
                         self._sent[task.key].append((said, message.seq))
+                case workers.Run() | workers.Cut() if message.members:
+                    members[message.key] = min(
+                        message.members, members.get(message.key, MOST_MEMBERS)
+                    )
+                    record.exercised["tiles cut by workers"] += isinstance(message, workers.Cut)
+                    record.exercised["runs of tiles"] += message.members > 1
                 case clients.Release():
                     released.update(dict.fromkeys(message.keys, said.at))
                 case clients.Collected():
@@ -49,6 +59,7 @@ class Needs:
             for result in _reported(message):
                 made.setdefault(result.key, said.at)
                 checksums[result.key].add(result.checksum)
+        self._follow_cuts(members)
         for key in sorted(self.tasks, reverse=True):
             for dep in self.tasks[key].deps:
                 wanted = min(made.get(key, math.inf), self._until[key])
@@ -58,6 +69,24 @@ class Needs:
         for key in sorted(self.tasks):
             if len(checksums[key]) > 1 or self.varying.intersection(self.tasks[key].deps):
                 self.varying.add(key)
+
+    def _follow_cuts(self, members: dict[int, int]) -> None:
+        """Replaces each tile by the pieces in which it ran, with the inputs that those took."""
+        tiles = [task for task in self.tasks.values() if task.members]
+        piece_of: dict[int, int] = {}  # by member
+        for tile in tiles:
+            piece = tile.key
+            for key in range(tile.key, tile.key + tile.members):
+                piece = piece_of[key] = key if key in members else piece
+        for tile in tiles:
+            roster = decode(tile.roster, type=clients.Roster)
+            for key in {piece_of[tile.key + at] for at in range(tile.members)}:
+                takes = roster.takes[key - tile.key :][: members.get(key, 0)]
+                sources = {roster.sources[place] for places in takes for place in places}
+                deps = sorted({piece_of.get(source, source) for source in sources} - {key})
+                name = roster.names[key - tile.key]
+                self.tasks[key] = clients.TaskSpec(key, name, tile.group, deps, b"")
+                self._sent[key] = self._sent[tile.key]
 
     def is_needed(self, key: int, order: Said) -> bool:
         """And known to the scheduler that gave the order: a new one lacks unacknowledged tasks."""

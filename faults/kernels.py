@@ -110,3 +110,20 @@ def versioned(version: int, size: int) -> Words:
 def predict(part: Words, model: Words) -> Words:
     """Starts with the model's first word, which names its version."""
     return kernels.concatenate(model[:1], kernels.summary(part, model), part[:512])
+
+
+def refit(model: Words, statistics: Words) -> Words:
+    """Like a prediction, it starts with the model's version."""
+    return kernels.concatenate(model[:1], statistics)
+
+
+def blend(size: int, seed: int, index: int, *inputs: Words) -> Words:
+    """Also writes into its inputs, which no other user of them may see."""
+    digests = [xxh3_64_intdigest(each.data) for each in inputs]
+    for each in inputs:
+        each[0] = index
+    return kernels.noise(size, seed, index, *digests)
+
+
+def refuse(*_: Any) -> Words:
+    raise ZeroDivisionError("as planned")

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from faults import behaviour, jobs, saved, tables, together
+from faults import behaviour, jobs, saved, tables, tiled, together
 from faults.jobs import Kind
 
 HEAVY: list[Kind] = [jobs.nightly, jobs.nightly, jobs.nightly, jobs.storm]
@@ -20,6 +20,7 @@ TOGETHER: list[Kind] = [
     *(together.locked, together.queued, together.variable, together.nested) * 2,
     *(together.iterated, together.set_up, together.guest, together.ranks, together.serialised),
 ]
+_WEBS: list[Kind] = [tiled.web, tiled.failing_web, tiled.dropped_web, tiled.many_fits]
 _MOVES: list[Kind] = [tables.join, tables.shuffle, tables.group_by, tables.rechunk]
 # These need a folder that clients and workers share.
 NEED_FOLDER = (behaviour.written, behaviour.fired, together.locked, together.serialised)
@@ -34,6 +35,11 @@ MIXES: dict[str, list[list[Kind]]] = {
     ],
     "together": [[*TOGETHER, jobs.nightly, jobs.nightly], TOGETHER, TOGETHER + HABITS],
     "kept": [[saved.use_original], [jobs.scattered, jobs.seen_fit, jobs.nightly], HABITS],
+    "tiled": [
+        [*_WEBS, jobs.nightly, jobs.storm],
+        _WEBS,
+        [*_WEBS, jobs.chain, jobs.objects, jobs.collection, saved.persisted],
+    ],
     "crowded": [
         [tables.spilling_exchange],
         [behaviour.large_hot_object, behaviour.hot_object, tables.join],

@@ -17,6 +17,7 @@ FAULT_SECONDS = {
     **dict.fromkeys(("tables", "crowded"), 15),
     "together": 10,
     "kept": 6,
+    "tiled": 8,
     "wide": 30,
 }
 MOST_TASK_KILLS = 2  # a third crash of one task may be blamed on it
@@ -26,6 +27,8 @@ FIRST_STANDBY_SEED = 3_000_000  # from here on, nodes are small again, and there
 FIRST_TOGETHER_SEED = 4_000_000  # from here on, jobs use locks, queues, plugins and tasks of tasks
 FIRST_CROWDED_SEED = 5_000_000  # from here on, exchanges spill, on workers of a few slots
 FIRST_KEEPING_SEED = 6_000_000  # from here on, faults aim at what must be kept
+FIRST_TILED_SEED = 7_000_000  # from here on, every graph is cut into tiles
+TILE_WIDTHS = (1, 2, 4, 8, 32)
 LARGE_CAPS = (1024, 1280, 1536)
 
 # Some promises show only when their fault comes alone. Other seeds are "mixed".
@@ -45,6 +48,7 @@ PROFILES = {
     18: "damaged-copy",
     19: "routed",
 }
+TILED_PROFILES = PROFILES | {1: "takeover", 6: "calm", 13: "succession", 14: "restart"}
 STANDBY_PROFILES = ("takeover", "split", "old-disks", "succession")
 TOGETHER_PROFILES = (
     *("calm", "remembering", "restart", "remembering", "takeover"),
@@ -149,6 +153,11 @@ class Plan:
         return STANDBYS[: 1 + self.standbys] if self.standbys else (SCHEDULER,)
 
     @property
+    def tile_width(self) -> int:
+        """0 leaves it to the client, which tiles only large graphs."""
+        return Random(self.seed).choice(TILE_WIDTHS) if self.seed >= FIRST_TILED_SEED else 0
+
+    @property
     def routed(self) -> bool:
         # The proxies can't tell which worker asks for an exchange's sections.
         exchanging = self.work in ("tables", "crowded")
@@ -175,6 +184,8 @@ def make_plan(seed: int) -> Plan:
 
 
 def _profile(seed: int) -> str:
+    if seed >= FIRST_TILED_SEED:
+        return TILED_PROFILES.get(seed % PROFILE_PERIOD, "mixed")
     if seed >= FIRST_KEEPING_SEED:
         return KEEPING_PROFILES[seed % len(KEEPING_PROFILES)]
     if FIRST_TOGETHER_SEED <= seed < FIRST_CROWDED_SEED:
@@ -187,6 +198,8 @@ def _profile(seed: int) -> str:
 def _work(seed: int, profile: str) -> str:
     if profile == "full":
         return "oversized"
+    if seed >= FIRST_TILED_SEED:
+        return "tables" if seed // PROFILE_PERIOD % 3 == 2 else "tiled"
     if seed >= FIRST_KEEPING_SEED:
         return "kept"
     if seed >= FIRST_TOGETHER_SEED:

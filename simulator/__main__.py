@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from multiprocessing import Pool
 
-from simulator import chaos, takeovers
+from simulator import chaos, takeovers, tiles
 from simulator.clock import Violation
 from simulator.world import World
 
@@ -54,9 +54,11 @@ def main(arguments: list[str] | None = None) -> int:
     which.add_argument("--seeds", type=_seed_range, metavar="A:B", help="try A up to, not with, B")
     parser.add_argument("--jobs", type=int, default=1, help="processes to try seeds in")
     parser.add_argument("--trace", action="store_true", help="print every message and fault")
-    parser.add_argument("--standbys", action="store_true", help="run several schedulers on etcd")
+    kind = parser.add_mutually_exclusive_group()
+    kind.add_argument("--standbys", action="store_true", help="run several schedulers on etcd")
+    kind.add_argument("--tiles", action="store_true", help="have clients send graphs as tiles")
     options = parser.parse_args(arguments)
-    build = takeovers.build if options.standbys else chaos.build
+    build = takeovers.build if options.standbys else tiles.build if options.tiles else chaos.build
     if options.jobs < 1:
         parser.error("--jobs must be at least 1")
     if options.seeds is None:
