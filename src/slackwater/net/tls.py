@@ -16,6 +16,7 @@ from slackwater.config.limits import KIB
 from slackwater.system.linux import memfd_create
 
 _RECORD_BYTES = 16 * KIB  # a MemoryBIO never shrinks, so it is given no more than this at once
+_LONGEST_RECORD = _RECORD_BYTES + 22  # with its header, type and tag
 _HANDSHAKE_BYTES = 8 * KIB  # several times what an honest peer sends
 
 
@@ -87,7 +88,7 @@ class TlsLayer(asyncio.Protocol):
         self.data_received(b"")
         await self._settled.wait()
 
-    def write(self, data: bytes) -> None:
+    def write(self, data: bytes | memoryview) -> None:
         view, records = memoryview(data), []
         try:
             for start in range(0, len(view), _RECORD_BYTES):
@@ -136,25 +137,41 @@ class TlsLayer(asyncio.Protocol):
 
     def _decrypt(self) -> None:
         while not self._paused and not self._transport.is_closing():
-            if not self._incoming.pending and not self._cipher.pending():
-                if not self._backlog:
-                    self._backlog = memoryview(b"")  # an empty slice still holds its bytes
-                    return
-                self._incoming.write(self._backlog[:_RECORD_BYTES])
-                self._backlog = self._backlog[_RECORD_BYTES:]
+            if not (self._backlog or self._incoming.pending or self._cipher.pending()):
+                self._backlog = memoryview(b"")  # an empty slice still holds its bytes
+                return
             try:
                 with cast(memoryview, self._inner.get_buffer(-1)) as room:
-                    size = min(len(room), _RECORD_BYTES)
-                    count = cast(int, self._cipher.read(size, room))
-            except ssl.SSLWantReadError:
-                continue
+                    filled, ended = self._fill(room)
             except ssl.SSLError as error:
                 self._abort(error)
                 return
-            if count:
-                self._inner.buffer_updated(count)
-            else:
+            if filled:
+                self._inner.buffer_updated(filled)
+            if ended:
                 self._inner.eof_received()
+
+    def _fill(self, room: memoryview) -> tuple[int, bool]:
+        """Decrypts all that has come and fits. Returns its length, and whether the peer ended."""
+        read, incoming, backlog = self._cipher.read, self._incoming, self._backlog
+        filled, size = 0, len(room)
+        while filled < size:
+            # With a whole record waiting, a read seldom has to raise for more.
+            if (wanted := _LONGEST_RECORD - incoming.pending) > 0 and backlog:
+                incoming.write(backlog[:wanted])
+                self._backlog = backlog = backlog[wanted:]
+            try:
+                count = cast(int, read(min(size - filled, _RECORD_BYTES), room[filled:]))
+            except ssl.SSLWantReadError:
+                if backlog:
+                    continue
+                break
+            if not count:
+                return filled, True
+            filled += count
+            if not (backlog or incoming.pending):
+                break
+        return filled, False
 
     def _abort(self, error: Exception) -> None:
         self._error = ConnectionError(str(error))

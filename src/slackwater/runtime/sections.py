@@ -9,7 +9,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import mmap
-import os
 from collections import OrderedDict
 from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +27,8 @@ from slackwater.protocol.exchanges import Blocks, GetSections, MeasureSections, 
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.spill import Damaged, SpillFile
+from slackwater.system.pages import address_of
+from slackwater.system.ranges import read_ranges
 
 # Buffers and cached indexes each take up to this share of the cap, out of the worker's slack.
 CAP_SHARE = 256
@@ -143,9 +144,10 @@ class Sections:
 
     def _fill(
         self, buffer: memoryview, left: list[Section], position: int
-    ) -> tuple[list[Span], list[tuple[memoryview, int]], int]:
+    ) -> tuple[list[Span], list[int], int]:
         """Takes as much off `left` as a buffer holds: copies it, or lists the reads for it."""
-        spans, reads, at = [], [], 0
+        spans, at, address = [], 0, address_of(buffer)
+        reads: list[int] = []
         while left and at + 4 * PAGE <= len(buffer):
             copy, start, end, _ = piece = left[-1]
             at += FRAME.size * (position == start)
@@ -159,7 +161,7 @@ class Sections:
             elif copy.disk >= 0:
                 lead, at = (copy.disk + position) % PAGE, whole_pages(at)
                 size = whole_pages(lead + stop - position)
-                reads.append((buffer[at : at + size], copy.disk + position - lead))
+                reads += address + at, size, copy.disk + position - lead
                 spans.append((piece, position, stop, at + lead))
                 at += size
             else:
@@ -185,19 +187,15 @@ class Sections:
                 self._fail(copy)
         return at
 
-    async def _read_disk(self, reads: list[tuple[memoryview, int]]) -> None:
-        def read_all() -> None:
-            for target, position in reads:
-                with contextlib.suppress(OSError):  # the checksum will tell
-                    os.preadv(self._spill.descriptor, [target], position)
-
-        work = asyncio.wrap_future(self._readers.submit(read_all))
+    async def _read_disk(self, reads: list[int]) -> None:
+        """If a read fails, the checksum will tell."""
+        work = asyncio.wrap_future(self._readers.submit(read_ranges, self._spill.descriptor, reads))
         try:
             await asyncio.shield(work)
         finally:
             if not work.done():  # cancelled, and the buffer is about to be used again
                 await asyncio.wait([work])
-        self._report(ReadBack(sum(len(target) for target, _ in reads)))
+        self._report(ReadBack(sum(reads[1::3])))
 
     def _block(self, key: int, checksum: int) -> Copy:
         if (copy := self._find(key, checksum)) is None:
