@@ -132,15 +132,19 @@ class Channel(asyncio.BufferedProtocol):
                 link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
     def _send_piece(self, data: memoryview, start: int) -> int:
-        # uvloop holds a view until a turn of the loop after an abort, so it only gets copies.
-        if self._tls is None:
-            try:
-                return os.write(self.descriptor, data[start : start + _DIRECT_BYTES])
-            except BlockingIOError:
-                pass
-        piece = bytes(data[start : start + _COPIED_BYTES])
-        self.write(piece)
-        return len(piece)
+        if self._tls is not None:  # it keeps no view, and stops once the kernel takes no more
+            end, last = start, min(start + _DIRECT_BYTES, len(data))
+            while end < last and not (self.closed or self.unsent):
+                with data[end : min(end + _COPIED_BYTES, last)] as piece:
+                    self._tls.write(piece)
+                    end += len(piece)
+            return end - start
+        try:
+            return os.write(self.descriptor, data[start : start + _DIRECT_BYTES])
+        except BlockingIOError:
+            # uvloop holds a view until a turn of the loop after an abort, so it only gets copies.
+            self.write(copied := bytes(data[start : start + _COPIED_BYTES]))
+            return len(copied)
 
     async def drain(self) -> None:
         """Waits until the kernel has taken all that was sent, under the stall rule."""
