@@ -51,11 +51,23 @@ def test_a_seeded_job_gives_plain_dasks_answer(client, folder, expected, seed):
         check(jobs.run(seed, folder), expected[seed])
 
 
-def test_seeded_layers_give_plain_dasks_answers(machine):
-    seeds = range(4 * len(SEEDS))
-    expected = answers_of(layered_jobs, seeds)
-    seeds = [seed for seed in seeds if not isinstance(expected[seed], str)]
-    assert len(seeds) > 0.9 * len(expected)
+@pytest.fixture(scope="module")
+def layered_answers():
+    answers = answers_of(layered_jobs, range(4 * len(SEEDS)))
+    given = {seed: each for seed, each in answers.items() if not isinstance(each, str)}
+    assert len(given) > 0.9 * len(answers)  # Dask fails on the others
+    return given
+
+
+def test_seeded_layers_give_plain_dasks_answers(machine, layered_answers):
     with dask.config.set(scheduler=machine.get, delayed_optimize=optimise_delayed):
-        for seed in seeds:
-            check(layered_jobs.run(seed), expected[seed])
+        for seed, answer in layered_answers.items():
+            check(layered_jobs.run(seed), answer)
+
+
+@pytest.mark.parametrize("width", [1, 4])
+def test_so_they_do_in_tiles_on_a_cluster(client, tiled, layered_answers, width):
+    tiled(width)
+    with client.as_current():
+        for seed in [*layered_answers][width::8]:
+            check(layered_jobs.run(seed), layered_answers[seed])
