@@ -14,7 +14,7 @@ from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import some_of
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
-from slackwater.core.scheduler.reservations import keepers, tied_to
+from slackwater.core.scheduler.placement.constraints import keepers, tied_to
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (

@@ -46,7 +46,6 @@ FAILED_SAVE_SECONDS = 5.0  # before the next try, which a full disk would fail t
 
 RESERVED_A_SLOT = 2  # one running, and one whose inputs are being fetched
 WORKERS_COMPARED = 16  # for each task, beside those that hold its inputs
-MOST_PARKED = 256  # of one queue, that are looked at in one policy cycle
 GANG_SECONDS = 60.0  # for the next rank to be submitted, or for workers to join
 
 # --- Tiles: see journal/tiles.md
