@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from slackwater.bench.audit import process_tree
 from slackwater.client.errors import TaskMemoryError
 from slackwater.system import folders
+from slackwater.system.linux import memfd_create
 from tests.cluster.rig import MIB, Rig, eventually
 
 
@@ -37,6 +39,25 @@ def test_one_long_system_call_cannot_pass_the_cap_even_after_the_guard_was_kille
         assert rig.on("0", read_at_once, 150).result() == 150 * MIB
         with pytest.raises(TaskMemoryError):
             rig.on("0", read_at_once, 600).result()
+
+
+def test_shared_memory_from_set_up_is_charged_once_and_what_tasks_add_is_charged_too():
+    def set_up():
+        os.kept = memfd_create("kept")
+        os.write(os.kept, bytes(120 * MIB))
+
+    def append(mib):
+        for _ in range(mib):
+            os.write(os.kept, bytes(MIB))
+        time.sleep(0.3)
+        return os.getpid()
+
+    with Rig(1, slots=3, cap=320 * MIB) as rig:
+        rig.client.run(set_up)
+        assert len(set(rig.client.gather([rig.on("0", append, 0) for _ in range(3)]))) > 1
+        assert rig.workers()["0"]["task_memory"] < 240 * MIB
+        with pytest.raises(TaskMemoryError):
+            rig.on("0", append, 400).result()
 
 
 def test_an_overlay_is_in_memory_if_its_pages_cannot_be_dropped(monkeypatch):

@@ -132,13 +132,13 @@ class FakeWorker:
         ):
             self.overshoot = max(self.overshoot, self.held_by_tree() - self.gate.limit)
             if ready:
-                self._grant(self.gate.need(self.process.pid))
+                self._grant(self.gate.need())
         header = self.link.recv(4, socket.MSG_WAITALL)
         if not header:
             raise Died(self.process.wait())
         body = self.link.recv(int.from_bytes(header, "little"), socket.MSG_WAITALL)
         if isinstance(message := self.decoder.decode(body), Idle | Result | Raised):
-            self.held = self.gate.lower(self.process.pid).size
+            self.held = self.gate.lower().size
         return message
 
     def reserve(self, size):

@@ -284,7 +284,7 @@ def test_freed_heap_is_reused_without_asking_and_is_not_counted_as_the_tasks(wor
         return len([np.ones(SIZE // 4, "B") for _ in range(4)])
 
     worker.run(task)
-    assert worker.gate.lower(worker.process.pid).loose == pytest.approx(SIZE, abs=4 * MIB)
+    assert worker.gate.lower().loose == pytest.approx(SIZE, abs=4 * MIB)
     assert worker.run(task, grant=16 * MIB) == 4 and not worker.waits
 
 
@@ -312,7 +312,7 @@ def test_what_a_parent_frees_is_still_counted_while_its_fork_has_it(worker):
         time.sleep(0.01)
 
     worker.run(task)
-    assert worker.gate.lower(worker.process.pid, thoroughly=True).size > SIZE
+    assert worker.gate.lower(thoroughly=True).size > SIZE
 
 
 def test_heap_that_was_only_read_is_not_taken_to_be_warm(worker):

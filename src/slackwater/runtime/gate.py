@@ -15,7 +15,7 @@ from slackwater.protocol.memory import LEAST_LOOSE, Holding, NeedMemory, Stage
 from slackwater.runtime.guard import the_guard
 from slackwater.system.build import library
 from slackwater.system.folders import memory_devices
-from slackwater.system.gate_page import MOST_DEVICES, File, Page
+from slackwater.system.gate_page import MOST_DEVICES, Page, SizedFile
 from slackwater.system.linux import memfd_create, wake_sleepers
 
 SPARE = MIB  # left to a process whose limit is lowered, so that reading an order needs no grant
@@ -45,7 +45,7 @@ class Gate:
         devices = [os.fstat(arena).st_dev, *sorted(memory_devices())][:MOST_DEVICES]
         page.memory_devices[: len(devices)] = devices
         for at, log in enumerate(map(os.fstat, (1, 2))):  # which tasks inherit
-            page.foreign_files[at] = File(log.st_dev, log.st_ino)
+            page.paid_for[at] = SizedFile(log.st_dev, log.st_ino, _UNLIMITED)
         the_guard().watch(self._file)
 
     @property
@@ -98,7 +98,7 @@ class Gate:
         page.answers += 1
         wake_sleepers(self._answers)  # also a memory barrier
 
-    def need(self, pid: int) -> NeedMemory:
+    def need(self) -> NeedMemory:
         page = self._page
         with contextlib.suppress(BlockingIOError):
             os.read(self.bell, 4096)
@@ -108,7 +108,7 @@ class Gate:
             self.allow(page.limit, page.tight)
         return need
 
-    def lower(self, pid: int, thoroughly: bool = False) -> Holding:
+    def lower(self, thoroughly: bool = False) -> Holding:
         """Takes back what the tree does not use. Unless `thoroughly`, the root has just rested."""
         page = self._page
         self._native.slackwater_survey(self._address, thoroughly)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import os
 import socket
@@ -18,6 +19,7 @@ class Guard:
     def __init__(self) -> None:
         self._pages: set[int] = set()
         self._start()
+        atexit.register(self._close)
 
     def watch(self, page: int) -> None:
         """`page` is a descriptor, which stays open until `forget`."""
@@ -37,6 +39,11 @@ class Guard:
         if self._process.poll() is not None:
             self._link.close()
             self._start()
+
+    def _close(self) -> None:
+        self._link.close()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._process.wait(1)
 
     def _start(self) -> None:
         self._link, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)

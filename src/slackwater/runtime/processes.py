@@ -122,7 +122,7 @@ class TaskProcess:
             self._said(self.index, message)
 
     def _hear_gate(self) -> None:
-        need = self.gate.need(self.pid)
+        need = self.gate.need()
         if self.is_up:
             self._said(self.index, need)
 

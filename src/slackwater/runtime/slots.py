@@ -100,7 +100,7 @@ class SlotDriver:
             if (process := self._processes.get(slot.index)) and process.is_up:
                 held += process.gate.touched
                 if slot.hunger or process.gate.is_over:  # whoever waited may have ended
-                    self._report(events.SlotSaid(slot.index, process.gate.need(process.pid)))
+                    self._report(events.SlotSaid(slot.index, process.gate.need()))
         self._watchdog.compare_with_cgroup(held)
         held += overhead - self._watchdog.slack + machine.ledger.heap
         machine.health.peak = max(machine.health.peak, held)
@@ -158,7 +158,7 @@ class SlotDriver:
 
     def _recount(self, process: TaskProcess) -> None:
         if process.is_up:
-            holding = process.gate.lower(process.pid, thoroughly=True)
+            holding = process.gate.lower(thoroughly=True)
             self._report(events.SlotSaid(process.index, holding))
             self._step()
 
@@ -174,7 +174,7 @@ class SlotDriver:
         if self.recorder.heard(message, slot.task.run if slot.task else None):
             return
         if isinstance(message, Result | Raised | Idle | NeedInputs | NeedOutput | Loaded):
-            self._report(events.SlotSaid(index, process.gate.lower(process.pid)))
+            self._report(events.SlotSaid(index, process.gate.lower()))
         if isinstance(message, Result) and (output := slot.output) and output.offset >= 0:
             ends = (output.offset + whole_pages(size) for size in (message.size, output.size))
             self._arena.separate(*ends)  # from the space that the result did not need

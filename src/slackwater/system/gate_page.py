@@ -7,7 +7,7 @@ import ctypes
 GATE_VARIABLE = "SLACKWATER_GATE"  # the page's path, for children
 MOST_MEMBERS = 1000
 MOST_DEVICES = 256
-MOST_FOREIGN_FILES = 64
+MOST_PAID_FOR = 64
 
 
 def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -18,8 +18,8 @@ class Member(ctypes.Structure):
     _fields_ = _cells("pid wanted least resident touched lent faults present turn freed freed_in")
 
 
-class File(ctypes.Structure):
-    _fields_ = _cells("device inode")
+class SizedFile(ctypes.Structure):
+    _fields_ = _cells("device inode size")
 
 
 class Page(ctypes.Structure):
@@ -28,7 +28,7 @@ class Page(ctypes.Structure):
         *_cells("shared correction surveyed in_maps foreign surge stopped outgrew dozing closed"),
         *_cells("root first_files arena arena_inode"),
         ("memory_devices", ctypes.c_int64 * MOST_DEVICES),
-        ("foreign_files", File * MOST_FOREIGN_FILES),
+        ("paid_for", SizedFile * MOST_PAID_FOR),
         *_cells("count"),
         ("answers", ctypes.c_int32),
         ("trims", ctypes.c_int32),

@@ -323,7 +323,7 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
     inside = 1;
     leave();
     page = (struct page *)next, is_root = as_root, page_size = getpagesize();
-    if (old && (old->shared + old->correction || old->foreign_files[2].device)) disown_shared_memory();
+    if (old && (old->shared + old->correction || old->paid_for[2].size)) disown_shared_memory();
     if (old) munmap(old, sizeof *page);
     else begin(), start_ticking(), pthread_atfork(before_fork, NULL, after_fork);
     if (as_root) start_trimmer(), measure(0), pending = 0;

@@ -30,7 +30,7 @@
 #define LARGE (128 << 10) /* a block that is counted as loose once it is freed */
 #define MOST_MEMBERS 1000
 #define MOST_DEVICES 256
-#define MOST_FOREIGN_FILES 64
+#define MOST_PAID_FOR 64
 
 /* libc's own function, or that of an allocator that was preloaded after this library. */
 #define NEXT(name) ({ \
@@ -55,6 +55,7 @@ struct member {
 };
 
 struct file { int64_t device, inode; };
+struct sized_file { struct file file; int64_t size; };
 
 struct page {
     cell limit;
@@ -83,7 +84,7 @@ struct page {
     cell first_files; /* a bit for each descriptor that it began with */
     cell arena, arena_inode;           /* the first is the worker's descriptor */
     cell memory_devices[MOST_DEVICES]; /* memfd's, the other file systems in memory, zeros */
-    struct file foreign_files[MOST_FOREIGN_FILES]; /* in memory, but not this tree's to pay for */
+    struct sized_file paid_for[MOST_PAID_FOR]; /* by others: the worker's two logs, and its parent's */
     cell count;                       /* of members ever in use */
     _Atomic int32_t answers, trims;   /* futexes */
     char bell[64];                    /* the path of a pipe that the worker reads */

@@ -30,11 +30,11 @@
 #define MOST_UNSEEN_MS 20 /* of a tree's processor time, however much room it has */
 #define CLOSE_MS 1   /* while a tree grows unannounced */
 #define DOZE_MS 100  /* while no task runs, and nothing else has for this long */
-#define CALM_US 20000      /* without such growth, after which a tree is no longer watched closely */
+#define CALM_US 20000 /* without such growth, after which a tree is no longer watched closely */
 #define THOROUGH_US 200000 /* between searches for children and files that nothing has hinted at */
 #define RING_US 100000     /* between reminders that a tree is stopped, as in the gate */
 #define LEAST_GROWTH (256 << 10)
-#define LAST_GROWTH (3 * MIB) /* what a stopped tree may still finish: a huge page, or a piece of a write */
+#define LAST_GROWTH (3 * MIB) /* that a stopped tree may finish: a huge page, or part of a write */
 #define STORING 2 /* protocol.memory.Stage */
 
 struct tree {
@@ -56,8 +56,10 @@ static int runnable, newest_pid; /* of the whole machine; the second changes whe
 static int64_t cpu_time(struct family *family) {
     int64_t sum = 0;
     struct timespec used;
-    for (int i = 0; i < family->count; i++) /* clock_getcpuclockid's answer, without its system call */
-        if (!clock_gettime(~family->pids[i] * 8 + 2, &used)) sum += used.tv_sec * 1000000000 + used.tv_nsec;
+    /* The clock's number is clock_getcpuclockid's answer, without its system call. */
+    for (int i = 0; i < family->count; i++)
+        if (!clock_gettime(~family->pids[i] * 8 + 2, &used))
+            sum += used.tv_sec * 1000000000 + used.tv_nsec;
     return sum;
 }
 
@@ -65,7 +67,8 @@ static void read_load(void) {
     static int file = -1;
     char text[128] = "";
     if (file < 0) file = open("/proc/loadavg", O_RDONLY);
-    if (pread(file, text, sizeof text - 1, 0) > 0) sscanf(text, "%*s %*s %*s %d/%*d %d", &runnable, &newest_pid);
+    if (pread(file, text, sizeof text - 1, 0) > 0)
+        sscanf(text, "%*s %*s %*s %d/%*d %d", &runnable, &newest_pid);
 }
 
 static void measure_crowding(struct tree *tree) {
@@ -82,7 +85,8 @@ static int64_t node_memory(struct page *any) {
     struct stat arena = {0};
     sprintf(path, "/proc/%d/fd/%d", getppid(), (int)any->arena);
     stat(path, &arena);
-    int64_t sum = sizes_of(getppid()).anonymous + sizes_of(getpid()).anonymous + 512 * arena.st_blocks;
+    int64_t sum =
+        sizes_of(getppid()).anonymous + sizes_of(getpid()).anonymous + 512 * arena.st_blocks;
     for (struct tree *each = trees; each; each = each->next) sum += holding_of(each->page).held;
     return sum;
 }
@@ -117,7 +121,8 @@ static void survey(struct tree *tree, int64_t now, int is_urgent) {
         list_family(page->root, &tree->family);
         tree->newest_pid = newest_pid, is_urgent |= count != tree->family.count;
     }
-    int64_t room = page->limit - slackwater_total(page, page->tight), used = tree->cpu - tree->surveyed_cpu;
+    int64_t room = page->limit - slackwater_total(page, page->tight);
+    int64_t used = tree->cpu - tree->surveyed_cpu;
     /* Twice the rate, for huge pages. A process that has ended takes its time with it. */
     int64_t safe_ms = MIN(room / (2 * FILL_A_MS), MOST_UNSEEN_MS);
     if (!is_urgent && !is_due && used >= 0 && used < safe_ms * 1000000) return;
@@ -135,7 +140,8 @@ static int look(struct tree *tree, int64_t now) {
     struct page *page = tree->page;
     if (!page->root) return 0;
     int64_t cpu = cpu_time(&tree->family);
-    int is_running = cpu != tree->cpu || !tree->family.count, is_growing = now < tree->grew_at + CALM_US;
+    int is_running = cpu != tree->cpu || !tree->family.count;
+    int is_growing = now < tree->grew_at + CALM_US;
     tree->cpu = cpu;
     /* The clock of a thread that is on a core moves only at the kernel's ticks. */
     if (is_running || tree->was_running || is_growing) survey(tree, now, is_growing);
@@ -154,8 +160,10 @@ static int look(struct tree *tree, int64_t now) {
     int is_over = holding.held + (page->untidy ? 0 : page->surge) > page->limit;
     if (page->stopped && !is_over) resume(tree);
     else if (is_over && unannounced >= LEAST_GROWTH) {
-        int is_unstoppable = page->stopped && holding.held > MAX(page->limit, tree->halted_at + LAST_GROWTH);
-        if (is_unstoppable && node_memory(page) + page->surge > page->largest) page->outgrew = holding.held;
+        int is_unstoppable =
+            page->stopped && holding.held > MAX(page->limit, tree->halted_at + LAST_GROWTH);
+        if (is_unstoppable && node_memory(page) + page->surge > page->largest)
+            page->outgrew = holding.held;
         int was_stopped = page->stopped;
         halt(tree, page->outgrew ? SIGKILL : SIGSTOP);
         if (!was_stopped) survey(tree, now, 1), tree->halted_at = holding_of(page).held;
@@ -194,8 +202,12 @@ static void forget(struct tree **link) {
 
 /* Asks to run as soon as it wakes. The first needs Linux 6.12, and the second privileges. */
 static void hurry(void) {
-    struct { uint32_t size, policy; uint64_t flags; int32_t nice, priority; uint64_t slice, unused[2]; }
-        brief = {sizeof brief, .nice = getpriority(PRIO_PROCESS, 0), .slice = 100000};
+    struct {
+        uint32_t size, policy;
+        uint64_t flags;
+        int32_t nice, priority;
+        uint64_t slice, unused[2];
+    } brief = {sizeof brief, .nice = getpriority(PRIO_PROCESS, 0), .slice = 100000};
     syscall(SYS_sched_setattr, 0, &brief, 0);
     setpriority(PRIO_PROCESS, 0, -20);
 }
@@ -220,7 +232,8 @@ __attribute__((constructor)) static void keep_guard(void) {
             }
             tree->page->dozing = is_quiet; /* the worker sets `in_task` and then reads this */
             if (look(tree, now) || tree->page->in_task) active_at = now;
-            if (active_at == now || !is_quiet) wait = MIN(wait, MIN(awake, LOOK_MS * MAX(tree->crowding, 1)));
+            if (active_at == now || !is_quiet)
+                wait = MIN(wait, MIN(awake, LOOK_MS * MAX(tree->crowding, 1)));
             if (now < tree->grew_at + CALM_US) wait = CLOSE_MS;
             link = &tree->next;
         }

@@ -19,11 +19,20 @@
 #define OURS "/memfd:slackwater-" /* the ledger has these already */
 #define SYSTEM_V ((int64_t)1 << 62) /* added to a segment's id, which could equal a file's inode */
 
-struct extent { struct file file; int64_t start, end; }; /* `start` is -1 for an open file's pages */
+struct extent {
+    struct file file;
+    int64_t start, end;
+}; /* `start` is -1 for an open file's pages */
 struct history { int64_t has_executed, faults; };
 struct extents { struct extent *all; size_t count; };
 
-static int starts_with(const char *text, const char *start) { return !strncmp(text, start, strlen(start)); }
+static int starts_with(const char *text, const char *start) {
+    return !strncmp(text, start, strlen(start));
+}
+
+static int is_same(struct file a, struct file b) {
+    return a.device == b.device && a.inode == b.inode;
+}
 
 int is_memory_device(struct page *tree, int64_t device) {
     for (int i = 0; i < MOST_DEVICES && tree->memory_devices[i]; i++)
@@ -37,7 +46,8 @@ struct sizes sizes_of(int pid) {
     int64_t statm[6], unit = getpagesize();
     sprintf(path, "/proc/%d/statm", pid);
     if (!read_numbers(path, statm, 6)) return (struct sizes){0};
-    return (struct sizes){(statm[1] - statm[2]) * unit, statm[1] * unit, (statm[0] - statm[5]) * unit};
+    return (struct sizes){(statm[1] - statm[2]) * unit, statm[1] * unit,
+                          (statm[0] - statm[5]) * unit};
 }
 
 static struct history history_of(int pid) {
@@ -58,7 +68,8 @@ void list_family(int root, struct family *family) {
             sprintf(path, "/proc/%d/task/%s/children", family->pids[at], thread->d_name);
             FILE *children = thread->d_name[0] == '.' ? NULL : fopen(path, "re");
             while (children && family->count < MOST_MEMBERS && fscanf(children, "%d", &child) == 1)
-                family->parents[family->count] = family->pids[at], family->pids[family->count++] = child;
+                family->parents[family->count] = family->pids[at],
+                family->pids[family->count++] = child;
             if (children) fclose(children);
         }
         if (threads) closedir(threads);
@@ -73,21 +84,25 @@ static int is_member(struct page *tree, int pid) {
 
 /* Notes how a process differs from its latest report. Its next report makes that void. */
 static int64_t survey_member(struct page *tree, struct member *member) {
-    int64_t pid = member->pid, turn = member->turn, reported = member->resident, touched = member->touched;
+    int64_t pid = member->pid, turn = member->turn, reported = member->resident,
+            touched = member->touched;
     if (pid <= 0) return 0;
     struct sizes now = sizes_of(pid);
     if (!now.anonymous && atomic_compare_exchange_strong(&member->pid, &pid, -1))
-        member->pid = member->wanted = member->least = member->touched = member->resident = member->freed = 0;
+        member->pid = member->wanted = member->least = member->touched = member->resident =
+            member->freed = 0;
     if (!now.anonymous || turn % 2 || !reported) return now.mapped;
     int64_t freed = reported - now.anonymous, shares = MAX(reported - touched, 0) + member->lent;
     if (freed > 0) freed = MIN(MAX(freed - member->lent, 0), touched);
     if (shares) {
         struct history history = history_of(pid);
         /* Copying a shared page changes no size, so it shows only as a fault that nothing explains. */
-        int64_t copied = (history.faults - member->faults) * getpagesize() - MAX(now.present - member->present, 0);
+        int64_t copied = (history.faults - member->faults) * getpagesize() -
+                         MAX(now.present - member->present, 0);
         if (copied > LEAST_COPIED) freed -= MIN(copied, shares);
         /* A fork that has become a program without the gate shares nothing any longer. */
-        if (reported > touched && history.has_executed && pid != tree->root) freed = touched - now.anonymous;
+        if (reported > touched && history.has_executed && pid != tree->root)
+            freed = touched - now.anonymous;
     }
     if (turn == member->turn) {
         member->freed = freed;
@@ -115,9 +130,7 @@ int64_t survey_processes(struct page *tree, struct family *family) {
     return mapped;
 }
 
-static void add(struct page *tree, struct extents *found, struct extent extent) {
-    for (struct file *each = tree->foreign_files; each < tree->foreign_files + MOST_FOREIGN_FILES; each++)
-        if (!memcmp(each, &extent.file, sizeof *each)) return;
+static void add(struct extents *found, struct extent extent) {
     struct extent *all = realloc(found->all, (found->count + 1) * sizeof extent);
     if (all) found->all = all, all[found->count++] = extent;
 }
@@ -130,12 +143,17 @@ static void find_open(struct page *tree, int pid, int64_t skipped, struct extent
         struct statx file; /* unlike stat, this can be told never to ask a file server */
         struct stat link;
         if (entry->d_name[0] == '.' || skipped >> MIN(atoi(entry->d_name), 63) & 1) continue;
-        if (statx(dirfd(files), entry->d_name, AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &file)) continue;
+        if (statx(dirfd(files), entry->d_name, AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &file))
+            continue;
         struct file which = {makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino};
         if (!S_ISREG(file.stx_mode) || !is_memory_device(tree, which.device)) continue;
-        if (readlinkat(dirfd(files), entry->d_name, name, sizeof name - 1) < 0 || !strcmp(name, OURS)) continue;
-        if (fstatat(dirfd(files), entry->d_name, &link, AT_SYMLINK_NOFOLLOW) || !(link.st_mode & S_IWUSR)) continue;
-        add(tree, found, (struct extent){which, -1, 512 * file.stx_blocks});
+        if (readlinkat(dirfd(files), entry->d_name, name, sizeof name - 1) < 0 ||
+            !strcmp(name, OURS))
+            continue;
+        if (fstatat(dirfd(files), entry->d_name, &link, AT_SYMLINK_NOFOLLOW) ||
+            !(link.st_mode & S_IWUSR))
+            continue;
+        add(found, (struct extent){which, -1, 512 * file.stx_blocks});
     }
     if (files) closedir(files);
 }
@@ -150,10 +168,16 @@ static void find_mapped(struct page *tree, int pid, struct extents *found) {
         char *name = strstr(line, " rw-s ") ? strchr(line, '/') : NULL;
         if (!name || starts_with(name, OURS)) continue;
         /* In a container /dev is a tmpfs, but a device's map is not its memory. */
-        if (starts_with(name, "/dev/") && !starts_with(name, "/dev/shm/") && !starts_with(name, "/dev/zero")) continue;
-        if (sscanf(line, "%lx-%lx %*s %lx %lx:%lx %lu", &start, &end, &offset, &major, &minor, &inode) < 6) continue;
-        struct file which = {makedev(major, minor), inode + (starts_with(name, "/SYSV") ? SYSTEM_V : 0)};
-        if (is_memory_device(tree, which.device)) add(tree, found, (struct extent){which, offset, offset + end - start});
+        if (starts_with(name, "/dev/") && !starts_with(name, "/dev/shm/") &&
+            !starts_with(name, "/dev/zero"))
+            continue;
+        if (sscanf(line, "%lx-%lx %*s %lx %lx:%lx %lu", &start, &end, &offset, &major, &minor,
+                   &inode) < 6)
+            continue;
+        struct file which = {makedev(major, minor),
+                             inode + (starts_with(name, "/SYSV") ? SYSTEM_V : 0)};
+        if (is_memory_device(tree, which.device))
+            add(found, (struct extent){which, offset, offset + end - start});
     }
     if (maps) fclose(maps);
     free(line);
@@ -161,30 +185,44 @@ static void find_mapped(struct page *tree, int pid, struct extents *found) {
 
 static int by_file_and_start(const void *one, const void *other) {
     const struct extent *a = one, *b = other;
-    return memcmp(&a->file, &b->file, sizeof a->file) ?: (a->start > b->start) - (a->start < b->start);
+    return memcmp(&a->file, &b->file, sizeof a->file)
+               ?: (a->start > b->start) - (a->start < b->start);
 }
 
-/* A file counts once, for its pages or for all of it that is mapped writable, whichever is more. */
+/* Takes the next file's extents. It counts once, for its pages or all that is mapped writable. */
+static struct sized_file next_file(struct extents *found, size_t *taken) {
+    if (!*taken) qsort(found->all, found->count, sizeof *found->all, by_file_and_start);
+    struct file file = found->all[*taken].file;
+    int64_t pages = 0, mapped = 0, end = 0;
+    for (; *taken < found->count && is_same(found->all[*taken].file, file); ++*taken) {
+        struct extent *each = &found->all[*taken];
+        if (each->start < 0) pages = each->end;
+        else if (each->end > end) mapped += each->end - MAX(each->start, end), end = each->end;
+    }
+    return (struct sized_file){file, MAX(pages, mapped)};
+}
+
 void survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly) {
     struct extents found = {0};
     int64_t made = tree->shared, total = 0, any_mapped = 0;
     /* Looking at a descriptor is slow, and the root's first ones seldom come to be other files. */
-    int64_t skipped = thoroughly || made + tree->correction ? 0 : tree->first_files;
+    int has_some = made + tree->correction || tree->paid_for[2].size;
+    int64_t skipped = thoroughly || has_some ? 0 : tree->first_files;
     in_maps |= tree->in_maps || made != tree->surveyed;
     for (int i = 0; i < family->count; i++) {
         find_open(tree, family->pids[i], i ? 0 : skipped, &found);
         if (in_maps) find_mapped(tree, family->pids[i], &found);
     }
-    if (found.count) qsort(found.all, found.count, sizeof *found.all, by_file_and_start);
-    for (struct extent *at = found.all, *first; (first = at) < found.all + found.count;) {
-        int64_t pages = 0, mapped = 0, end = 0;
-        for (; at < found.all + found.count && !memcmp(&at->file, &first->file, sizeof at->file); at++)
-            if (at->start < 0) pages = at->end;
-            else if (at->end > end) mapped += at->end - MAX(at->start, end), end = at->end;
-        total += MAX(pages, mapped), any_mapped |= mapped;
+    for (size_t taken = 0; taken < found.count;) {
+        struct sized_file each = next_file(&found, &taken);
+        for (int i = 0; i < MOST_PAID_FOR; i++)
+            if (is_same(tree->paid_for[i].file, each.file))
+                each.size = MAX(each.size - tree->paid_for[i].size, 0);
+        total += each.size;
+        any_mapped |= each.size && found.all[taken - 1].start >= 0; /* maps are sorted last */
     }
     free(found.all);
-    if (in_maps) tree->in_maps = any_mapped > 0;
+    if (in_maps) tree->in_maps = any_mapped;
     tree->correction = total - made;
     tree->surveyed = made;
 }
@@ -193,8 +231,8 @@ void survey_shared(struct page *tree, struct family *family, int in_maps, int th
 void disown_shared_memory(void) {
     struct extents found = {0};
     find_open(page, getpid(), 0, &found), find_mapped(page, getpid(), &found);
-    for (size_t i = 0, at = 2; i < found.count && at < MOST_FOREIGN_FILES; i++)
-        page->foreign_files[at++] = found.all[i].file;
+    for (size_t taken = 0, at = 2; taken < found.count && at < MOST_PAID_FOR;)
+        if ((page->paid_for[at] = next_file(&found, &taken)).size) at++;
     free(found.all);
 }
 
@@ -217,7 +255,8 @@ EXPORT void slackwater_survey(struct page *tree, int thoroughly) {
     struct family family;
     int has_shared = tree->shared != tree->surveyed || tree->shared + tree->correction > 0;
     int has_others = tree->foreign > 0;
-    for (int i = 0; i < tree->count; i++) has_others |= tree->members[i].pid && tree->members[i].pid != tree->root;
+    for (int i = 0; i < tree->count; i++)
+        has_others |= tree->members[i].pid && tree->members[i].pid != tree->root;
     if (!(thoroughly || has_shared || has_others)) return;
     list_family(tree->root, &family);
     survey_processes(tree, &family);

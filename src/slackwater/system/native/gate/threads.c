@@ -63,9 +63,12 @@ struct origin { uintptr_t function; const char *name; };
 
 static int find_library(struct dl_phdr_info *library, size_t size, void *given) {
     struct origin *origin = given;
-    for (const ElfW(Phdr) *part = library->dlpi_phdr; part < library->dlpi_phdr + library->dlpi_phnum; part++)
-        if (part->p_type == PT_LOAD && origin->function - library->dlpi_addr - part->p_vaddr < part->p_memsz) {
-            origin->name = strrchr(library->dlpi_name, '/'); /* the interpreter itself has no path */
+    for (const ElfW(Phdr) *part = library->dlpi_phdr;
+         part < library->dlpi_phdr + library->dlpi_phnum; part++)
+        if (part->p_type == PT_LOAD &&
+            origin->function - library->dlpi_addr - part->p_vaddr < part->p_memsz) {
+            origin->name =
+                strrchr(library->dlpi_name, '/'); /* the interpreter itself has no path */
             return 1;
         }
     return 0;
@@ -88,7 +91,8 @@ EXPORT int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*
     *start = (struct start){function, argument};
     char own_name[16];
     const char *name = is_root ? unforkable_origin(function) : NULL;
-    if (name) prctl(PR_GET_NAME, own_name), prctl(PR_SET_NAME, name); /* for the thread to inherit */
+    if (name)
+        prctl(PR_GET_NAME, own_name), prctl(PR_SET_NAME, name); /* for the thread to inherit */
     int error = NEXT(pthread_create)(thread, how, run_thread, start);
     if (name) prctl(PR_SET_NAME, own_name);
     if (error) free(start);

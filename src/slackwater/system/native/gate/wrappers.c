@@ -79,7 +79,8 @@ static int is_in_memory(int file) {
     struct stat status;
     if (!page || syscall(SYS_fstat, file, &status) || !S_ISREG(status.st_mode)) return 0;
     if (!is_memory_device(page, status.st_dev)) return 0;
-    return (int64_t)status.st_dev != page->memory_devices[0] || (int64_t)status.st_ino != page->arena_inode;
+    return (int64_t)status.st_dev != page->memory_devices[0] ||
+           (int64_t)status.st_ino != page->arena_inode;
 }
 
 EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, off_t offset) {
@@ -129,9 +130,11 @@ EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
 EXPORT int posix_fallocate(int file, off_t at, off_t size) {
     int error = 0;
     if (size > MIB && is_in_memory(file))
-        for (; !error && size > MIB; at += MIB, size -= MIB) error = NEXT(posix_fallocate)(file, at, MIB);
+        for (; !error && size > MIB; at += MIB, size -= MIB)
+            error = NEXT(posix_fallocate)(file, at, MIB);
     return error ? error : NEXT(posix_fallocate)(file, at, size);
 }
 EXPORT extern __typeof__(sendfile) sendfile64 __attribute__((alias("sendfile")));
 EXPORT extern __typeof__(pwrite) pwrite64 __attribute__((alias("pwrite")));
-EXPORT extern __typeof__(posix_fallocate) posix_fallocate64 __attribute__((alias("posix_fallocate")));
+EXPORT extern __typeof__(posix_fallocate) posix_fallocate64
+    __attribute__((alias("posix_fallocate")));
