@@ -127,3 +127,7 @@ def blend(size: int, seed: int, index: int, *inputs: Words) -> Words:
 
 def refuse(*_: Any) -> Words:
     raise ZeroDivisionError("as planned")
+
+
+def count(*parts: Words) -> int:
+    return len(parts)

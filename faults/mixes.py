@@ -37,8 +37,8 @@ MIXES: dict[str, list[list[Kind]]] = {
     "kept": [[saved.use_original], [jobs.scattered, jobs.seen_fit, jobs.nightly], HABITS],
     "tiled": [
         [*_WEBS, jobs.nightly, jobs.storm],
-        _WEBS,
-        [*_WEBS, jobs.chain, jobs.objects, jobs.collection, saved.persisted],
+        [*_WEBS, *[tiled.half_seeded] * 3],
+        [*_WEBS, jobs.chain, jobs.objects, saved.persisted],
     ],
     "crowded": [
         [tables.spilling_exchange],

@@ -12,7 +12,7 @@ from dask.task_spec import TaskRef
 from faults import kernels
 from faults.jobs import SIZES, Answer, Job, TracedGraph, digest_of, digest_of_words
 from slackwater import Future, wait
-from slackwater.bench.kernels import Words, noise
+from slackwater.bench.kernels import Words, noise, scramble
 from slackwater.config.limits import KIB, MIB
 from slackwater.graph import tiles
 
@@ -126,3 +126,24 @@ def many_fits(job: Job) -> Answer:
     found: list[Words] = job.client.get(graph.tasks, [ref.key for ref in (*early, *late)])
     versions = [int(each[0]) for each in found]
     return digest_of(versions[: len(early)]), lambda: digest_of(versions[len(early) :])
+
+
+def half_seeded(job: Job) -> Answer:
+    """What follows from seeded tasks alone can be made again, whatever shared their tiles."""
+    graph, indices = TracedGraph(job.name, PACE_SECONDS), range(4 * job.nodes)
+    for index in indices:
+        seeded = [graph.add("seeded", 2 * index + n, noise, 8 * KIB, job.seed, n) for n in (0, 1)]
+        drawn = [graph.add("drawn", 2 * index + n, kernels.unseeded_fit, 8 * KIB) for n in (0, 1)]
+        graph.add("mixed", index, kernels.mix, *seeded)
+        graph.add("counted", index, kernels.count, *drawn)
+    keys = [(name, index) for index in indices for name in ("mixed", "counted")]
+    outputs = list(job.client.get(graph.tasks, keys, sync=False))
+    found = job.client.gather(outputs)[::2]
+    time.sleep(1)  # in which they may be lost
+    found += job.client.gather([job.submit(scramble, each) for each in outputs[::2]])
+
+    def reference() -> str:
+        mixed = kernels.mix(*(noise(8 * KIB, job.seed, n) for n in (0, 1)))
+        return digest_of_words(*[mixed] * len(indices), *[scramble(mixed)] * len(indices))
+
+    return digest_of_words(*found), reference
