@@ -15,6 +15,7 @@ from slackwater import Client, LocalCluster
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
 from slackwater.core.scheduler.machine import TICK_SECONDS
 from slackwater.net.certificate import make_certificate
+from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, WrongToken, connect, listen
 from slackwater.net.schedulers import SUSPECT_SECONDS
 from slackwater.protocol import workers
@@ -137,6 +138,21 @@ def test_any_byte_is_a_sign_of_life_and_garbage_closes_only_its_own_link(play):
         slow.write(frame[1:])
         await desk.until(lambda: desk.said(slow_link) == [workers.Declined(1)])
 
+    play(story)
+
+
+def test_a_worker_is_not_silent_for_a_few_round_trips_of_a_congested_link(play, monkeypatch):
+    async def story(desk):
+        channel, link = await desk.join()
+        assert 0 < channel.round_trip < 1
+        (line,) = desk.links.board._lines.values()
+        for round_trip, silence, is_heard in [(0.01, 3, False), (2, 3, True), (2, 7, False)]:
+            monkeypatch.setattr(Channel, "round_trip", round_trip)
+            line.channel.last_heard = time.monotonic() - silence
+            desk.links.board.beat()
+            assert (link in desk.links.board.take().heard) == is_heard
+
+    monkeypatch.setattr(worker_links, "FEW_WORKERS", 1)
     play(story)
 
 

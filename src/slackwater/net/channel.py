@@ -28,6 +28,10 @@ _DIRECT_BYTES = MIB  # most raw bytes written in one turn of the loop
 _COPIED_BYTES = 64 * KIB  # most raw bytes that wait in the transport
 _STALL_CHECKS = 4  # counted, not timed, so that a pause of this process is not blamed on the peer
 
+_INTERACTIVE = 6  # the highest priority that takes no privilege
+_TCP_THIN_LINEAR_TIMEOUTS = 16
+_ROUND_TRIP = struct.Struct("68xII")  # tcpi_rtt and tcpi_rttvar, in microseconds
+
 _LENGTH = struct.Struct("<I")
 _HEADER = _LENGTH.size
 _INCOMPLETE: Any = object()
@@ -89,6 +93,24 @@ class Channel(asyncio.BufferedProtocol):
         if self._start < self._end or self.closed or self.unsent:
             return None
         return self._awaiting_frame_since
+
+    @property
+    def round_trip(self) -> float:
+        """The longest that the kernel expects one to take, in seconds. 0 once it is closed."""
+        if self.closed:
+            return 0.0
+        link = self._transport.get_extra_info("socket")
+        info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP.size)
+        mean, deviation = _ROUND_TRIP.unpack(info)
+        return float(mean + 4 * deviation) / 1e6
+
+    def favour(self) -> None:
+        """For small frames that must get through a busy network: they pass this machine's queue,
+        and a lost one is sent again without backing off. See journal/link-processes.md."""
+        if not self.closed:
+            link = self._transport.get_extra_info("socket")
+            link.setsockopt(socket.SOL_SOCKET, socket.SO_PRIORITY, _INTERACTIVE)
+            link.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
 
     def send(self, message: object) -> None:
         """Encodes and queues one frame. Does nothing once the channel is closed."""

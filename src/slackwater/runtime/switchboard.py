@@ -20,6 +20,9 @@ from slackwater.runtime.mail import frames_of
 
 BEAT_SECONDS = 0.25
 PING_SECONDS = 2.0
+# A heartbeat that is lost on a congested link takes several round trips to arrive. For so many,
+# within these bounds in seconds, its worker is not yet silent. See journal/link-processes.md.
+ROUND_TRIPS, OVERDUE_SECONDS, MOST_GRACE_SECONDS = 3, 1.0, 20.0
 MOST_BYTES = 8 * KIB  # of workers' frames, past which no further link is read for one Reports
 
 _FROM_WORKER = Decoder(list[FromWorker])
@@ -35,6 +38,11 @@ class _Line:
     is_new: bool = True
     ended: bool = False
     size: int = 0  # of the frames read since its news was last taken
+
+    def is_held_up(self, now: float) -> bool:
+        silence = now - self.channel.last_heard
+        is_overdue = OVERDUE_SECONDS < silence < MOST_GRACE_SECONDS
+        return is_overdue and silence < ROUND_TRIPS * self.channel.round_trip
 
     def decode(self, frame: memoryview) -> list[FromWorker]:
         self.size += len(frame)
@@ -75,6 +83,7 @@ class Switchboard:
                 self._heard.add(line.number)
 
         self._lines[line.number] = line
+        channel.favour()
         await channel.watch(arrived)
         self._read(line)
         line.ended = True
@@ -129,7 +138,9 @@ class Switchboard:
 
     def beat(self, ping_seconds: float = PING_SECONDS) -> None:
         """Due every BEAT_SECONDS."""
-        due = time.monotonic() + BEAT_SECONDS - ping_seconds
-        self.send([Mail(n, [Ping()]) for n, line in self._lines.items() if line.mailed < due])
-        self._beaten = min(self._beaten, time.monotonic())
+        now, lines = time.monotonic(), self._lines.values()
+        due = now + BEAT_SECONDS - ping_seconds
+        self.send([Mail(line.number, [Ping()]) for line in lines if line.mailed < due])
+        self._heard.update(line.number for line in lines if line.is_held_up(now))
+        self._beaten = min(self._beaten, now)
         self._wake()

@@ -150,6 +150,7 @@ class Worker:
                 log.debug("waiting for the scheduler: %s", error)
             else:
                 self._unsent.clear()
+                channel.favour()
                 self._channel = channel
                 self._gathering.address = address = self._address(channel)
                 self._act_on(events.Connected(address, process_id, known))
