@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 
 from slackwater.graph import DASK_CONFIG
+from slackwater.graph.expressions import materialise
 
 PARTS = 20
 
@@ -76,3 +77,9 @@ def test_a_value_that_only_a_delayed_call_uses_is_kept(machine):
         lambda p, n: p.assign(n=n), count, meta=rows._meta.assign(n=0)
     )
     same(machine, counted)
+
+
+def test_partitions_share_one_template():
+    expr = derive(frame()).expr.optimize(fuse=False)
+    graph, _ = materialise(expr, keys := expr.__dask_keys__())
+    assert len({graph[key].func for key in keys}) == 1

@@ -89,6 +89,16 @@ def test_an_array_that_a_delayed_call_took_runs_on_any_scheduler():
     assert pickle.loads(pickle.dumps(total)).compute(scheduler="sync").tolist() == expected
 
 
+def test_a_template_may_hold_a_future_and_a_large_constant(machine):
+    def shifted(block, by, table):
+        return block + by + table[-1]
+
+    x = da.arange(6, chunks=2).map_blocks(
+        shifted, machine.handle("by", 10), table=np.arange(5001), dtype=int
+    )
+    assert (x * 2).compute().tolist() == [2 * (n + 5010) for n in range(6)]
+
+
 def test_blocks_may_take_a_list_of_delayed_values():
     """Dask's own culling loses these, in about half of its runs."""
     x = da.ones(4, chunks=2).map_blocks(np.add, [dask.delayed(1), 2], dtype=float)
