@@ -6,14 +6,23 @@ any other kind are pickled. Widths are given as runs, each a width and how often
 
 from __future__ import annotations
 
-import math
 from collections.abc import Iterable, Iterator
-from itertools import accumulate, pairwise, product
+from itertools import pairwise, product
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from slackwater.exchange.rows import Chunks, Rows, chunks, chunks_of
+from slackwater.exchange.rows import (
+    Boxes,
+    Chunks,
+    Rows,
+    Words,
+    chunks,
+    chunks_of,
+    offsets_of,
+    spans_of,
+    words,
+)
 from slackwater.serialization import deserialize, dtype_code, serialize
 
 Runs = tuple[tuple[int, int], ...]
@@ -32,40 +41,37 @@ class Axis(NamedTuple):
 
 def cut(block: Any, *spans: Span) -> Rows:
     axes = [Axis(*span) for span in spans]
-    slices = [slices_of(axis.widths, axis.start) for axis in axes]
-    places = (axis.first_output + np.arange(len(s)) for axis, s in zip(axes, slices, strict=True))
+    edges = [axis.start + _edges(axis.widths) for axis in axes]
+    places = (a.first_output + np.arange(len(e) - 1) for a, e in zip(axes, edges, strict=True))
     labels = np.ravel_multi_index(np.ix_(*places), [axis.outputs for axis in axes]).ravel()
     code = dtype_code(block.dtype) if type(block) is np.ndarray else None
     if code is None or block.shape != tuple(axis.length for axis in axes):
-        return chunks(labels, (serialize(block[at]).tobytes() for at in product(*slices)))
-    pieces = [block[at].copy().ravel().view("B").data for at in product(*slices)]
-    return Rows(len(pieces), [Chunks(pieces)], labels, code.encode())
+        slices = product(*(slices_of(axis.widths, axis.start) for axis in axes))
+        return chunks(labels, (serialize(block[at]).tobytes() for at in slices))
+    if block.strides[-1] != block.itemsize:  # or it would be copied an item at a time
+        block = np.ascontiguousarray(block)
+    return Rows(len(labels), [Chunks(Boxes(block, edges))], labels, code.encode())
 
 
 def join(runs: list[Rows], *widths: Runs) -> Any:
-    slices = [slices_of(each) for each in widths]
+    edges = list(map(_edges, widths))
     if len(runs) > 1 or not runs[0].layout:
         from dask.array.core import concatenate_shaped
 
-        pieces = pieces_of(runs, *widths)
-        return concatenate_shaped(pieces, list(map(len, slices))) if len(pieces) > 1 else pieces[0]
-    whole = np.empty([axis[-1].stop for axis in slices], runs[0].layout.decode())
-    last_cut = max((place for place, axis in enumerate(slices) if len(axis) > 1), default=0)
-    if math.prod(whole.shape[:last_cut]) == 1:  # the pieces lie end to end
-        view, at = whole.ravel().view("B").data, 0
-        for chunk in chunks_of(runs):
-            view[at : at + len(chunk)] = chunk
-            at += len(chunk)
-    else:
-        placed = zip(product(*slices), _shapes(widths), chunks_of(runs), strict=True)
-        for index, shape, chunk in placed:
-            whole[index] = np.ndarray(shape, whole.dtype, chunk)
+        pieces, counts = pieces_of(runs, *widths), [len(axis) - 1 for axis in edges]
+        return concatenate_shaped(pieces, counts) if len(pieces) > 1 else pieces[0]
+    whole = np.empty([axis[-1] for axis in edges], runs[0].layout.decode())
+    Boxes(whole, edges).fill(spans_of(runs[0]))
     return whole
 
 
+def _edges(widths: Runs) -> Words:
+    each, counts = words(widths).reshape(-1, 2).T
+    return offsets_of(np.repeat(each, counts))
+
+
 def slices_of(widths: Runs, start: int = 0) -> list[slice]:
-    each = [width for width, count in widths for _ in range(count)]
-    return [slice(*ends) for ends in pairwise(accumulate(each, initial=start))]
+    return [slice(*ends) for ends in pairwise((start + _edges(widths)).tolist())]
 
 
 def pieces_of(runs: list[Rows], *widths: Runs) -> list[Any]:

@@ -10,12 +10,10 @@ from __future__ import annotations
 
 import struct
 from array import array
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator
 from itertools import pairwise
 
-from xxhash import xxh3_64, xxh3_64_intdigest
-
-from slackwater.config.limits import INLINE_BYTES
+from xxhash import xxh3_64_intdigest
 
 MARK = b"\xffBLOCK\x00\x01"
 HEAD = struct.Struct("<8sQ")
@@ -24,28 +22,6 @@ GATHERED_HEAD = 64  # bytes before gathered sections, which make them a value th
 _WORD = 8
 
 Bytes = bytes | bytearray | memoryview
-
-
-def lay_out(sections: Iterable[Sequence[Bytes]]) -> list[memoryview]:
-    """A block's parts, from each section's. The sections' bytes are not copied."""
-    ends, checksums, end = array("Q"), array("Q"), 0
-    body: list[Bytes] = []
-    for parts in sections:
-        checksum = 0
-        if parts:
-            digest, size = xxh3_64(), sum(map(len, parts))
-            for part in parts:
-                digest.update(part)
-            checksum = digest.intdigest()
-            body.append(FRAME.pack(size, checksum))
-            body += parts
-            end += FRAME.size + size
-        ends.append(end)
-        checksums.append(checksum)
-    head = HEAD.pack(MARK, len(ends)) + ends.tobytes() + checksums.tobytes()
-    # A smaller result would travel inside messages, and need no holder to serve it.
-    padding = bytes(max(INLINE_BYTES + 1 - len(head) - end, 0))
-    return [memoryview(part) for part in (head, *body, padding) if len(part)]
 
 
 def index_size(block: Bytes) -> int:

@@ -1,50 +1,135 @@
 """Rows in flat columns: what an exchange moves, whatever the collection.
 
-Dividing sorts each column once, and a piece is then a slice of each. Joining copies slices end to
-end. So a piece costs a few microseconds, and no object of pandas' or Dask's is made for it.
+Dividing copies each column once, straight to its places in the block. Joining copies its parts end
+to end. Both loops are native, so no object is made for a piece.
 """
 
 from __future__ import annotations
 
 import pickle
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from slackwater.exchange.blocks import Bytes
+from slackwater.exchange.native import call
 from slackwater.serialization import deserialize, serialize
 
 Numbers = NDArray[np.integer[Any]]
-_LENGTH = np.dtype("<i8")
+Words = NDArray[np.int64]
 _TEXT_LENGTH = np.dtype("<u4")
 
 
-def _slices(data: Any, bounds: Numbers) -> list[memoryview]:
-    view = np.frombuffer(data, np.uint8).data
-    return [view[start:end] for start, end in pairwise(bounds.tolist())]
+def words(numbers: Any) -> Words:
+    return np.ascontiguousarray(numbers, np.int64)
 
 
-def _end_to_end(parts: Sequence[Bytes]) -> NDArray[np.uint8]:
-    whole = np.empty(sum(map(len, parts)), np.uint8)
-    view, at = whole.data, 0
-    for part in parts:
-        view[at : at + len(part)] = part
-        at += len(part)
-    return whole
-
-
-def _offsets(lengths: Numbers) -> NDArray[np.int64]:
+def offsets_of(lengths: Any) -> Words:
     offsets = np.zeros(len(lengths) + 1, np.int64)
     np.cumsum(lengths, out=offsets[1:])
     return offsets
 
 
-# Each kind of column has BUFFERS runs of bytes in a piece. `cut` puts the rows in `order`, and
-# gives each buffer's slices between `bounds`. `join` takes each buffer's slices of many pieces.
+class Outgoing(NamedTuple):
+    """One buffer of every piece, before it is written."""
+
+    sizes: Words  # by section
+    write: Callable[[Words], object]  # takes an address in each section, and moves those on
+
+
+class Division:
+    """Which section each row goes to. Its methods describe a buffer that has bytes of each row."""
+
+    def __init__(self, sections: Numbers, count: int) -> None:
+        if len(sections) and not 0 <= sections.min() <= sections.max() < count:
+            raise ValueError(f"a row is meant for a section that is not one of the {count}")
+        self.sections, self.count = np.ascontiguousarray(sections, np.uint32), count
+        self.rows = self._tally(None)  # by section
+
+    def fixed(self, values: NDArray[Any]) -> Outgoing:
+        assert len(values) == len(self.sections)
+        values = values if values.ndim == 1 else np.ascontiguousarray(values)
+        width = values[:1].nbytes
+        return self._outgoing(self.rows * width, "scatter_fixed", values, values.strides[0], width)
+
+    def spans(self, data: Any, starts: Any, lengths: Any) -> Outgoing:
+        starts, lengths = words(starts), words(lengths)
+        return self._outgoing(self._tally(lengths), "scatter_spans", data, starts, lengths)
+
+    def items(self, items: Sequence[Any]) -> Outgoing:
+        arrays = [np.frombuffer(each, np.uint8) for each in items]
+        spans = self.spans(0, [each.ctypes.data for each in arrays], list(map(len, arrays)))
+
+        def write(cursors: Words) -> None:
+            spans.write(cursors)
+            arrays.clear()  # they were kept alive for their addresses
+
+        return Outgoing(spans.sizes, write)
+
+    def boxes(self, boxes: Boxes) -> Outgoing:
+        return self._outgoing(self._tally(boxes.lengths), "scatter_boxes", *boxes.arguments())
+
+    def _tally(self, lengths: Words | None) -> Words:
+        assert lengths is None or len(lengths) == len(self.sections)
+        sums = np.zeros(self.count, np.int64)
+        call("tally", len(self.sections), self.sections, 0 if lengths is None else lengths, sums)
+        return sums
+
+    def _outgoing(self, sizes: Words, scatter: str, *source: Any) -> Outgoing:
+        rows = len(self.sections), self.sections
+        return Outgoing(sizes, lambda cursors: call(scatter, *rows, cursors, *source))
+
+
+@dataclass(slots=True)
+class Spans:
+    """Parts of a task's input: one buffer of each of many pieces, or a chunk of each row."""
+
+    data: NDArray[np.uint8]
+    starts: Words
+    lengths: Words
+
+    def __iter__(self) -> Iterator[memoryview]:
+        view = self.data.data
+        ends = zip(self.starts.tolist(), (self.starts + self.lengths).tolist(), strict=True)
+        return (view[start:end] for start, end in ends)
+
+    def end_to_end(self) -> NDArray[np.uint8]:
+        whole = np.empty(self.lengths.sum(), np.uint8)
+        call("join_spans", len(self.starts), whole, self.data, self.starts, self.lengths)
+        return whole
+
+
+class Boxes:
+    """Slices of an array, one for each combination of its axes' cuts, in C order."""
+
+    def __init__(self, array: NDArray[Any], edges: Sequence[Words]) -> None:
+        assert all(each[-1] <= length for each, length in zip(edges, array.shape, strict=True))
+        self.array = array
+        shapes = np.empty((*(len(each) - 1 for each in edges), array.ndim + 1), np.int64)
+        shapes[..., -1] = array.itemsize  # its bytes are one more axis
+        corners = np.zeros(shapes.shape[:-1], np.int64)
+        for axis, each in enumerate(edges):
+            along = (-1, *[1] * (array.ndim - 1 - axis))
+            shapes[..., axis] = np.diff(each).reshape(along)
+            corners += each[:-1].reshape(along) * array.strides[axis]
+        self._corners, self._shapes = corners.ravel(), shapes.reshape(-1, array.ndim + 1)
+        self.lengths: Words = self._shapes.prod(axis=1)
+
+    def arguments(self) -> tuple[Any, ...]:
+        strides = words([*self.array.strides, 1])
+        return self.array, self._corners, self._shapes, strides, len(strides)
+
+    def fill(self, chunks: Spans) -> None:
+        if not np.array_equal(chunks.lengths, self.lengths):
+            raise ValueError("an output's pieces are not of the shapes that its chunks promise")
+        call("fill_boxes", len(self.lengths), chunks.data, chunks.starts, *self.arguments())
+
+
+# Each kind of column has BUFFERS runs of bytes in a piece. `cut` describes them for a division, and
+# `join` takes them from many pieces.
 
 
 @dataclass(slots=True)
@@ -54,13 +139,12 @@ class Fixed:
     BUFFERS = 1
     values: NDArray[Any]  # its first axis is the rows'; bytes, once it has been joined
 
-    def cut(self, order: Numbers, bounds: Numbers) -> list[list[memoryview]]:
-        taken = self.values.take(order, axis=0).reshape(-1).view(np.uint8)
-        return [_slices(taken, bounds * (len(taken) // max(len(order), 1)))]
+    def cut(self, division: Division) -> list[Outgoing]:
+        return [division.fixed(self.values)]
 
     @classmethod
-    def join(cls, count: int, buffers: Sequence[Sequence[Bytes]]) -> Fixed:
-        whole = _end_to_end(buffers[0])
+    def join(cls, count: int, buffers: Sequence[Spans]) -> Fixed:
+        whole = buffers[0].end_to_end()
         width = len(whole) // count if count else 1
         return cls(whole.view(f"u{width}" if width in (1, 2, 4, 8) else f"V{width}"))
 
@@ -73,51 +157,42 @@ class Text:
     """Many short strings, as in Arrow: row i is `data[offsets[i] : offsets[i + 1]]`."""
 
     BUFFERS = 2
-    offsets: NDArray[np.int64]
+    offsets: Words
     data: Any
 
-    def cut(self, order: Numbers, bounds: Numbers) -> list[list[memoryview]]:
-        import pyarrow as pa
-
-        buffers = [None, pa.py_buffer(self.offsets), pa.py_buffer(self.data)]
-        taken = pa.Array.from_buffers(pa.large_binary(), len(order), buffers).take(order)
-        offsets = np.frombuffer(taken.buffers()[1], np.int64, len(order) + 1)
-        lengths = np.diff(offsets).astype(_TEXT_LENGTH)
+    def cut(self, division: Division) -> list[Outgoing]:
+        lengths, data = np.diff(self.offsets), np.frombuffer(self.data, np.uint8)
         return [
-            _slices(lengths, bounds * _TEXT_LENGTH.itemsize),
-            _slices(taken.buffers()[2], offsets[bounds]),
+            division.fixed(lengths.astype(_TEXT_LENGTH)),
+            division.spans(data, self.offsets[:-1], lengths),
         ]
 
     @classmethod
-    def join(cls, count: int, buffers: Sequence[Sequence[Bytes]]) -> Text:
-        return cls(_offsets(_end_to_end(buffers[0]).view(_TEXT_LENGTH)), _end_to_end(buffers[1]))
+    def join(cls, count: int, buffers: Sequence[Spans]) -> Text:
+        return cls(offsets_of(buffers[0].end_to_end().view(_TEXT_LENGTH)), buffers[1].end_to_end())
 
 
 @dataclass(slots=True)
 class Chunks:
-    """Few, long runs of bytes, one in each row. Joined ones are views of the task's input."""
+    """Few, long runs of bytes, one in each row. Joined ones are spans of the task's input."""
 
     BUFFERS = 2
-    items: list[Any]
+    items: list[Any] | Boxes | Spans
 
-    def cut(self, order: Numbers, bounds: Numbers) -> list[list[memoryview]]:
-        items = [self.items[row] for row in order.tolist()]
-        lengths = np.fromiter(map(len, items), _LENGTH, len(items))
-        pieces = (
-            items[start] if end - start == 1 else b"".join(items[start:end])
-            for start, end in pairwise(bounds.tolist())
-        )
-        return [_slices(lengths, bounds * _LENGTH.itemsize), [memoryview(each) for each in pieces]]
+    def cut(self, division: Division) -> list[Outgoing]:
+        if isinstance(items := self.items, list):
+            return [division.fixed(words(list(map(len, items)))), division.items(items)]
+        if isinstance(items, Boxes):
+            return [division.fixed(items.lengths), division.boxes(items)]
+        data = division.spans(items.data, items.starts, items.lengths)
+        return [division.fixed(items.lengths), data]
 
     @classmethod
-    def join(cls, count: int, buffers: Sequence[Sequence[Bytes]]) -> Chunks:
-        items = []
-        for lengths, data in zip(*buffers, strict=True):
-            at = 0
-            for length in memoryview(lengths).cast("q"):
-                items.append(data[at : at + length])
-                at += length
-        return cls(items)
+    def join(cls, count: int, buffers: Sequence[Spans]) -> Chunks:
+        lengths, data = buffers[0].end_to_end().view(np.int64), buffers[1]
+        gaps = data.starts - offsets_of(data.lengths)[:-1]  # before each piece's data
+        starts = offsets_of(lengths)[:-1] + np.repeat(gaps, buffers[0].lengths // lengths.itemsize)
+        return cls(Spans(data.data, starts, lengths))
 
 
 @dataclass(slots=True)
@@ -127,14 +202,16 @@ class Objects:
     BUFFERS = 1
     values: NDArray[np.object_]
 
-    def cut(self, order: Numbers, bounds: Numbers) -> list[list[memoryview]]:
-        taken = self.values.take(order).tolist()
-        pieces = (taken[start:end] for start, end in pairwise(bounds.tolist()))
-        return [[memoryview(serialize(piece).tobytes() if piece else b"") for piece in pieces]]
+    def cut(self, division: Division) -> list[Outgoing]:
+        sections = division.sections.astype(np.min_scalar_type(division.count))  # for a radix sort
+        taken = self.values.take(np.argsort(sections, kind="stable")).tolist()
+        ends = (each for each in pairwise(offsets_of(division.rows).tolist()) if each[0] < each[1])
+        pickles = [serialize(taken[start:end]).tobytes() for start, end in ends]
+        return [Division(np.flatnonzero(division.rows), division.count).items(pickles)]
 
     @classmethod
-    def join(cls, count: int, buffers: Sequence[Sequence[Bytes]]) -> Objects:
-        pieces = (deserialize(memoryview(each), copy=True) for each in buffers[0] if len(each))
+    def join(cls, count: int, buffers: Sequence[Spans]) -> Objects:
+        pieces = (deserialize(each, copy=True) for each in buffers[0] if len(each))
         return cls(np.fromiter((item for piece in pieces for item in piece), object, count))
 
 
@@ -145,7 +222,6 @@ class Origins(Fixed):
 
 
 Column = Fixed | Text | Chunks | Objects
-_KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects, Origins)  # stored by number
 NOTES = 1 << 40  # added to the source of a note, so that notes and rows are never in one run
 
 
@@ -159,12 +235,12 @@ class Rows:
     layout: bytes = b""  # what the columns mean, if the join can't know; sent with every piece
     source: int = 0
     note: bytes = b""  # a source's, for the exchange's last output
-    pieces: tuple[Sequence[int], Sequence[int]] = (), ()  # once joined, their sources and lengths
+    pieces: tuple[Any, Any] = (), ()  # once joined, their sources and lengths
     origins: Origins | None = None
 
     def sources(self) -> Numbers:
         """Each row's source, once the rows have been joined."""
-        firsts = np.repeat(np.array(self.pieces[0], np.int64), self.pieces[1])
+        firsts = np.repeat(words(self.pieces[0]), self.pieces[1])
         return firsts if self.origins is None else firsts + self.origins.values
 
 
@@ -174,72 +250,18 @@ def chunks(labels: Iterable[int], items: Iterable[Any]) -> Rows:
     return Rows(len(views), [Chunks(views)], np.fromiter(labels, np.intp, len(views)))
 
 
+def spans_of(run: Rows) -> Spans:
+    """The chunks of rows that have been joined."""
+    (column,) = run.columns
+    assert isinstance(column, Chunks) and isinstance(column.items, Spans)
+    return column.items
+
+
 def chunks_of(runs: Iterable[Rows]) -> Iterator[memoryview]:
     """The chunks in source order. They are views of the task's input, so copy what is kept."""
     for run in runs:
-        (column,) = run.columns
-        assert isinstance(column, Chunks)
-        yield from column.items
+        yield from spans_of(run)
 
 
 def notes_of(runs: Iterable[Rows]) -> Iterator[memoryview]:
     return chunks_of(run for run in runs if run.source >= NOTES)
-
-
-def to_pieces(rows: Rows, sections: Numbers, count: int, empty_too: bool) -> list[list[Bytes]]:
-    """The parts of each section's piece. Rows keep their order. `rows` is emptied on the way.
-
-    A piece is a header of integers (source, rows, the number of buffers, then each buffer's
-    length) and the buffers: the kinds of the columns, the layout, and the columns' own.
-    """
-    sections = sections.astype(np.uint16 if count <= 1 << 16 else np.uint32, copy=False)
-    order = np.argsort(sections, kind="stable")  # a radix sort, at 16 bits
-    sizes = np.bincount(sections, minlength=count)
-    bounds = _offsets(sizes)
-    kinds = bytes([_KINDS.index(type(column)) for column in rows.columns])
-    buffers: list[Sequence[Bytes]] = [[kinds] * count, [rows.layout] * count]
-    rows.columns.reverse()
-    while rows.columns:
-        buffers += rows.columns.pop().cut(order, bounds)
-    headers = np.empty((count, 3 + len(buffers)), _LENGTH)
-    headers[:, 0], headers[:, 1], headers[:, 2] = rows.source, sizes, len(buffers)
-    for place, slices in enumerate(buffers, 3):
-        headers[:, place] = list(map(len, slices))
-    heads = _slices(headers, np.arange(count + 1) * headers.strides[0])
-    return [
-        [part for part in parts if len(part)] if size or empty_too else []
-        for size, *parts in zip(sizes.tolist(), heads, *buffers, strict=True)
-    ]
-
-
-def from_pieces(sections: Iterable[memoryview]) -> list[Rows]:
-    """The rows of some pieces in the order of their sources, in as few runs as can be."""
-    pieces = []
-    for section in sections:
-        at = 0
-        while at < len(section):
-            source, count, buffers = section[at : at + 24].cast("q")
-            lengths = section[at + 24 : (at := at + 24 + 8 * buffers)].cast("q")
-            pieces.append((source, count, [section[at : (at := at + size)] for size in lengths]))
-    pieces.sort(key=lambda piece: piece[0])
-    runs, start = [], 0
-    for end in range(1, len(pieces) + 1):
-        if end == len(pieces) or pieces[end][2][:2] != pieces[start][2][:2]:
-            runs.append(_join(pieces[start:end]))
-            start = end
-    return runs
-
-
-def _join(pieces: list[tuple[int, int, list[memoryview]]]) -> Rows:
-    sources, counts, parts = zip(*pieces, strict=True)
-    kinds, layouts, *buffers = zip(*parts, strict=True)
-    rows = Rows(
-        sum(counts), [], layout=bytes(layouts[0]), source=sources[0], pieces=(sources, counts)
-    )
-    for kind in map(_KINDS.__getitem__, kinds[0]):
-        rows.columns.append(kind.join(rows.count, buffers[: kind.BUFFERS]))
-        del buffers[: kind.BUFFERS]
-    if rows.columns and isinstance(last := rows.columns[-1], Origins):
-        rows.origins = last
-        rows.columns.pop()
-    return rows

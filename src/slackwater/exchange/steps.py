@@ -11,7 +11,8 @@ from typing import Any
 import numpy as np
 
 from slackwater.exchange import blocks
-from slackwater.exchange.rows import NOTES, Fixed, Origins, Rows, chunks, from_pieces, to_pieces
+from slackwater.exchange.pieces import from_sections, to_block
+from slackwater.exchange.rows import NOTES, Fixed, Origins, Rows, chunks
 from slackwater.serialization import Packed
 
 
@@ -33,17 +34,17 @@ def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
 
 def regroup(sections: Any, count: int) -> Packed:
     """Makes a block for a team's `count` outputs, from its section of some sources' blocks."""
-    runs = _read(sections)
+    runs = from_sections(sections)
     labels = [run.columns.pop() for run in runs]
     for run in runs:
-        offsets = np.array([each - run.source for each in run.pieces[0]], np.uint16)
+        offsets = (run.pieces[0] - run.source).astype(np.uint16)
         run.columns.append(Origins(np.repeat(offsets, run.pieces[1])))
     return _block(runs, [each.values for each in labels if isinstance(each, Fixed)], count)
 
 
 def join(function: Callable[..., Any], sections: Any, *arguments: Any) -> Any:
     """Concatenates one output's pieces. This is not a relational join."""
-    return function(_read(sections), *arguments)
+    return function(from_sections(sections), *arguments)
 
 
 def meet(count: int, *cut: Rows) -> list[bytes]:
@@ -56,16 +57,6 @@ def section(met: list[bytes], number: int) -> bytes:
     return b"".join(block[slice(*blocks.find(block, number)[:2])] for block in met)
 
 
-def _read(sections: Any) -> list[Rows]:
-    return from_pieces(view for view, _ in blocks.contents(memoryview(sections)))
-
-
-def _block(runs: list[Rows], labels: list[Any], count: int) -> Packed:
-    sections: list[list[blocks.Bytes]] = [[] for _ in range(count)]
-    for run, each in zip(runs, labels, strict=True):
-        # The first source's empty pieces are sent, so that an empty output has its dtypes.
-        pieces = to_pieces(run, each, count, empty_too=run.source == 0)
-        for parts, piece in zip(sections, pieces, strict=True):
-            parts += piece
-    laid_out = blocks.lay_out(sections)
-    return Packed(laid_out, sum(map(len, laid_out)))
+def _block(runs: list[Rows], sections: list[Any], count: int) -> Packed:
+    block = to_block(runs, sections, count)
+    return Packed([block.data], len(block))

@@ -1,0 +1,24 @@
+"""Calls system/native/exchange, where a piece costs next to nothing: see journal/exchange.md."""
+
+from __future__ import annotations
+
+import ctypes
+import functools
+from typing import Any
+
+import numpy as np
+
+from slackwater.system import build
+
+
+@functools.cache
+def _function(name: str) -> Any:
+    function = getattr(ctypes.CDLL(str(build.library("exchange"))), name)
+    function.restype = ctypes.c_int64
+    return function
+
+
+def call(name: str, *arguments: Any) -> int:
+    """Passes integers as they are, and each array as the address of its first item."""
+    words = (each.ctypes.data if isinstance(each, np.ndarray) else int(each) for each in arguments)
+    return int(_function(name)(*map(ctypes.c_int64, words)))

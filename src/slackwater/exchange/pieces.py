@@ -1,0 +1,116 @@
+"""Rows as the pieces of a block's sections, and back.
+
+A piece is a header of integers (source, rows, the number of buffers, then each buffer's length) and
+the buffers: the kinds of the columns, the layout, and the columns' own.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
+
+from slackwater.config.limits import INLINE_BYTES
+from slackwater.exchange.blocks import FRAME, HEAD, MARK
+from slackwater.exchange.native import call
+from slackwater.exchange.rows import (
+    Chunks,
+    Column,
+    Division,
+    Fixed,
+    Numbers,
+    Objects,
+    Origins,
+    Outgoing,
+    Rows,
+    Spans,
+    Text,
+    Words,
+    offsets_of,
+    words,
+)
+
+_KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects, Origins)  # stored by number
+_WORD = 8
+_FIELDS = 3  # of a header, before the buffers' lengths
+
+
+def to_block(runs: Sequence[Rows], sections: Sequence[Numbers], count: int) -> NDArray[np.uint8]:
+    """A block of `count` sections, given each row's. Rows keep their order; `runs` is emptied."""
+    buffers = [each for pair in zip(runs, sections, strict=True) for each in _cut(*pair, count)]
+    sizes = sum((each.sizes for each in buffers), np.zeros(count, np.int64))
+    framed = Division(used := np.flatnonzero(sizes), count)
+    body = HEAD.size + 2 * _WORD * count
+    edges = body + offsets_of(sizes + FRAME.size * framed.rows)
+    # A smaller result would travel inside messages, and need no holder to serve it.
+    block = np.empty(max(edges[-1], INLINE_BYTES + 1), np.uint8)
+    block[edges[-1] :] = 0
+    starts = edges[:-1] + FRAME.size
+    cursors = starts + block.ctypes.data
+    buffers.reverse()
+    while buffers:
+        buffers.pop().write(cursors)
+    HEAD.pack_into(block.data, 0, MARK, count)
+    ends, checksums = block[HEAD.size : body].view(np.uint64).reshape(2, count)
+    ends[:], checksums[:] = edges[1:] - body, 0
+    contents = Spans(block, starts[used], sizes[used])
+    checksums[used] = np.fromiter(map(xxh3_64_intdigest, contents), np.uint64, len(used))
+    frames = np.column_stack([sizes[used], checksums[used].view(np.int64)])
+    framed.fixed(frames).write(edges[:-1] + block.ctypes.data)
+    return block
+
+
+def _cut(rows: Rows, sections: Numbers, count: int) -> list[Outgoing]:
+    """The first source's empty pieces are sent, so that an empty output has its dtypes."""
+    division = Division(sections, count)
+    sent = np.flatnonzero(division.rows) if rows.source else np.arange(count)
+    pieces, kinds = Division(sent, count), bytes(_KINDS.index(type(each)) for each in rows.columns)
+    buffers = [
+        pieces.spans(np.frombuffer(each, np.uint8), 0 * sent, np.full(len(sent), len(each)))
+        for each in (kinds, rows.layout)
+    ]
+    buffers += (buffer for column in rows.columns for buffer in column.cut(division))
+    rows.columns.clear()
+    headers = np.empty((len(sent), _FIELDS + len(buffers)), np.int64)
+    headers[:, 0], headers[:, 1], headers[:, 2] = rows.source, division.rows[sent], len(buffers)
+    for place, buffer in enumerate(buffers, _FIELDS):
+        headers[:, place] = buffer.sizes[sent]
+    return [pieces.fixed(headers), *buffers]
+
+
+def from_sections(sections: Any) -> list[Rows]:
+    """The rows of some sections in the order of their sources, in as few runs as can be."""
+    data = np.frombuffer(sections, np.uint8)
+    if (count := call("list_pieces", data, len(data), 0, 0)) < 0:
+        raise ValueError("a section is cut short")
+    starts, sources = np.empty((2, count), np.int64)
+    call("list_pieces", data, len(data), starts, sources)
+    starts, runs = starts[np.argsort(sources, kind="stable")], []
+    while len(starts):
+        alike = call("count_alike", len(starts), data, starts)
+        runs.append(_join(data, starts[:alike]))
+        starts = starts[alike:]
+    return runs
+
+
+def _join(data: NDArray[np.uint8], starts: Words) -> Rows:
+    width = _WORD * (_FIELDS + int(data[starts[0] :][: _WORD * _FIELDS].view(np.int64)[-1]))
+    headers = Spans(data, starts, np.full(len(starts), width)).end_to_end().view(np.int64)
+    sources, counts, _, *lengths = words(headers.reshape(len(starts), -1).T)
+    buffers, starts = [], starts + width
+    for each in lengths:
+        buffers.append(Spans(data, starts, each))
+        starts = starts + each
+    kinds, layout = (data[each.starts[0] :][: each.lengths[0]].tobytes() for each in buffers[:2])
+    rows = Rows(int(counts.sum()), [], layout=layout, source=int(sources[0]))
+    rows.pieces, buffers = (sources, counts), buffers[2:]
+    for kind in map(_KINDS.__getitem__, kinds):
+        rows.columns.append(kind.join(rows.count, buffers[: kind.BUFFERS]))
+        del buffers[: kind.BUFFERS]
+    if rows.columns and isinstance(last := rows.columns[-1], Origins):
+        rows.origins = last
+        rows.columns.pop()
+    return rows

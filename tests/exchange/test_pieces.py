@@ -1,0 +1,43 @@
+"""The native loops, against numpy's own slicing."""
+
+import numpy as np
+import pytest
+
+from slackwater.exchange import arrays, steps
+from slackwater.exchange.rows import Fixed, Rows, Text, offsets_of
+
+
+@pytest.mark.parametrize("count", [1, 7, 70_000])
+def test_each_output_gets_its_rows_in_order(count):
+    random = np.random.default_rng(count)
+    table, lengths = random.integers(256, size=(500, 6), dtype="u1"), random.integers(4, size=500)
+    columns = [table[::-1, 0], table[:, 1:4], np.arange(500)[::-1], table[:, 5].astype("f4")]
+    text, labels = Text(offsets_of(lengths), random.bytes(2000)), random.integers(count, size=500)
+    met = steps.meet(count, *[Rows(500, [*map(Fixed, columns), text], labels) for _ in range(2)])
+    for output in {*labels[:5].tolist(), count - 1}:
+        (run,) = steps.join(list, steps.section(met, output))
+        rows = np.tile(np.flatnonzero(labels == output), 2)
+        assert [each.values.tobytes() for each in run.columns[:-1]] == [
+            each[rows].tobytes() for each in columns
+        ]
+        strings = [text.data[text.offsets[row] : text.offsets[row + 1]] for row in rows]
+        assert run.columns[-1].data.tobytes() == b"".join(strings)
+
+
+@pytest.mark.parametrize(
+    "view", [lambda x: x, lambda x: x[::-1, ::2], lambda x: x.T, lambda x: x[:, :, ::-3]]
+)
+def test_an_array_is_cut_whatever_its_strides(view):
+    block = view(np.arange(9 * 12 * 15, dtype="i2").reshape(9, 12, 15))
+    widths = [((1, 2), (0, 1), (length - 2, 1)) for length in block.shape]
+    spans = [(length, 0, each, 0, 4) for length, each in zip(block.shape, widths, strict=True)]
+    met = steps.meet(64, arrays.cut(block, *spans))
+    every = b"".join(steps.section(met, output) for output in range(64))
+    assert np.array_equal(steps.join(arrays.join, every, *widths), block)
+
+
+def test_sections_that_are_cut_short_are_refused():
+    section = steps.section(steps.meet(1, Rows(3, [Fixed(np.arange(3))], np.zeros(3, int))), 0)
+    for end in range(1, len(section)):
+        with pytest.raises(ValueError, match="cut short"):
+            steps.join(list, section[:end])
