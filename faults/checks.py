@@ -12,7 +12,7 @@ from faults.excuses import UNREPEATABLE, excuses
 from faults.names import check_names
 from faults.observer import DEFAULTS, MARGIN_SECONDS
 from faults.plan import FORGETTING, MISTAKES, RESTARTING
-from faults.record import SECOND_START, Link, Outcome, Record, Violation
+from faults.record import CANCELLED, SECOND_START, Link, Outcome, Record, Violation
 from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
 from slackwater.protocol.base import session_of
@@ -96,8 +96,8 @@ def _executions(record: Record) -> Iterator[Violation]:
         elif len(started) > allowed and (profile == "calm" or "/rank-" in task):
             yield Violation("restarted", f"{task} started on {' and '.join(started)}")
         elif not finished and profile == "calm":
-            # Only the harness's own sleepers are cancelled, and only `_fail` raises.
-            stoppable = "/sleep-" in task or "/_fail-" in task
+            # Only sleepers and marked jobs are cancelled, and only `_fail` raises.
+            stoppable = any(mark in task for mark in ("/sleep-", f"{CANCELLED}/", "/_fail-"))
             if not stoppable or len(events) < 2:
                 yield Violation("cut-short", f"{task}: {events}")
 

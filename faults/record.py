@@ -13,6 +13,7 @@ import msgspec
 from faults.plan import Fault, Plan
 from slackwater.protocol.base import Message
 
+CANCELLED = "-cancelled"  # ends the name of a job whose unneeded tasks may be stopped
 SECOND_START = "start again"  # in the warning that a user gets of one
 
 

@@ -11,6 +11,7 @@ from dask.task_spec import TaskRef
 
 from faults import kernels
 from faults.jobs import SIZES, Answer, Job, TracedGraph, digest_of, digest_of_words
+from faults.record import CANCELLED
 from slackwater import Future, wait
 from slackwater.bench.kernels import Words, noise, scramble
 from slackwater.config.limits import KIB, MIB
@@ -30,14 +31,14 @@ def take_tiles(width: int) -> None:
 class _Web:
     """A random graph. Its tasks take near and far inputs, and a few are slow, large or fail."""
 
-    def __init__(self, job: Job, failures: int = 0) -> None:
+    def __init__(self, job: Job, failures: int = 0, cancels: bool = False) -> None:
         random, self._seed = job.random, job.seed
         count, self._size = random.randint(60, 300), random.choice(SIZES[:3])
         self._large = set(random.sample(range(count), random.choice((0, 0, 3))))
         self._failing = set(random.sample(range(count // 3, count), failures))
         self._inputs = [_some_before(at, random) for at in range(count)]
         slow = random.sample(range(count), 2)  # so that idle workers ask for their tiles' tails
-        self.graph, refs = TracedGraph(job.name, 0), list[TaskRef]()
+        self.graph, refs = TracedGraph(job.name + CANCELLED * cancels, 0), list[TaskRef]()
         for at, inputs in enumerate(self._inputs):
             self.graph.pace = 0.6 if at in slow else PACE_SECONDS
             group, function = ("_fail", kernels.refuse) if at in self._failing else _BLEND
@@ -106,8 +107,9 @@ def failing_web(job: Job) -> Answer:
 
 def dropped_web(job: Job) -> Answer:
     """Half of the outputs are cancelled or let go while it runs, which harms no other."""
-    graph = _Web(job, failures=job.random.randint(0, 1))
-    outputs, cancels = graph.start(job), job.random.random() < 0.5
+    cancels = job.random.random() < 0.5
+    graph = _Web(job, job.random.randint(0, 1), cancels)
+    outputs = graph.start(job)
     for _ in range(len(outputs) // 2):
         time.sleep(job.random.uniform(0, 0.08))
         output = outputs.pop()

@@ -53,13 +53,16 @@ class TiledWorld(World):
 
 
 class TiledUser(RandomUser):
-    """Wants few results, since each of those ends a tile, and makes no exchange."""
+    """Wants few results, since each ends a tile. It makes no exchange, and often has a bug."""
 
     def _graph(self, client: Client) -> tuple[list[Task], list[Task]]:
         random, (tasks, _) = self._random, super()._graph(client)
         picks = [random.choices(tasks, k=random.randint(1, 6)) for _ in range(len(tasks) // 3 + 1)]
         middle = self._layer(client, picks)
         last = self._layer(client, [middle[at : at + 3] for at in range(0, len(middle), 3)])
+        for task in random.choices(tasks + middle, k=random.choice([0, 0, 1, 3])):
+            task.habits = replace(task.habits, raises=99)
+            task.excuse(Cause.RAISED)
         return tasks + middle + last, last
 
     def _exchange(
@@ -70,6 +73,16 @@ class TiledUser(RandomUser):
 
 class TiledClient(Client):
     world: TiledWorld
+
+    def receive(self, messages: list[clients.ToClient]) -> None:
+        """Each failure is judged alone, since a tile could pass one on to a healthy result."""
+        work = self.world.work
+        for failed in (each for each in messages if isinstance(each, clients.Failed)):
+            cause = failed.failure.cause
+            for task in map(work.tasks.__getitem__, failed.keys if cause is Cause.RAISED else ()):
+                if not work.may_fail([task], cause):
+                    raise Violation(f"promise 2: {task} failed with another's {failed.failure}")
+        super().receive(messages)
 
     def submit(
         self, tasks: Sequence[Task], want: Iterable[Task], batch: int = MAX_BATCH_TASKS
