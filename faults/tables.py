@@ -26,7 +26,7 @@ from dask._expr import Expr
 from faults.jobs import Answer, Job, digest_of
 from slackwater.bench.realistic.exchanges import Join, Transpose
 from slackwater.bench.workload import Size, digest
-from slackwater.graph import exchanges
+from slackwater.graph import grids
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -159,7 +159,7 @@ def spilling_exchange(job: Job) -> Answer:
 
 def take_two_hops() -> None:
     """Has this process plan its exchanges as it would on a cluster of many workers."""
-    exchanges.FEW = exchanges.MOST_PEERS = 2
+    grids.FEW = grids.MOST_PEERS = 2
 
 
 def _records(index: int, seed: int) -> list[tuple[int, str]]:

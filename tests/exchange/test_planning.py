@@ -1,4 +1,5 @@
 import itertools
+from collections import Counter
 
 import dask
 import numpy as np
@@ -7,7 +8,7 @@ from dask.task_spec import Task, TaskRef
 
 from slackwater.exchange.declaring import declare
 from slackwater.exchange.rows import chunks, chunks_of
-from slackwater.graph import compile_graph, exchanges
+from slackwater.graph import compile_graph, grids
 
 
 def cut(source, outputs):
@@ -46,7 +47,7 @@ def test_one_hop_is_a_task_for_each_source_and_output_and_one_more():
 def test_edges_grow_with_sources_plus_outputs():
     tasks = specs(*exchange("x", 3_000, 3_000), cluster=(1_000, 14))
     assert sum(len(task.deps) for task in tasks) < 2 * 6_000
-    assert {task.options.team[1] for task in tasks if task.sections and task.options} == {42}
+    assert {task.options.team[1] for task in tasks if task.sections and task.options} == {39}
 
 
 @pytest.mark.parametrize("surveyed", [False, True])
@@ -64,27 +65,43 @@ def test_both_sides_of_a_merge_are_joined_where_it_runs(surveyed):
 
 
 @pytest.mark.parametrize(
-    ("sources", "outputs", "cluster", "teams"),
+    ("sources", "outputs", "cluster", "is_placed", "kind", "teams"),
     [
-        (2_000, 2_000, (28, 14), 0),
-        (10, 100_000, (999, 9), 0),
-        (300_000, 300_000, (2000, 2000), 2000),
+        (2_000, 2_000, (28, 14), False, None, 0),
+        (10, 100_000, (999, 9), False, None, 0),
+        (2_000, 400, (4, 1), True, grids.AtSenders, 4),
+        (12_000, 12_000, (1_000, 14), False, grids.AtSenders, 77),
+        (12_000, 12_000, (1_000, 14), True, grids.AtReaders, 84),
+        (300_000, 300_000, (2000, 2000), False, grids.AtReaders, 2000),
     ],
 )
-def test_hops(sources, outputs, cluster, teams):
-    assert exchanges.count_teams(sources, outputs, lambda: cluster) == teams
+def test_hops(sources, outputs, cluster, is_placed, kind, teams):
+    assert grids.count_teams(sources, outputs, lambda: cluster, is_placed) == teams
+    assert not teams or type(grids.grid_for(sources, teams, lambda: cluster, is_placed)) is kind
 
 
-def test_a_worker_that_regroups_always_asks_the_same_makers():
-    (large, keys), (small, more) = exchange("x", 6_000, 6_000), exchange("y", 700, 6_000)
-    tasks = specs(large | small, keys + more, cluster=(200, 4))
+def makers_by_regrouper(tasks):
     by_key = {task.key + at: task for task in tasks for at in range(len(task.sections) or 1)}
     asked = {}
     for task in tasks:
         if task.name.startswith("('regroup"):
             makers = {by_key[block].options.team for block in by_key[task.deps[0]].deps}
             asked.setdefault(task.options.team, set()).update(makers)
-    teams = exchanges.count_teams(6_000, 6_000, lambda: (200, 4))
+    return asked
+
+
+@pytest.mark.parametrize(("count", "cluster", "sites"), [(700, (4, 1), 4), (3_000, (200, 4), 4)])
+def test_a_group_is_regrouped_where_it_was_made(count, cluster, sites):
+    tasks = specs(*exchange("x", count, count), cluster=cluster)
+    for (place, places), makers in makers_by_regrouper(tasks).items():
+        assert {part * sites // parts for part, parts in makers} == {place * sites // places}
+    made = Counter(task.options.team for task in tasks if task.name.startswith("('divide"))
+    assert len(made) == next(iter(made))[1] and max(made.values()) < 1.1 * min(made.values())
+
+
+def test_a_reader_that_regroups_always_asks_the_same_makers():
+    (large, keys), (small, more) = exchange("x", 6_000, 6_000), exchange("y", 700, 6_000)
+    asked = makers_by_regrouper(specs(large | small, keys + more, cluster=(260, 65)))
     for makers in asked.values():
-        assert sum(200 / parts for _, parts in makers) <= 1.5 * teams
-    assert len(asked) >= 150
+        assert sum(260 / parts for _, parts in makers) <= 1.5 * 65
+    assert len(asked) >= 195

@@ -7,9 +7,8 @@ with sources plus outputs.
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from itertools import cycle
-from math import sqrt
 from typing import Any
 
 import numpy as np
@@ -17,61 +16,13 @@ from dask.task_spec import Alias, GraphNode, Task, TaskRef
 
 from slackwater.exchange import steps
 from slackwater.exchange.declaring import Meeting, Section
+from slackwater.graph.batch import Handle
 from slackwater.graph.edges import Numbers
+from slackwater.graph.grids import AtReaders, Grid, Team, count_teams, grid_for
+from slackwater.graph.grids import Survey as Survey
 from slackwater.graph.topology import Topology
 
-Team = tuple[int, int]  # its number, and how many there are
-Survey = Callable[[], tuple[int, int]]  # gives the cluster's workers and machines
-
-# One hop is faster until it passes one of these limits: see journal/exchange.md.
-MOST_PIECES = 4_500_000  # past which they are too small for disks and links
-MOST_PEERS = 64  # that one output is fetched from, since each needs a link of its own
-FEW = 32  # with no more sources or outputs than this, a second hop can't make fewer pieces
-REGROUPED = 2  # sources' worth of bytes in a block of the second hop
-MOST_STRETCH = 6  # of the best number of teams, to give each machine one
-SOURCES_A_WORKER = range(5, 13)  # of one group: more saves requests, but takes memory
 MOST_INLINED = 4  # tasks between a section and a task that takes two exchanges' outputs
-
-
-def count_teams(sources: int, outputs: int, survey: Survey) -> int:
-    """How many teams the first of two hops divides among; 0 for a single hop."""
-    small = sources * outputs <= MOST_PIECES
-    if min(sources, outputs) <= FEW or (small and min(sources, outputs) <= MOST_PEERS):
-        return 0
-    workers, machines = survey()
-    if small and workers <= MOST_PEERS:
-        return 0
-    best = sqrt(outputs / REGROUPED)  # for the fewest pieces in both hops together
-    # The second hop stays inside a machine, or a worker, if those hold whole teams.
-    unit = max(workers if workers <= best else machines, 1)
-    return unit * max(round(best / unit), 1) if unit <= MOST_STRETCH * best else round(best)
-
-
-class Grid:
-    """Which workers make each group of a first hop's sources, and which regroup it.
-
-    A few workers make a group, and each member of a team always asks the same makers, for every
-    exchange with as many teams. So it needs few links and keeps them: opening one costs as much
-    as ten requests.
-    """
-
-    def __init__(self, sources: int, teams: int, workers: int) -> None:
-        self.group_size, workers = REGROUPED * teams, max(workers, 1)
-        self._teams = teams
-        rounds = -(-sources // (workers * SOURCES_A_WORKER[-1]))
-        self._turns = -(-sources // (self.group_size * rounds))
-        self._parts = max(self._turns, workers * SOURCES_A_WORKER[0] // self.group_size)
-        self._members = max(min(workers // teams, self._turns), 1)
-
-    def makers(self, group: int, groups: int) -> list[Team]:
-        """With fewer groups than turns, a group takes several of its member's turns."""
-        stride = self._members * -(-groups // self._members)
-        turns = range(group % self._turns, self._turns, stride)
-        return [(turn * self._parts // self._turns, self._parts) for turn in turns]
-
-    def regrouper(self, group: int, team: int) -> Team:
-        member = group % self._turns % self._members
-        return team * self._members + member, self._teams * self._members
 
 
 class Plan:
@@ -90,7 +41,8 @@ class Plan:
         self._is_output = np.isin(np.arange(len(topology.keys)), topology.outputs)
         meetings = of_kind(topology, Meeting)
         self._inline_merge_sides(meetings)
-        self._grids: dict[int, Grid] = {}  # by the number of teams, laid out for the largest
+        self._futures = sum(isinstance(each, Handle) for each in topology.constants.values())
+        self._shared: dict[int, Grid] = {}  # by the number of teams, laid out for the largest
         for meeting in sorted(meetings, key=lambda each: -len(topology.nodes[each].args)):
             self._plan_hops(meeting, survey)
 
@@ -124,28 +76,31 @@ class Plan:
         """Wraps each source in `divide`, and adds a second hop if that is better."""
         topology, graph = self._topology, self.graph
         count, *sources = topology.nodes[number].args
-        teams = count_teams(len(sources), count, survey)
+        is_placed = 2 * self._futures >= len(sources)
+        teams = count_teams(len(sources), count, survey, is_placed)
         keys = [topology.keys[topology.target[topology.index[each.key]]] for each in sources]
         for source, key in enumerate(keys):
             graph[key] = Task(key, steps.divide, graph[key], source, count, teams)
         if teams:
-            grid = self._grids.setdefault(teams, Grid(len(sources), teams, survey()[0]))
-            self._add_hop(number, keys, teams, grid)
+            grid = grid_for(len(sources), teams, survey, is_placed)
+            if isinstance(grid, AtReaders):  # so that both sides of a merge use the same links
+                grid = self._shared.setdefault(teams, grid)
+            self._add_hop(number, keys, grid)
 
-    def _add_hop(self, number: int, keys: list[Hashable], teams: int, grid: Grid) -> None:
+    def _add_hop(self, number: int, keys: list[Hashable], grid: Grid) -> None:
         """Replaces a meeting by one for each group of sources, and one for each team."""
-        topology, graph = self._topology, self.graph
+        topology, graph, teams = self._topology, self.graph, grid.teams
         meeting = topology.nodes[number]
         (name, index), (count, *sources) = meeting.key, meeting.args
         wanted = [topology.nodes[each] for each in self._users_of(number)]
         regrouped: dict[int, list[TaskRef]] = {each.args[1] % teams: [] for each in wanted}
-        within, size = -(-count // teams), grid.group_size
-        starts = range(0, len(sources), size)
-        for group, start in enumerate(starts):
+        within, groups = -(-count // teams), grid.groups(len(sources))
+        for group, members in enumerate(groups):
+            start, stop = members.start, members.stop
             first = name, index, "from", start
-            graph[first] = Meeting(first, steps.meet, teams, *sources[start : start + size])
-            makers = cycle(grid.makers(group, len(starts)))
-            self.teams.update(zip(keys[start : start + size], makers, strict=False))
+            graph[first] = Meeting(first, steps.meet, teams, *sources[start:stop])
+            makers = cycle(grid.makers(group, len(groups)))
+            self.teams.update(zip(keys[start:stop], makers, strict=False))
             for team, blocks in regrouped.items():
                 section = self._section((f"team-{name}", index, start, team), first, team)
                 self.teams[section.key] = grid.regrouper(group, team)
@@ -159,7 +114,8 @@ class Plan:
         for each in wanted:
             place, team = divmod(each.args[1], teams)
             self._section(each.key, (name, index, "for", team), place)
-            self.teams[each.key] = team, teams
+            if grid.places_outputs:
+                self.teams[each.key] = team, teams
         del graph[meeting.key]
 
     def _section(self, key: Any, meeting: Any, number: int) -> TaskRef:

@@ -1,0 +1,114 @@
+"""Whether an exchange takes two hops, and where their tasks run: see journal/exchange.md.
+
+Sources form groups. Each is cut for a few teams, and a task for each group and team regroups its
+pieces by output. That task runs near the group's sources, or else near the team's outputs.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from itertools import pairwise
+from math import sqrt
+
+Team = tuple[int, int]  # its number, and how many there are
+Survey = Callable[[], tuple[int, int]]  # gives the cluster's workers and machines
+
+# One hop is faster until it passes one of these limits.
+PIECES_A_MACHINE = 320_000  # past which small reads of its disk may take many seconds
+MOST_PEERS = 64  # that one output is fetched from, since each needs a link of its own
+FEW = 32  # with no more sources or outputs than this, a second hop can't make fewer pieces
+REGROUPED = 2  # sources' worth of bytes in a block of the second hop
+MOST_STRETCH = 6  # of the best number of teams, to give each machine one
+SOURCES_A_WORKER = range(5, 13)  # of one group: more saves requests, but takes memory
+LEAST_TEAMS = 4
+PIECES_A_SOURCE = 128  # in the second hop; fewer would need larger groups, and gain little
+
+
+def count_teams(sources: int, outputs: int, survey: Survey, is_placed: bool) -> int:
+    """0 for one hop. `is_placed` means that the sources must run where their inputs are."""
+    pieces, least = sources * outputs, min(sources, outputs)
+    if least <= FEW or (pieces <= PIECES_A_MACHINE and least <= MOST_PEERS):
+        return 0
+    workers, machines = (max(each, 1) for each in survey())
+    if pieces <= PIECES_A_MACHINE * machines and min(workers, least) <= MOST_PEERS:
+        return 0
+    best = sqrt(outputs / REGROUPED)  # teams, for the fewest pieces in both hops together
+    if _is_at_senders(machines, is_placed):
+        enough = max(outputs / (REGROUPED * PIECES_A_SOURCE), LEAST_TEAMS)
+        return round(best if workers > MOST_PEERS else min(best, enough))
+    # The second hop stays inside a machine, or a worker, if those hold whole teams.
+    unit = workers if workers <= best else machines
+    return unit * max(round(best / unit), 1) if unit <= MOST_STRETCH * best else round(best)
+
+
+def grid_for(sources: int, teams: int, survey: Survey, is_placed: bool) -> Grid:
+    workers, machines = (max(each, 1) for each in survey())
+    if _is_at_senders(machines, is_placed):
+        return AtSenders(sources, teams, workers, machines)
+    return AtReaders(sources, teams, workers)
+
+
+def _is_at_senders(machines: int, is_placed: bool) -> bool:
+    """Not if an output would need too many links, or a byte would cross two."""
+    return machines == 1 or (machines <= MOST_PEERS and not is_placed)
+
+
+class AtSenders:
+    """A group is made and regrouped at one site, which is a machine or one of a few workers.
+
+    So a lost site costs only its own sources, and an output is read from one worker of each site.
+    """
+
+    def __init__(self, sources: int, teams: int, workers: int, machines: int) -> None:
+        self.teams, self.places_outputs = teams, workers > MOST_PEERS
+        makers = -(-REGROUPED * teams // SOURCES_A_WORKER[-1])  # workers, for one group
+        self._sites = workers if makers == 1 and not self.places_outputs else machines
+        # A site's workers make a few groups at a time, and all get as many sources.
+        each = -(-sources // (REGROUPED * teams * self._sites))
+        rounds = -(-each // max(workers // (self._sites * makers), 1))
+        self._turns = -(-each // rounds)
+        self._count = self._sites * self._turns * rounds
+
+    def groups(self, sources: int) -> list[range]:
+        count = min(self._count, sources)
+        return [range(*ends) for ends in pairwise(sources * n // count for n in range(count + 1))]
+
+    def makers(self, group: int, groups: int) -> list[Team]:
+        turn, site = divmod(group, self._sites)
+        return [(site * self._turns + turn % self._turns, self._sites * self._turns)]
+
+    def regrouper(self, group: int, team: int) -> Team:
+        return group % self._sites * self.teams + team, self._sites * self.teams
+
+
+class AtReaders:
+    """Each team regroups its own pieces, so a lost machine needs a part of every source again.
+
+    A few workers make a group, and each member of a team always asks the same makers. So it needs
+    few links and keeps them: opening one costs as much as ten requests.
+    """
+
+    places_outputs = True
+
+    def __init__(self, sources: int, teams: int, workers: int) -> None:
+        self.teams, self._size = teams, REGROUPED * teams
+        rounds = -(-sources // (workers * SOURCES_A_WORKER[-1]))
+        self._turns = -(-sources // (self._size * rounds))
+        self._parts = max(self._turns, workers * SOURCES_A_WORKER[0] // self._size)
+        self._members = max(min(workers // teams, self._turns), 1)
+
+    def groups(self, sources: int) -> list[range]:
+        return [range(sources)[at : at + self._size] for at in range(0, sources, self._size)]
+
+    def makers(self, group: int, groups: int) -> list[Team]:
+        """With fewer groups than turns, a group takes several of its member's turns."""
+        stride = self._members * -(-groups // self._members)
+        turns = range(group % self._turns, self._turns, stride)
+        return [(turn * self._parts // self._turns, self._parts) for turn in turns]
+
+    def regrouper(self, group: int, team: int) -> Team:
+        member = group % self._turns % self._members
+        return team * self._members + member, self.teams * self._members
+
+
+Grid = AtSenders | AtReaders
