@@ -65,7 +65,8 @@ An unknown library now costs sharing, where it used to cost a hang.
 
 `benchmarks/soak.py` found that forks stayed charged for about 10 MiB each that they still shared:
 page faults had brought the estimate of what was shared to zero, and no survey could raise it from
-there. At rest the ledger was 13 to 14% of the cap above what was held, at 8 slots, and is now under 10%.
+there. At rest the ledger was 13 to 14% of the cap above what was held, at 8 slots. It is now 2 to 11%,
+and the soak's limit is 10%: 18 minutes with seed 2 passed, and 4 minutes with seed 3 did not.
 Its mix starts few tasks again even in version 0.2 (2 of 4,321), so it is weak evidence on that count.
 
 ## What is left
@@ -74,3 +75,5 @@ Its mix starts few tasks again even in version 0.2 (2 of 4,321), so it is weak e
 - Two tasks that attach one segment are each charged for it. Charging one would leave it uncharged
   between that task's end and the other's next grant.
 - Huge pages and many threads can fill more than the slack between two looks.
+- An idle template or holder stays charged 10 to 20 MiB more than it holds, for the credit and the
+  grant that it had when it last forked. It neither rests after a fork nor is asked to shrink.
