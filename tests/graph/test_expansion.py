@@ -136,3 +136,13 @@ def test_a_graph_is_freed_without_the_collector(machine):
         before = tasks()
         (x @ x[:4] + da.from_delayed(dask.delayed(abs)(x.sum()), (), float)).max().compute()
         assert tasks() - before < 300
+
+
+def test_a_view_is_summed_in_dasks_order_however_long_its_chain():
+    for later_steps in range(12):
+        for seed in range(4):
+            x = da.random.default_rng(seed).random((500, 500), chunks=-1)[:, :401]
+            x = x.sum(keepdims=True)
+            for step in range(later_steps):
+                x = x[::-1] if step % 2 else x + 0
+            assert x.compute() == x.compute(scheduler="sync")

@@ -27,7 +27,7 @@ from slackwater.graph.encoding import (
     unpicklable,
 )
 from slackwater.graph.exchanges import Layout, Plan, Survey, of_kind
-from slackwater.graph.expressions import Annotations, first_output, materialise
+from slackwater.graph.expressions import Annotations, first_output, layered_parts, materialise
 from slackwater.graph.fusion import fuse
 from slackwater.graph.gathering import Gathering
 from slackwater.graph.groups import group_of
@@ -71,6 +71,7 @@ def compile_graph(
         chunks: dict[str, float] = {}
         namesake = keys[0] if keys else "empty"
         is_collection = not isinstance(graph, Mapping)
+        is_layered = is_collection and any(True for _ in layered_parts(graph))
         is_bag = is_collection and bags.has_bag(graph)
         if is_collection:
             namesake = first_output(graph) or namesake
@@ -87,7 +88,18 @@ def compile_graph(
         name, layout = group_of(namesake), Layout(topology, teams)
         sizes = node_bytes(topology, chunks) if chunks else None
         return Compiled(
-            name, topology, keys, choices, kinds, reserve, gathering, layout, sizes, is_bag, room
+            name,
+            topology,
+            keys,
+            choices,
+            kinds,
+            reserve,
+            gathering,
+            layout,
+            sizes,
+            is_layered,
+            is_bag,
+            room,
         )
 
 
@@ -105,6 +117,7 @@ class Compiled:
         gathering: Gathering | None,
         exchanges: Layout,
         sizes: Sizes | None,
+        is_layered: bool,
         is_bag: bool,
         room: tiles.Room,
     ) -> None:
@@ -120,7 +133,11 @@ class Compiled:
         self._choices, self._kinds = choices, None if kinds is None else compact(kinds)
         hazards.refuse_disk_shuffle(topology)
 
-        chains = fuse(topology.edges, topology.live, topology.outputs, exchanges.apart(kinds))
+        def is_block(number: int) -> bool:
+            return is_layered and type(topology.keys[number]) is tuple
+
+        apart = exchanges.apart(kinds)
+        chains = fuse(topology.edges, topology.live, topology.outputs, apart, is_block)
         computed = topology.outputs[topology.live[topology.outputs]]
         sizes = None if sizes is None else sizes[chains.last]
         outputs, inputs = chains.chain[computed], chains.edges.reversed().uses()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -23,8 +24,18 @@ class Chains:
     edges: Edges  # between chains
 
 
-def fuse(edges: Edges, live: NDArray[np.bool_], outputs: Numbers, kinds: Numbers | None) -> Chains:
-    """`kinds` numbers the nodes' options, where they differ."""
+def fuse(
+    edges: Edges,
+    live: NDArray[np.bool_],
+    outputs: Numbers,
+    kinds: Numbers | None,
+    is_block: Callable[[int], bool] = lambda _: False,
+) -> Chains:
+    """`kinds` numbers the nodes' options, where they differ.
+
+    A long chain is never cut after an array's block that is a step's only input. Dask hands that
+    on as it is, and numpy may sum a stored copy of a view in another order.
+    """
     uses = edges.uses()
     narrow = edges.where(uses[edges.needed] < WIDELY_SHARED)
     only_user = uses == 1
@@ -36,7 +47,10 @@ def fuse(edges: Edges, live: NDArray[np.bool_], outputs: Numbers, kinds: Numbers
 
     end, distance = _ends(links)
     if distance.max(initial=0) >= MAX_CHAIN_STEPS:
-        links = links.where(distance[links.needed] % MAX_CHAIN_STEPS != 0)
+        stays = distance[links.needed] % MAX_CHAIN_STEPS != 0
+        linear = np.flatnonzero(~stays & (edges.reversed().uses()[links.owners] == 1))
+        stays[linear] = list(map(is_block, links.needed[linear].tolist()))
+        links = links.where(stays)
         end, _ = _ends(links)
 
     previous = np.full(edges.size, -1, dtype=np.int32)
