@@ -13,7 +13,7 @@ from functools import partial
 from statistics import fmean
 from typing import NamedTuple
 
-from simulator import Pace, World, shapes, workloads
+from simulator import Faults, Pace, World, shapes, workloads
 from simulator.client import Client, Program, Wait
 from slackwater.config.limits import GIB, MIB
 from slackwater.protocol.clients import Options
@@ -43,7 +43,7 @@ class Scenario:
     latency: float = 0.0002
     disk_rate: float = 1e9
     resources: str = ""
-    trouble: Callable[[World], None] = lambda world: None
+    trouble: Callable[[Faults], None] = lambda faults: None
 
     def run(self, seed: int) -> Figures:
         world = World(seed, None, PACE, disk_rate=self.disk_rate, link_rate=250e6)
@@ -54,7 +54,7 @@ class Scenario:
                 f"w{index}", host, self.memory, slots=self.slots, resources=self.resources
             )
         world.run_for(1.1)  # for a policy cycle, which finds how much room there is
-        self.trouble(world)
+        self.trouble(Faults(world))
         started, ends, waits = world.clock.now, list[float](), [0.0]
 
         def timed(client: Client) -> Wait[None]:
@@ -85,6 +85,8 @@ def _of(program: Callable[..., Wait[None]], *arguments: object) -> Program:
 
 _NIGHT = partial(Scenario, _of(shapes.nightly, 12 * 37), 12, machines=3)
 _WIDE = partial(Scenario, workers=2, slots=8, memory=2 * GIB)
+_FLEET = partial(Scenario, _of(shapes.nightly, 14 * 80, 16 * MIB, 0.05), 14, 4, GIB, 14)
+_SHUFFLES = partial(Scenario, _of(shapes.shuffles, 96, 4), 8, 2, GIB, 8)
 SCENARIOS = {
     "nightly": _NIGHT(),
     "wide-night": Scenario(_of(shapes.nightly, 64 * 10), 64, machines=4),
@@ -111,6 +113,19 @@ SCENARIOS = {
     "short-tasks": Scenario(_of(shapes.flat, 2000, 0.002), 2, 2, latency=0.005),
     "tiny-tasks": Scenario(_of(shapes.flat, 2000, 0.00005), 2, latency=0.002),
     "resources": Scenario(_of(shapes.pipeline, 200, GPU), 4, 2, GIB, 4, resources="GPU=1"),
+    "healthy": _FLEET(),
+    "slow-tasks": _FLEET(trouble=lambda faults: faults.slow_tasks("w3", 5)),
+    "slow-disk": _FLEET(trouble=lambda faults: faults.slow_disk("w3", 33)),
+    "shared-disk": _NIGHT(machines=6, trouble=lambda faults: faults.slow_disk("w3", 300)),
+    "disk-slows": _FLEET(trouble=lambda faults: faults.later(4.0, faults.slow_disk, "w3", 33)),
+    "shared-disk-slows": _NIGHT(
+        machines=6, trouble=lambda faults: faults.later(6.0, faults.slow_disk, "w3", 100)
+    ),
+    "shuffles": _SHUFFLES(),
+    "slow-link": _SHUFFLES(trouble=lambda faults: faults.slow_link("w3", 10)),
+    "stuck-worker": Scenario(
+        _of(shapes.flat, 360, 0.1), 4, trouble=lambda faults: faults.slow_tasks("w3", 100)
+    ),
 }
 
 

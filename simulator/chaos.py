@@ -24,7 +24,7 @@ from slackwater.core.replicas.interface import (
     Suggestion,
     View,
 )
-from slackwater.core.scheduler import chores, saving, transitions
+from slackwater.core.scheduler import chores, rescue, saving, transitions
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.scheduler.tuning import HOPELESS_SECONDS
 from slackwater.core.state import keymap
@@ -91,7 +91,17 @@ def build(seed: int) -> World:
         world.after(random.uniform(0, 15), _strike, world, random, kind, seconds)
     if seed >= FIRST_THIN_SEED:
         world.behind = random.choice([0.0, 0.5, 1.0])
+    if seed % 3 == 1:
+        _sicken(world, Random(f"sickness {seed}"), span)
     return world
+
+
+def _sicken(world: World, random: Random, span: float) -> None:
+    faults = Faults(world)
+    for _ in range(random.randint(1, 3)):
+        kind = random.choice([faults.slow_disk, faults.slow_link, faults.slow_tasks])
+        name, factor = random.choice(list(world.workers)), between(random, 3, 50)
+        world.after(random.uniform(0, span / 2), kind, name, factor, between(random, 5, 100))
 
 
 def run(world: World) -> None:
@@ -118,6 +128,8 @@ def _thin_slices(seed: int) -> ExitStack:
         (transitions, "CROWD", [0, 2, 30]),
         (tuning, "WORKERS_AT_ONCE", [1, 2, 128]),
         (tuning, "WORKERS_WHEN_BEHIND", [1, 2]),
+        (rescue, "LEAST_STRANDED_SECONDS", [0.0, 5.0]),
+        (rescue, "SICK_DISK", [1, 8]),
     ):
         patches.enter_context(patch.object(module, name, random.choice(values)))
     return patches

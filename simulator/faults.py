@@ -19,6 +19,9 @@ class Faults:
     def __init__(self, world: World) -> None:
         self._world = world
 
+    def later(self, seconds: float, fault: Action, *arguments: Any) -> None:
+        self._world.after(seconds, fault, *arguments)
+
     def crash(self, name: str, seconds: float | None = None, silently: bool = False) -> None:
         """A worker or the scheduler restarts after `seconds`. A client never does."""
         world, process = self._world, self._process(name)
@@ -80,6 +83,17 @@ class Faults:
         slowdowns = self._world.workers[name].host.disk.slowdowns
         slowdowns.append(factor)
         self._begin(f"{name}'s disk is slow", seconds, slowdowns.remove, factor)
+
+    def slow_link(self, name: str, factor: float, seconds: float | None = None) -> None:
+        host = self._world.workers[name].host
+        for pipe in host.inward, host.outward:
+            pipe.slowdowns.append(factor)
+            self._begin(f"{name}'s link is slow", seconds, pipe.slowdowns.remove, factor)
+
+    def slow_tasks(self, name: str, factor: float, seconds: float | None = None) -> None:
+        slowdowns = self._world.workers[name].slowdowns
+        slowdowns.append(factor)
+        self._begin(f"{name}'s tasks are slow", seconds, slowdowns.remove, factor)
 
     def corrupt_disk(self, name: str, share: float = 1.0) -> None:
         for content in self._world.workers[name].spill_file.contents.values():

@@ -26,6 +26,7 @@ TASKS_A_WORKER = 1_500
 MEMORY = 16 * 10**9
 SLOTS = 4
 WORKERS_A_FAULT = 20
+WORKERS_A_SICK_ONE = 50
 WORKERS_A_RACK = 100  # one in this many go down together
 POLICIES: dict[str, Callable[[], list[Policy]]] = {
     "default": default_policies,
@@ -82,6 +83,7 @@ def run_night(
     seed: int = 1,
     faulty: bool = True,
     progress: Callable[[str], None] = lambda line: None,
+    sick: bool = False,
 ) -> Night:
     """Raises Violation if a promise is broken or the night never ends."""
     world = MeasuredWorld(seed, POLICIES[policy], trusting=policy == "trim-to-one")
@@ -101,6 +103,8 @@ def run_night(
     expected = tasks * sum(SECONDS) / 2 / (workers * SLOTS)
     if faulty:
         _plan_faults(world, Random(seed), expected)
+    if sick:
+        _plan_sickness(world, Random(seed), expected)
     while not world.run_until(lambda: not client.alive, within=300.0):
         progress(f"{world.clock.now:6.0f} s: {world.work.finishes / len(graph):.1%} of the tasks")
         if world.clock.now > 5 * expected + 3_000:
@@ -141,6 +145,15 @@ def _plan_faults(world: MeasuredWorld, random: Random, span: float) -> None:
     world.after(random.uniform(0.1, 0.9) * span, faults.crash, world.scheduler.name, 30.0)
 
 
+def _plan_sickness(world: MeasuredWorld, random: Random, span: float) -> None:
+    """A slow CPU, disk or link each, for good: from the start or, for every other one, halfway."""
+    faults, names = Faults(world), list(world.workers)
+    kinds = (faults.slow_disk, 17), (faults.slow_tasks, 5), (faults.slow_link, 50)
+    for index, name in enumerate(random.sample(names, max(len(names) // WORKERS_A_SICK_ONE, 1))):
+        kind, factor = kinds[index % len(kinds)]
+        world.after(index % 2 * span / 2, kind, name, factor)
+
+
 def _longest_path(graph: list[Task]) -> float:
     ends: dict[int, float] = {}
     for task in graph:
@@ -156,15 +169,15 @@ def main(arguments: list[str] | None = None) -> int:
     add("--policy", choices=POLICIES, default="default")
     add("--seed", type=int, default=1)
     add("--no-faults", action="store_true")
+    add("--sick", action="store_true", help="make one machine in 50 slow")
     options = parser.parse_args(arguments)
     tasks = options.tasks or options.workers * TASKS_A_WORKER
 
     def progress(line: str) -> None:
         print(f"{line} ({time.process_time():.0f} s of CPU)", file=sys.stderr, flush=True)
 
-    night = run_night(
-        options.workers, tasks, options.policy, options.seed, not options.no_faults, progress
-    )
+    faulty, sick = not options.no_faults, options.sick
+    night = run_night(options.workers, tasks, options.policy, options.seed, faulty, progress, sick)
     print(night.describe())
     return 0
 

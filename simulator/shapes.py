@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Sequence
 
 from simulator.client import Client, Wait
+from simulator.exchanges import block, exchange
 from simulator.work import Habits, Task
 from simulator.workloads import compute, persist, scan
 from slackwater.config.limits import KIB, MIB
@@ -92,7 +93,7 @@ def product(client: Client, side: int, size: int) -> Wait[None]:
     """`(x @ x).sum()`, in which each block is paired with a whole row and a whole column."""
     blocks: dict[tuple[int, int], Task] = {}
 
-    def block(row: int, column: int) -> Task:
+    def at_place(row: int, column: int) -> Task:
         if (row, column) not in blocks:
             blocks[row, column] = client.task("block", size=size, seconds=0.01)
         return blocks[row, column]
@@ -100,11 +101,23 @@ def product(client: Client, side: int, size: int) -> Wait[None]:
     wanted = []
     for row, column in (divmod(at, side) for at in range(side**2)):
         terms = [
-            client.task("term", [block(row, at), block(at, column)], size, 0.08)
+            client.task("term", [at_place(row, at), at_place(at, column)], size, 0.08)
             for at in range(side)
         ]
         wanted.append(client.task("sum", terms, seconds=0.02))
     yield from finish(client, wanted)
+
+
+def shuffles(client: Client, parts: int, rounds: int) -> Wait[None]:
+    """Every part is cut up, and every output takes a piece of each. Links are used before that."""
+    yield from lookups(client, 4 * parts, 4 * MIB, 0.01)
+    for _ in range(rounds):
+        blocks = [block(client, [], 16 * MIB, parts, seconds=0.15) for _ in range(parts)]
+        gathered = exchange(client, blocks, range(parts))
+        merged = [client.task("merge", [each], seconds=0.15) for each in gathered.parts]
+        client.submit([*blocks, gathered, *merged], merged)
+        yield from client.wait(merged)
+        client.release(merged)
 
 
 def maps(client: Client, *rows: list[Task]) -> Wait[None]:

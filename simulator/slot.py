@@ -118,6 +118,7 @@ class Slot:
         if any(each.offer for each in order.inputs or ()):
             yield from self._ask(Loaded(costly=[], fresh=False, forkable=False))
         task.runs += 1
+        seconds = task.seconds * max(self._worker.slowdowns)
         run, read, tainted = task.runs, [0] * len(task.deps), False
         for step in range(habits.steps):
             positions, carried = task.positions(step), task.size if step else 0
@@ -144,7 +145,7 @@ class Slot:
             yield from self._grow(needed, Stage.RUNNING)
             if habits.greedy:
                 self._hold(self._allowance)
-            yield task.seconds / habits.steps + 0.0
+            yield seconds / habits.steps
             self._verify(placed)
             for position, each in zip(positions, inputs, strict=True):
                 read[position] = each.checksum
@@ -159,7 +160,7 @@ class Slot:
         if (data := tiny_bytes(task, checksum)) is None:
             yield from self._store(task, order, checksum)
         self._hold(self._kept + min(task.size, 4 * MIB))
-        return link.Result(task.size, checksum, task.seconds, data, tainted)
+        return link.Result(task.size, checksum, seconds, data, tainted)
 
     def _grow(self, size: int, stage: Stage) -> Steps:
         """Half of all tasks ask for it at once. The rest find out as they go."""

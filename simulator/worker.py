@@ -52,6 +52,7 @@ class Worker(Peer):
         self.slots: dict[int, Slot] = {}
         self.disk_full = 0  # how many faults are filling it
         self.blocked = 0  # how many faults keep others from reading from it
+        self.slowdowns = [1.0]  # of its tasks; the worst applies
         self.retired = False
         self._process = world.random.getrandbits(62)
         self._gatherings: dict[int, Gathering] = {}
@@ -249,7 +250,7 @@ class Worker(Peer):
     ) -> None:
         self.complete(self.arena, offset, content, copy.checksum if intact else 0)
         if intact:
-            self._measured(network=self.host.inward.rate)
+            self._measured(network=self.host.inward.rate / max(self.host.inward.slowdowns))
         self.report(events.Received(copy, address, intact))
 
     def _served(self, transfer: Transfer, copy: Copy, space: Space, offset: int) -> None:

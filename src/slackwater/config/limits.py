@@ -25,5 +25,6 @@ MAX_ITEM_BYTES = 16 * MIB  # of a value in a Variable or a Queue
 MAX_SIDECAR_BYTES = 32 * MIB  # of a call or a result, for `run_on_scheduler`
 MIN_MEMORY_LIMIT = 96 * MIB
 
+LEAST_TIMED_BYTES = 256 * KIB  # of a copy or a write; timing a smaller one measures latency
 HEARTBEAT_SECONDS = 0.5
 STALL_SECONDS = 4.0  # a transfer that moves no byte for this long has failed

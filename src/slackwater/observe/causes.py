@@ -79,7 +79,7 @@ def main_cause(report: Report) -> tuple[str, str]:
         sentence += f" Another {shares[causes[1]]:.0%} went to {CAUSES[causes[1]][0]}."
     if running > shares[causes[0]]:
         sentence += f" Tasks ran for {running:.0%}."
-    return causes[0], sentence
+    return causes[0], sentence + "".join(f" Slow meanwhile was {each}." for each in report.slow)
 
 
 def _shares(step: SlotTime, covered: float) -> dict[str, float]:

@@ -30,8 +30,8 @@ def problems(status: Status) -> list[str]:
 
 
 def remarks(status: Status) -> list[str]:
-    """What a healthy cluster does when memory is short."""
-    totals, found = status.totals, _pauses(status.workers)
+    """What a working cluster does when a machine is slow, or memory is short."""
+    totals, found = status.totals, _slow_machines(status.workers) + _pauses(status.workers)
     if spilling := [worker for worker in status.workers if worker.on_disk]:
         on_disk = size_text(sum(worker.on_disk for worker in spilling))
         found.append(f"{on_disk} is on the disks of {count_text(len(spilling), 'worker')}.")
@@ -104,6 +104,20 @@ def _silences(status: Status) -> list[str]:
 def _some(names: list[str], how: str) -> str:
     listed = ", ".join(names[:3]) + (", ..." if names[3:] else "")
     return f"{count_text(len(names), 'worker')} {how} ({listed})"
+
+
+def _slow_machines(workers: list[WorkerView]) -> list[str]:
+    by_machine = defaultdict(list)
+    for worker in workers:
+        if worker.slow:
+            by_machine[worker.host].append(worker)
+    lines = [
+        f"{_some([each.name for each in slow], f'on {host} given less work')}: {slow[0].slow}."
+        for host, slow in list(by_machine.items())[:MOST_REASONS]
+    ]
+    if others := list(by_machine)[MOST_REASONS:]:
+        lines.append(f"Slow too: {count_text(len(others), 'more machine')}, first {others[0]}.")
+    return lines
 
 
 def _pauses(workers: list[WorkerView]) -> list[str]:

@@ -52,6 +52,7 @@ class WorkerView(Struct):
     paused_seconds: float
     unclaimed: int = 0  # bytes that this state folder does not know, kept for a while
     silent: float = 0.0  # seconds since its last heartbeat, if that is overdue
+    slow: str = ""  # what is much slower there than on most workers, if anything
 
 
 class LostWorker(Struct):
@@ -214,3 +215,4 @@ class Report(Struct):
     timeline: list[SlotTime] = []  # slots, on average, in each step since the job started
     blocked: float = 0.0  # seconds in which all its tasks waited for results from elsewhere
     unserved: float = 0.0  # seconds in which the cluster had no workers, or no scheduler
+    slow: list[str] = []  # machines that were slow while it ran, each with what was

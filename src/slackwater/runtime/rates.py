@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
-from slackwater.config.limits import KIB
+import time
+
+from slackwater.config.limits import LEAST_TIMED_BYTES
 
 _MEMORY = 0.9
-_LEAST_BYTES = 256 * KIB  # anything smaller measures latency
+_HALF_LIFE_SECONDS = 5.0  # between measurements, so that a disk or link that has recovered shows it
 
 
 class Rate:
     def __init__(self) -> None:
-        self._bytes = self._seconds = 0.0
+        self._bytes = self._seconds = self._ended = 0.0
 
     @property
     def value(self) -> float:
@@ -18,6 +20,9 @@ class Rate:
         return self._bytes / self._seconds if self._seconds else 0.0
 
     def add(self, size: int, seconds: float) -> None:
-        if size >= _LEAST_BYTES:
-            self._bytes = self._bytes * _MEMORY + size
-            self._seconds = self._seconds * _MEMORY + seconds
+        if size >= LEAST_TIMED_BYTES:
+            earlier, self._ended = self._ended, time.monotonic()
+            gap = max(self._ended - seconds - earlier, 0.0)
+            memory = _MEMORY * 0.5 ** (gap / _HALF_LIFE_SECONDS)
+            self._bytes = self._bytes * memory + size
+            self._seconds = self._seconds * memory + seconds

@@ -53,6 +53,11 @@ class Node:
         return self._worker.health.disk_rate
 
     @property
+    def disk_slow(self) -> bool:
+        """Its machine's disk is several times slower than most."""
+        return self._worker.slow is not None and self._worker.slow.disk > 1
+
+    @property
     def disk_full(self) -> bool:
         return self._worker.health.out_of_room
 
@@ -154,6 +159,10 @@ class View:
 
     def fullest(self) -> Iterator[Node]:
         return (Node(worker, self._arbiter) for worker in reversed(self._by_load))
+
+    def slow(self) -> Iterator[Node]:
+        """Nodes whose tasks, disk or link are several times slower than most."""
+        return (Node(worker, self._arbiter) for worker in self._cluster.speeds.slow if worker.alive)
 
     def changed(self, least_seconds: float = 0.0) -> Iterator[Result]:
         """Results made since the last cycle, and hot ones that lost a holder."""

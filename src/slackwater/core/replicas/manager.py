@@ -47,7 +47,9 @@ class Manager:
             self._contain(policy, partial(self._ask, policy, view, decisions))
             for record, source, target, reason in decisions:
                 if target is not None:
-                    arbiter.add(record, target, reason, instead_of=source)
+                    # Any other disk is a better place to spill than a slow one.
+                    to_disk = bool(source and source.slow and source.slow.disk > 1)
+                    arbiter.add(record, target, reason, instead_of=source, to_disk=to_disk)
                 elif source is not None:
                     arbiter.drop(record, source, reason)
 

@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
-from itertools import islice, takewhile
+from itertools import chain, cycle, islice, takewhile
+from math import inf
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.replicas.interface import Add, Move, Node, Policy, Result, Suggestion, View
@@ -36,7 +37,7 @@ def _is_precious(result: Result, view: View) -> bool:
 
 
 def _roomy(view: View, below: float) -> Iterator[Node]:
-    return (node for node in takewhile(lambda n: n.load < below, view.emptiest()) if node.open)
+    yield from (n for n in takewhile(lambda n: n.load < below, view.emptiest()) if n.open)
 
 
 class Spread(Policy):
@@ -115,9 +116,13 @@ class DropOnDemand(Policy):
 
 
 class Relieve(Policy):
-    """Moves results from a worker that is about to spill to idle ones with memory to spare."""
+    """Moves results from a worker that is about to spill to idle ones with memory to spare.
+
+    From a worker whose disk is slow, it moves them to any other, which may spill them instead.
+    """
 
     FULL, RELIEVED, ROOMY = 0.85, 0.75, 0.5
+    SPARED = 0.65  # so that its tasks fit without the disk
     NEWEST = 64  # of a node's results, that may move
     LEAST_SIZE = 64 * KIB
     MOST_MOVES = 500
@@ -126,7 +131,19 @@ class Relieve(Policy):
         self._turn = 0
 
     def suggest(self, view: View) -> Iterator[Suggestion]:
-        return islice(self._moves(view), self.MOST_MOVES)
+        return islice(chain(self._off_slow_disks(view), self._moves(view)), self.MOST_MOVES)
+
+    def _off_slow_disks(self, view: View) -> Iterator[Suggestion]:
+        targets = cycle(node for node in _roomy(view, inf) if not node.disk_slow)  # sorts lazily
+        for node in (each for each in view.slow() if each.disk_slow):
+            excess = (node.load - self.SPARED) * node.room
+            for result in node.results(self.NEWEST, self.LEAST_SIZE):
+                if excess <= 0:
+                    break
+                if not (result.hot or result.copies > 1 or result.block):
+                    excess -= result.size
+                    if not result.coming and (target := next(targets, None)):
+                        yield Move(result, node, target, f"the disk of {node.name} is slow")
 
     def _moves(self, view: View) -> Iterator[Suggestion]:
         targets = (node for node in _roomy(view, self.ROOMY) if node.idle)

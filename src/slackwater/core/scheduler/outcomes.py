@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from slackwater.config.limits import LEAST_TIMED_BYTES
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.replicas.transfers import Transfers
@@ -15,6 +16,7 @@ from slackwater.core.scheduler.generations import Generations, made_from_current
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.placement.constraints import candidates, eligible
+from slackwater.core.scheduler.rescue import drop_stranded, remake_stranded
 from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.tiles import Tiles
@@ -67,6 +69,8 @@ class Outcomes:
         for task, worker, urgent in assignments:
             if task.state != QUEUED or (task.may_cut and self._tiles.opens_for(task, worker)):
                 continue
+            if cluster.speeds.slow:
+                remake_stranded(cluster, self._lifecycle, task)
             if task.key in worker.held:
                 # It was to be made again for being out of reach here. A run would replace it.
                 states.finish(task)
@@ -106,7 +110,7 @@ class Outcomes:
             cluster.discard(worker, key, done.copy)
             return self._lifecycle.fail(task, failure)
         worker.busy_since = cluster.now
-        self._count(task, done)
+        self._count(task, worker, done)
         if not self._generations.accept(task, done.checksum, done.meaning):
             return cluster.discard(worker, key, done.copy)
         result = task.result
@@ -117,6 +121,8 @@ class Outcomes:
         self._states.finish(task)
         self._history.recent.append((key, done.checksum, done.basis))
         self._manager.changed.append(result)
+        if cluster.steered and key in cluster.steered:
+            drop_stranded(self._arbiter, result)
         if result.watched:
             self._saving.changed[task.group.session] = result
 
@@ -161,6 +167,8 @@ class Outcomes:
         if result is not None and key in worker.incoming:
             cluster.totals.bytes_copied += size
             charged_for_copy(result).report.bytes_copied += size
+            if size >= LEAST_TIMED_BYTES and (sender := worker.incoming[key]):
+                worker.fetched_far |= sender.host != worker.host
             if key in worker.dropped:
                 cluster.totals.bytes_refetched += size
             if key not in worker.asked:
@@ -197,9 +205,9 @@ class Outcomes:
         )
         self._claims.holds(worker, held)
 
-    def _count(self, task: Task, done: link.Done) -> None:
+    def _count(self, task: Task, worker: Worker, done: link.Done) -> None:
         group, totals = task.group, self._cluster.totals
-        group.learn(done.seconds, done.size)
+        group.learn(self._cluster.speeds.timed(worker, group, done.seconds), done.size)
         if done.scratch or done.writes_inputs:
             group.scratch = max(group.scratch, done.scratch)
             group.writes_inputs |= done.writes_inputs

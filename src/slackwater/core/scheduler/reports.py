@@ -235,6 +235,7 @@ class Reports:
             health.paused_seconds,
             health.unclaimed,
             silent,
+            str(worker.slow or ""),
         )
 
     @staticmethod

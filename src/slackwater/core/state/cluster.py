@@ -19,6 +19,7 @@ from slackwater.core.state.records import (
     Task,
     Worker,
 )
+from slackwater.core.state.speeds import Speeds
 from slackwater.core.state.users import Users
 from slackwater.protocol.clients import ToClient
 from slackwater.protocol.views import LostWorker, Totals
@@ -48,6 +49,7 @@ class Cluster:
         self.addresses: dict[str, Worker] = {}
         self.hosts: Counter[str] = Counter()
         self.retiring: dict[Worker, None] = {}
+        self.speeds = Speeds(self)
         self.lost: dict[str, LostWorker] = {}  # lately, oldest first
         self.drained: dict[str, None] = {}  # the names and addresses of workers that were retired
         self.slots = 0

@@ -9,7 +9,7 @@ from array import array
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Final, Protocol, cast
+from typing import Final, NamedTuple, Protocol, cast
 
 from msgspec import Struct
 
@@ -238,6 +238,7 @@ class Group:
     last_key: int = 0
     in_memory: int = 0
     seconds: float = UNKNOWN_SECONDS  # of one task: a moving mean
+    longest: float = 0.0
     size: int = 0  # of one result: a decaying maximum, and 0 until one has finished
     scratch: int = 0  # memory that one task needed: a decaying maximum
     writes_inputs: bool = False
@@ -275,6 +276,7 @@ class Job:
     spilled_bytes: int = 0  # and of those that are only on disk
     peak: int = 0
     unsuited_tiles: int = 0
+    slowed_by: dict[str, str] = field(default_factory=dict)  # machines, with what was slow there
     groups: dict[str, Group] = field(default_factory=dict)
 
     @property
@@ -300,6 +302,21 @@ class Session:
     tasks: int = 0
     reset_at: int = 0  # its last key before its latest Reset
     principal: User = field(default_factory=lambda: User(""))
+
+
+class Slowness(NamedTuple):
+    """How many times as long things take on a worker as on most. 1 where that is not notable."""
+
+    tasks: float
+    disk: float
+    link: float
+
+    def __str__(self) -> str:
+        words = "its tasks take", "writing to its disk takes", "copying over its link takes"
+        slow = (
+            f"{what} {n:.0f} times as long" for what, n in zip(words, self, strict=True) if n > 1
+        )
+        return f"{' and '.join(slow)} as elsewhere"
 
 
 @dataclass(slots=True, eq=False, repr=False)
@@ -333,6 +350,10 @@ class Worker:
     capacity: int = 0  # for results in memory and on disk, short of pausing
     assigned: dict[int, Task] = field(default_factory=dict)  # its window: running or queued there
     busy_since: float = 0.0  # when it last finished a task, or was sent one while it had none
+    slow: Slowness | None = None  # see `core.state.speeds`, which keeps the next two as well
+    pace: float = 1.0  # its latest tasks' time over their siblings',
+    pace_lapses: float = 0.0  # and until when that is held against it
+    fetched_far: bool = False  # from another machine, so its network rate is that of the link
     seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered
@@ -343,6 +364,9 @@ class Worker:
 
     def task(self, key: int) -> Task | None:
         return self.assigned.get(key) or self.seceded.get(key)
+
+    def has_on_slow_disk(self, result: Result) -> bool:
+        return self.slow is not None and self.slow.disk > 1 and result.key in self.on_disk
 
     @property
     def stored(self) -> int:

@@ -37,9 +37,8 @@ def report_of(account: Account, cluster: Cluster) -> Report:
     steps = _steps(series, finished, wanted * HEARTBEAT_SECONDS, length)
     total = SlotTime(*map(sum, zip(*map(astuple, steps), strict=True)))
     timeline = [SlotTime(*_averages(astuple(each), series.step)) for each in steps]
-    return Report(
-        view, job.peak, groups, total, series.step, timeline, account.blocked, account.unserved
-    )
+    causes = account.blocked, account.unserved, list(job.slowed_by.values())
+    return Report(view, job.peak, groups, total, series.step, timeline, *causes)
 
 
 def _averages(amounts: tuple[float, ...] | list[float], step: float) -> list[float]:

@@ -6,6 +6,7 @@ from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Share
@@ -34,7 +35,7 @@ class Backlogs(dict[Worker, Backlog]):
         self._cluster = cluster
         self.changed: dict[Worker, None] = {}  # may have room in their windows
         self.long: dict[Worker, None] = {}  # may have more tasks than slots
-        # Open, with a free slot and nothing to put in it, in the order to use them.
+        # Open and not slow, with a free slot and nothing to put in it, in the order to use them.
         self.idle: dict[Worker, None] = {}
         self._rotation: deque[Worker] = deque()
 
@@ -72,6 +73,20 @@ class Backlogs(dict[Worker, Backlog]):
             return ending(self._cluster, task, worker, ahead), ahead / worker.slots
 
         return min(workers, key=end, default=None)
+
+    def sooner_than(
+        self, slow: Worker, task: Task, waiting: float, rivals: Iterable[Worker]
+    ) -> Worker | None:
+        """A healthy rival that would end a task first, even after its part of `waiting` others."""
+        cluster = self._cluster
+        able = (w for w in rivals if w.open and not w.slow and may_move(cluster, task, slow, w))
+        if (rival := self.soonest(task, able)) is None:
+            return None
+        ahead = self[rival].queued_and_sent + waiting * rival.slots / cluster.slots
+        is_sooner = ending(cluster, task, rival, ahead) < ending(
+            cluster, task, slow, len(slow.assigned)
+        )
+        return rival if is_sooner else None
 
     def surpluses(self) -> list[tuple[Worker, int]]:
         """The workers that have more tasks than they can run now, with how many more."""

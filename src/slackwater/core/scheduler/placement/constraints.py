@@ -45,6 +45,14 @@ def preferred(cluster: Cluster, task: Task) -> list[Worker]:
     return [worker for worker in named if worker.open] or named
 
 
+def may_move(cluster: Cluster, task: Task, source: Worker, target: Worker) -> bool:
+    if task.options is None and not (cluster.steered or cluster.any_stays):
+        return True
+    wished = preferred(cluster, task)
+    is_welcome = target in wished or source not in wished
+    return is_welcome and not task.reserves and eligible(cluster, task, target)
+
+
 def has_resources(task: Task, worker: Worker) -> bool:
     return all(n <= worker.resources.get(name, 0.0) for name, n in resources_of(task).items())
 

@@ -140,7 +140,8 @@ class Placement:
         for worker in workers:
             if worker.open and len(worker.assigned) < worker.slots:
                 self._fill(worker, whole_window=False)
-                if len(worker.assigned) < worker.slots and worker not in self._pacing.waits:
+                is_held = worker.slow or worker in self._pacing.waits
+                if len(worker.assigned) < worker.slots and not is_held:
                     backlogs.idle[worker] = None
         grown, lanes.grown = lanes.grown, {}
         for lane in grown if backlogs.idle else ():
@@ -161,6 +162,11 @@ class Placement:
     def tick(self) -> None:
         """Called once a policy cycle."""
         self._is_arranged = False
+        self._cluster.speeds.review()
+        for worker in self._cluster.speeds.slow:  # these are offered nothing, but look for work
+            self._backlogs.idle.pop(worker, None)
+            self._backlogs.changed[worker] = None
+        self._stealing.relieve_stuck()
         self._lanes.tick()
         self._teams.reset()
         self._backlogs.tick()
@@ -254,13 +260,19 @@ class Placement:
         in_key_order = len(backlog.queues) == 1 and not share.has_priorities  # as pacing assumes
         no_other_waits = in_key_order and not lanes.has_others_than(share)
         from_lanes = from_lanes and share in lanes
-        group, most = None, worker.slots
+        group, most, rival = None, worker.slots, None
+        whole_window &= not (
+            worker in self._stealing.stuck or (worker.slow and worker.slow.tasks > 1)
+        )
         while (task := queue.first()) is not None:
             if task.group is not group:
                 group = task.group
                 most = window(task, worker, self._cluster.lag) if whole_window else most
             if len(worker.assigned) >= most:
                 return False
+            if worker.slow and (rival := self._relief(task, share, worker, rival)):
+                self._backlogs.add(task, share, rival)
+                continue
             if from_lanes and lanes.take_earlier_step(task, share, worker):
                 continue
             hurried = queue.is_first_hurried()  # urgent at the worker, but no part of a burst
@@ -277,6 +289,12 @@ class Placement:
                 return True
         del backlog.queues[share]
         return True
+
+    def _relief(self, task: Task, share: Share, slow: Worker, last: Worker | None) -> Worker | None:
+        """A worker to take a slow one's task. Its neighbours go to the same, while that pays."""
+        backlogs, waiting = self._backlogs, sum(map(len, self._lanes.get(share, {}).values()))
+        same = last and backlogs.sooner_than(slow, task, waiting, [last])
+        return same or backlogs.sooner_than(slow, task, waiting, backlogs.sample())
 
     def _fill_nested(self, worker: Worker) -> None:
         """Sends tasks that other tasks wait for past a window that is full of shallower ones.

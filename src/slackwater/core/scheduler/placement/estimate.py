@@ -4,8 +4,9 @@ from __future__ import annotations
 
 from collections.abc import Iterable
 
+from slackwater.core.scheduler.placement.tuning import FILLING, HOPELESS_SECONDS
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Result, Task, Worker
+from slackwater.core.state.records import Result, Slowness, Task, Worker
 
 
 def missing_bytes(inputs: Iterable[Result], worker: Worker) -> int:
@@ -31,9 +32,30 @@ def ending(
     seconds, slots = task.group.seconds, worker.slots
     if copying is None:
         copying = missing_bytes(task.deps, worker) / cluster.network_rate
+    if (slow := worker.slow) is not None:
+        seconds, copying = _slowly(cluster, task, worker, slow), copying * slow.link
     if ahead < slots:
         return copying + seconds
     due = worker.busy_since + next(iter(worker.assigned.values()), task).group.seconds / slots
     # A task that is overdue is likely to stay so for as long again. [few-long, small-job]
     freeing = abs(due - cluster.now) if worker.assigned else seconds / slots
     return freeing + (ahead - slots) * seconds / slots + copying + seconds
+
+
+def _slowly(cluster: Cluster, task: Task, worker: Worker, slow: Slowness) -> float:
+    """A task's time on a slow worker. [slow-tasks, slow-disk, slow-link]
+
+    What it leaves on a slow disk, or behind a slow link, holds up later tasks that can't go
+    elsewhere. So it is hopeless there if its bytes would take longer than it does.
+    """
+    if task.key in worker.held:
+        return HOPELESS_SECONDS  # it is being made again so as not to be read from here
+    seconds, moving = task.group.seconds * slow.tasks, 0.0
+    if slow.disk > 1 and worker.load > FILLING and worker.health.disk_rate:
+        moving = 2 * memory_growth(task, worker) / worker.health.disk_rate
+    if slow.link > 1:
+        crossing = sum(dep.size for dep in task.deps if dep.task.exchange)
+        if (users := task.result.dependents) and users[0].exchange:
+            crossing += max(memory_growth(task, worker), 0)
+        moving = max(moving, crossing * slow.link / cluster.network_rate)
+    return HOPELESS_SECONDS if moving * worker.slots > seconds else seconds

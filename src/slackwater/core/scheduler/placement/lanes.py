@@ -102,8 +102,13 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         return max(heads, key=lambda each: _want_of_workers(each[0], worker), default=None)
 
     def is_worth_joining(self, lane: Lane, worker: Worker) -> bool:
-        """Whether its first task would end here before its holders ran them all. [dear-table]"""
-        if not missing_bytes(lane.hot, worker) or (head := lane.first()) is None:
+        """Whether its first task would end here before others ran them all. [dear-table]"""
+        backlogs = self._backlogs
+        if not (worker.slow or missing_bytes(lane.hot, worker)) or (head := lane.first()) is None:
+            return True
+        if worker.slow and backlogs.sooner_than(worker, head, len(lane), backlogs.sample()):
+            return False
+        if not missing_bytes(lane.hot, worker):
             return True
         cluster, holders = self._cluster, min((each.holders or {} for each in lane.hot), key=len)
         here, part = ending(cluster, head, worker, 0), len(lane) / max(len(holders), 1)
@@ -124,7 +129,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         """Moves a worker's part of a lane, from its front, to that worker's backlog."""
         cluster, share, turns = self._cluster, lane.share, self._turns
         if (head := lane.first()) is not None:
-            part = worker.slots / cluster.slots
+            part = worker.slots / cluster.slots / (worker.slow.tasks if worker.slow else 1)
             length = min(max(round(lane.foreseen(head) * part), 1), LONGEST_RUN)
             for task in _take_neighbours(lane, length, int(RUN_ROOM * cluster.room * part)):
                 self._backlogs.add(task, share, worker)

@@ -86,7 +86,8 @@ def _holder_of_most(task: Task, backlogs: Backlogs) -> Worker:
     for dep in task.deps:
         if dep.holders and not dep.hot:
             for holder in islice(dep.holders, HOT_HOLDERS):
-                local[holder] = local.get(holder, 0) + dep.size
+                is_stranded = holder.slow and holder.has_on_slow_disk(dep)
+                local[holder] = local.get(holder, 0) + (0 if is_stranded else dep.size)
     if len(local) == 1:
         return next(iter(local))
     # Hot inputs draw no task to a worker, but decide among those that it is drawn to. [hot-keys]

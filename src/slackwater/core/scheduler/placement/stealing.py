@@ -7,15 +7,17 @@ from heapq import heappop, heapreplace
 from itertools import islice
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
-from slackwater.core.scheduler.placement.constraints import eligible, preferred
+from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
 from slackwater.core.scheduler.placement.teams import leaving_seconds
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_GAIN,
+    LEAST_STUCK_SECONDS,
     LINK_SHARE,
     ROUND_SECONDS_A_WORKER,
     SAME_MACHINE_RATE,
     STOLEN_AT_ONCE,
+    STUCK_TIMES,
     THIEVES_AT_ONCE,
     VICTIMS_TRIED,
 )
@@ -33,6 +35,7 @@ class Stealing:
         self._cluster = cluster
         self._backlogs = backlogs
         self.recalled: dict[int, tuple[Worker, Worker]] = {}  # victim and thief
+        self.stuck: set[Worker] = set()
         self._link_free: defaultdict[str, float] = defaultdict(float)  # when, by machine
         self._next_round = 0.0
 
@@ -54,12 +57,28 @@ class Stealing:
             if not (self._try(nearby[thief.host], thief) or self._try(everywhere, thief)):
                 backlogs.put_last(thief)
 
+    def relieve_stuck(self) -> None:
+        """Recalls what is queued behind tasks that take far too long, idle workers or not."""
+        cluster, earlier, self.stuck = self._cluster, self.stuck, set()
+        for worker in self._backlogs.long:
+            if (
+                not worker.assigned
+                or (busy := cluster.now - worker.busy_since) < LEAST_STUCK_SECONDS
+            ):
+                continue
+            sent = list(worker.assigned.values())
+            if all(0 < STUCK_TIMES * task.group.longest < busy for task in sent[: worker.slots]):
+                self.stuck.add(worker)
+                keys = [t.key for t in sent[worker.slots :] if not (t.reserves or _gathers(t))]
+                if keys and worker not in earlier:
+                    cluster.tell(worker, Recall(keys))
+
     def thief_of(self, task: Task) -> Worker | None:
         """The worker that a task was recalled for, if it can still take it."""
         victim, thief = self.recalled.pop(task.key, (None, None))
         if victim is None or thief is None or not thief.open:
             return None
-        return thief if self._may_move(task, victim, thief) else None
+        return thief if may_move(self._cluster, task, victim, thief) else None
 
     def _try(self, victims: _Victims, thief: Worker) -> bool:
         for _ in range(min(VICTIMS_TRIED, len(victims))):
@@ -86,32 +105,25 @@ class Stealing:
                 return True
         for ahead in range(len(sent) - 1, victim.slots - 1, -1):
             task = sent[ahead]
-            if victim.open and any(dep.task.exchange for dep in task.deps):
-                continue  # its inputs are being gathered there already
+            if victim.open and _gathers(task):
+                continue
             if task.key not in self.recalled and self._book(task, victim, thief, ahead, 0):
                 self.recalled[task.key] = victim, thief
                 self._cluster.tell(victim, Recall([task.key]))
                 return True
         return False
 
-    def _may_move(self, task: Task, victim: Worker, thief: Worker) -> bool:
-        cluster = self._cluster
-        if task.options is None and not (cluster.steered or cluster.any_stays):
-            return True
-        wished = preferred(cluster, task)
-        is_welcome = thief in wished or victim not in wished
-        return is_welcome and not task.reserves and eligible(cluster, task, thief)
-
     def _book(self, task: Task, victim: Worker, thief: Worker, ahead: int, stolen: int) -> bool:
         """Books the links for a move, unless the task would end no sooner on the thief."""
         cluster, links, is_far = self._cluster, self._link_free, victim.host != thief.host
-        if not self._may_move(task, victim, thief):
+        if not may_move(cluster, task, victim, thief):
             return False
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
         copying = (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)
         if is_far and size:  # a machine's workers share its link, so moves queue [one-link]
             queueing = max(links[victim.host], links[thief.host], cluster.now) - cluster.now
-            copying = queueing + size / (cluster.network_rate * LINK_SHARE)
+            rate = cluster.network_rate * LINK_SHARE / (victim.slow.link if victim.slow else 1)
+            copying = queueing + size / rate
         moving = LEAST_GAIN + 2 * cluster.lag + leaving_seconds(cluster, task, victim, thief)
         there = ending(cluster, task, thief, len(thief.assigned) + stolen, copying + moving)
         if ending(cluster, task, victim, ahead, 0.0) <= there:
@@ -119,3 +131,8 @@ class Stealing:
         if is_far and size:
             links[victim.host] = links[thief.host] = cluster.now + copying
         return True
+
+
+def _gathers(task: Task) -> bool:
+    """Whether its inputs are gathered as soon as it is sent, which a recall would waste."""
+    return any(dep.task.exchange for dep in task.deps)

@@ -42,6 +42,11 @@ def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker)
     return SOURCE_MOVE_SECONDS if is_source else sections / (cluster.network_rate * LINK_SHARE)
 
 
+def _weight(worker: Worker) -> int:
+    """Its slots, or fewer in proportion as it is slow."""
+    return worker.slots if worker.slow is None else round(worker.slots / max(worker.slow))
+
+
 class Teams:
     """Team r of K is the r-th of K equal parts of all slots, laid out by machine and name.
 
@@ -70,7 +75,8 @@ class Teams:
     def _find(self, index: int, count: int) -> deque[Worker]:
         if not self._slots:
             workers = sorted(self._cluster.workers.values(), key=lambda w: (w.host, w.name))
-            self._slots = [w for w in workers if not w.retiring for _ in range(w.slots)]
+            self._slots = [w for w in workers if not w.retiring for _ in range(_weight(w))]
+            self._slots = self._slots or [w for w in workers if not w.retiring]
         start, stop = (len(self._slots) * each // count for each in (index, index + 1))
         slots = self._slots[start : max(stop, start + 1)]
         for host, share in Counter(each.host for each in slots).most_common(1):

@@ -78,6 +78,15 @@ STOLEN_AT_ONCE = 512  # by one thief
 VICTIMS_TRIED = 3  # by one thief, on its machine and then anywhere
 ROUND_SECONDS_A_WORKER = 1e-4
 
+# --- Slow workers
+
+HOPELESS_SECONDS = 1e6  # stands for "only if no other worker will do"
+# Tasks run twice only to avoid a disk that is this many times slower, and that long to read.
+SICK_DISK, LEAST_STRANDED_SECONDS = 8, 5.0
+MOST_REMADE = 16  # tasks, for one result
+# A worker that has finished nothing for so many times its task's longest sibling is stuck on it.
+STUCK_TIMES, LEAST_STUCK_SECONDS = 10, 1.0
+
 # --- Turns
 
 WORKERS_AT_ONCE = 128  # filled in one turn of the scheduler

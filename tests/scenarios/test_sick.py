@@ -1,0 +1,119 @@
+"""Machines whose CPU, disk or link is slow."""
+
+from scenarios.stage import Stage
+
+from simulator import shapes
+from simulator.workloads import persist, scan
+from slackwater.config.limits import GIB, MIB
+from slackwater.observe.causes import main_cause
+from slackwater.observe.findings import remarks
+
+
+def warmed(workers, **conditions):
+    stage = Stage(workers, **conditions)
+    stage.run_for(1)
+    return stage
+
+
+def seconds_of(stage, program):
+    started = stage.clock.now
+    stage.add_client(program)
+    stage.run()
+    return stage.clock.now - started
+
+
+def slow_names(stage):
+    return {worker.name for worker in stage.cluster.workers.values() if worker.slow}
+
+
+def test_a_worker_whose_task_took_100_times_as_long_gets_no_other_and_is_named():
+    """dask/distributed#5879"""
+    stage, said = warmed(4), []
+    stage.cause.slow_tasks("w3", 100)
+
+    def program(client):
+        yield from shapes.flat(client, 360, 0.1)
+        reports = stage.scheduler.machine.reports
+        said.extend(remarks(reports.status()))
+        said.append(main_cause(reports.report(next(iter(stage.cluster.jobs))))[1])
+
+    assert seconds_of(stage, program) < 12.5
+    assert len(said) == 2 and all("w3" in each and "its tasks take 9" in each for each in said)
+
+
+def test_a_worker_that_recovers_gets_its_share_back():
+    stage = warmed(4)
+    stage.cause.slow_tasks("w3", 5, seconds=3.0)
+    stage.add_client(lambda client: shapes.flat(client, 400, 0.1))
+    stage.run_for(2.9)
+    assert slow_names(stage) == {"w3"}
+    stage.run_for(2.0)
+    assert not slow_names(stage)
+    stage.run()
+    assert stage.clock.now < 1.1 + 10.0 + 0.6 + 0.3
+
+
+def test_a_cluster_that_is_slow_everywhere_shuns_nobody():
+    stage = warmed(4)
+    for name in stage.names:
+        stage.cause.slow_disk(name, 10)
+        stage.cause.later(1.0, stage.cause.slow_tasks, name, 20)
+    stage.add_client(lambda client: shapes.nightly(client, 160, step=0.02))
+    stage.run_for(8.0)
+    assert not stage.run_until(lambda: slow_names(stage), within=30.0)
+    assert stage.totals.bytes_spilled and not stage.totals.tasks_recomputed
+
+
+def test_rare_long_tasks_leave_no_healthy_worker_idle():
+    def program(client):
+        seconds = [5.0 if at % 100 == 20 else 0.05 for at in range(600)]
+        yield from shapes.finish(client, [client.task("fit", seconds=each) for each in seconds])
+
+    assert seconds_of(warmed(4), program) < (6 * 5.0 + 594 * 0.05) / 4 + 5.0
+
+
+def test_a_slow_disk_is_given_only_what_fits_in_memory():
+    def night(factor):
+        stage = warmed(8, disk_rate=1e9)
+        stage.cause.slow_disk("w3", factor)
+        return stage, seconds_of(stage, lambda client: shapes.nightly(client, 300))
+
+    (_, clean), (stage, sick) = night(1), night(100)
+    assert sick < 1.2 * clean
+    assert stage.workers["w3"].machine.store.spilled < 64 * MIB
+    assert slow_names(stage) == {"w3"}
+
+
+def stranded_on_a_slow_disk(seconds):
+    """Returns the stage, and how long a pass over parts that each took so long to make takes."""
+    stage, took = warmed(4), []
+
+    def program(client):
+        parts = [client.task("part", size=8 * MIB, seconds=seconds) for _ in range(200)]
+        yield from persist(client, parts)
+        stage.cause.slow_disk("w3", 100)
+        more = [client.task("more", size=8 * MIB, seconds=0.3) for _ in range(40)]
+        yield from persist(client, more)
+        started = stage.clock.now
+        yield from scan(client, parts)
+        took.append(stage.clock.now - started)
+
+    stage.play(program)
+    return stage, took[0]
+
+
+def test_what_is_on_a_slow_disk_is_made_again_only_if_that_is_sooner():
+    (cheap, sooner), (dear, later) = stranded_on_a_slow_disk(0.05), stranded_on_a_slow_disk(5.0)
+    assert 0 < cheap.totals.tasks_recomputed <= 50 and not dear.totals.tasks_recomputed
+    assert sooner < later / 3
+
+
+def test_a_machine_with_a_slow_link_is_left_out_of_exchanges():
+    def shuffled(factor):
+        stage = warmed(8, cap=GIB, link_rate=250e6)
+        stage.cause.slow_link("w3", factor)
+        return stage, seconds_of(stage, lambda client: shapes.shuffles(client, 64, 4))
+
+    (_, clean), (stage, sick) = shuffled(1), shuffled(10)
+    assert sick < 1.4 * clean
+    assert slow_names(stage) == {"w3"}
