@@ -87,9 +87,11 @@ def play(monkeypatch):
     return lambda story: uvloop.run(main(story))
 
 
+@pytest.mark.parametrize("busy_workers", [0, 2000])
 @pytest.mark.parametrize("kept", [0, 10])
-def test_all_that_is_news_comes_in_order_and_then_the_close(play, monkeypatch, kept):
+def test_all_that_is_news_comes_in_order_and_then_the_close(play, monkeypatch, kept, busy_workers):
     async def story(desk):
+        desk.links.busy_workers = busy_workers
         channel, link = await desk.join()
         calm, paused = workers.Health(), workers.Health(paused="full")
         reports = [workers.Declined(key) for key in range(50_000)]  # more than any buffer holds

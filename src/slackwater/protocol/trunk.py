@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-from slackwater.protocol.base import Record
+from slackwater.protocol.base import Message, Record
 from slackwater.protocol.workers import FromWorker, ToWorker
 
 
 class Setup(Record):
-    """The first frame down."""
+    """The first frame down. Each further one is a Beat or Mail."""
 
     token: str
     certificate: bytes
@@ -16,10 +16,14 @@ class Setup(Record):
     first_link: int  # the number to give the first; no two links ever have the same
 
 
-class Mail(Record):
-    """Each further frame down. One for no link only shows that the scheduler's loop is turning."""
+class Beat(Message):
+    """Shows that the scheduler's loop is turning."""
 
-    link: int = 0
+    gather: float  # seconds between frames of reports, or 0 if none is to wait
+
+
+class Mail(Message):
+    link: int
     messages: list[ToWorker] = []
     last: bool = False  # the link is closed after it
 

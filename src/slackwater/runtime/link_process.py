@@ -9,7 +9,6 @@ import os
 import signal
 import socket
 import sys
-import time
 from math import inf
 
 import uvloop
@@ -18,20 +17,23 @@ from msgspec.msgpack import Decoder
 from slackwater.net.channel import Channel, wrap
 from slackwater.net.handover import HandedOver
 from slackwater.net.handshake import Purpose
-from slackwater.protocol.trunk import Mail, Setup
+from slackwater.protocol.trunk import Beat, Mail, Setup
 from slackwater.protocol.workers import Inventory, Register
-from slackwater.runtime.switchboard import BEAT_SECONDS, PING_SECONDS, Switchboard
+from slackwater.runtime.switchboard import (
+    BEAT_SECONDS,
+    PING_SECONDS,
+    Switchboard,
+    until_multiple_of,
+)
 
 MOST_CONNECTIONS = 16_384
 HELLO_SECONDS = 60.0
 TRUNK_FRAME_BYTES = (1 << 32) - 1  # it has parts of many frames, or all one worker's mail
-# Each turn of the scheduler has a fixed cost. So after passing on several workers' reports, this
-# gathers the next for a while. A lone task's report is never held. See journal/link-processes.md.
-GATHER_SECONDS_A_LINK, MOST_GATHER_SECONDS = 0.002, 0.01
+RETRY_SECONDS = 0.005  # while the trunk is full
 STALLED_SECONDS, STALLED_PING_SECONDS = 1.0, 8.0
 HUNG_SECONDS = 60.0  # after which workers are let go: its address may lead to another by now
 
-_SETUP, _MAIL = Decoder(Setup), Decoder(Mail)
+_SETUP, _ORDER = Decoder(Setup), Decoder(Beat | Mail)
 _HELLO = Decoder(tuple[Inventory | Register])
 
 
@@ -50,9 +52,15 @@ class LinkProcess:
         listener.use_certificate(setup.certificate)
         async with asyncio.TaskGroup() as group:
             duties = group.create_task(self._pass_on()), group.create_task(self._beat())
-            await self._trunk.pump(_MAIL, lambda mail: self._board.send([mail]), TRUNK_FRAME_BYTES)
+            await self._trunk.pump(_ORDER, self._obey, TRUNK_FRAME_BYTES)
             for duty in duties:
                 duty.cancel()
+
+    def _obey(self, order: Beat | Mail) -> None:
+        if isinstance(order, Mail):
+            self._board.send([order])
+        else:
+            self._board.gather = order.gather
 
     async def _serve(self, channel: Channel, purpose: Purpose) -> None:
         if purpose is Purpose.PROBE:
@@ -66,20 +74,14 @@ class LinkProcess:
         while True:
             await self._news.wait()
             self._news.clear()
-            links = 0
             while board.has_news:
                 while trunk.unsent:  # however long the scheduler is busy
-                    await asyncio.sleep(MOST_GATHER_SECONDS)
-                trunk.send(reports := board.take())
-                links += len(reports.spoke)
-            if links > 1:
-                await _next_multiple_of(
-                    min(GATHER_SECONDS_A_LINK * (links - 1), MOST_GATHER_SECONDS)
-                )
+                    await asyncio.sleep(RETRY_SECONDS)
+                trunk.send(board.take())
 
     async def _beat(self) -> None:
         while True:
-            await _next_multiple_of(BEAT_SECONDS)
+            await asyncio.sleep(until_multiple_of(BEAT_SECONDS))
             self._board.beat(ping_seconds(self._loop.time() - self._trunk.last_heard))
 
 
@@ -89,12 +91,6 @@ def ping_seconds(stalled_for: float) -> float:
     if stalled_for < STALLED_SECONDS:
         return PING_SECONDS
     return STALLED_PING_SECONDS if stalled_for < HUNG_SECONDS else inf
-
-
-async def _next_multiple_of(seconds: float) -> None:
-    """Link processes share a clock, so their frames arrive together and take one turn."""
-    # The loop's timers count whole milliseconds, and may ring early.
-    await asyncio.sleep(seconds - time.monotonic() % seconds + 0.001)
 
 
 async def _main(trunk_end: socket.socket, chute: socket.socket) -> None:

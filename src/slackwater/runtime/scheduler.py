@@ -258,7 +258,7 @@ class Scheduler:
         self._wake()
 
     def _perform(self, ready: Ready) -> None:
-        self._backlog = ready.backlog
+        self._backlog, self._workers.busy_workers = ready.backlog, ready.busy_workers
         if ready.recent:
             self._recent.add(ready.recent)
         self._post(ready)

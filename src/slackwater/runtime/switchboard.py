@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
@@ -26,6 +27,11 @@ ROUND_TRIPS, OVERDUE_SECONDS, MOST_GRACE_SECONDS = 3, 1.0, 20.0
 MOST_BYTES = 8 * KIB  # of workers' frames, past which no further link is read for one Reports
 
 _FROM_WORKER = Decoder(list[FromWorker])
+
+
+def until_multiple_of(seconds: float) -> float:
+    """Link processes share a clock, so their frames arrive together and take one turn."""
+    return seconds - time.monotonic() % seconds + 0.001  # timers may ring a millisecond early
 
 
 @dataclass(slots=True, eq=False)
@@ -54,7 +60,9 @@ class Switchboard:
 
     def __init__(self, first_link: int, wake: Callable[[], None]) -> None:
         """`wake` is called when there is something to take."""
+        self.gather = 0.0  # seconds between calls of `wake`
         self._wake = wake
+        self._is_gathering = False
         self._numbers = count(first_link)
         self._lines: dict[int, _Line] = {}
         self._unread: OrderedDict[_Line, float] = OrderedDict()  # since when
@@ -92,7 +100,18 @@ class Switchboard:
     def _queue(self, line: _Line) -> None:
         if line not in self._unread:
             self._unread[line] = time.monotonic()
+            self._announce()
+
+    def _announce(self) -> None:
+        if not self.gather:
             self._wake()
+        elif not self._is_gathering:
+            self._is_gathering = True
+            asyncio.get_running_loop().call_later(until_multiple_of(self.gather), self._gathered)
+
+    def _gathered(self) -> None:
+        self._is_gathering = False
+        self._wake()
 
     def take(self) -> Reports:
         reports, size = Reports(time.monotonic()), 0
@@ -143,4 +162,4 @@ class Switchboard:
         self.send([Mail(line.number, [Ping()]) for line in lines if line.mailed < due])
         self._heard.update(line.number for line in lines if line.is_held_up(now))
         self._beaten = min(self._beaten, now)
-        self._wake()
+        self._announce()

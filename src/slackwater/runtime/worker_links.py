@@ -20,7 +20,7 @@ from slackwater.core.scheduler.machine import TICK_SECONDS
 from slackwater.net.channel import Channel, wrap
 from slackwater.net.handover import hand_over, make_chute
 from slackwater.protocol.base import Ping, Rejected
-from slackwater.protocol.trunk import Mail, Reports, Setup
+from slackwater.protocol.trunk import Beat, Mail, Reports, Setup
 from slackwater.runtime.link_process import TRUNK_FRAME_BYTES
 from slackwater.runtime.switchboard import BEAT_SECONDS, Switchboard
 from slackwater.system.cgroups import usable_cores
@@ -30,6 +30,10 @@ log = logging.getLogger(__name__)
 FEW_WORKERS = 32  # whose links it keeps itself, so a small cluster starts no process and has no hop
 MOST_PROCESSES = 6  # two carry 2,000 workers, but after a takeover all shake hands at once
 NUMBER_BITS = 40  # of a link's number, below those that say who keeps it
+# Each turn of the scheduler has a fixed cost. So the more workers are busy, the longer their
+# reports are gathered, and a lone task's never is. See journal/link-processes.md.
+WORKERS_A_MILLISECOND, MOST_GATHER_MILLISECONDS = 50, 20
+STRAGGLING = 1 / 8  # of that time, for which the first link process's frame waits for the others'
 LATE_SECONDS = 2 * BEAT_SECONDS  # without a beat, after which no worker's silence means anything
 # After which a link process is ended, before its workers give up on their links. It is counted in
 # the scheduler's ticks, so that its own stall is not taken for the other's.
@@ -79,7 +83,7 @@ class _Trunk:
         self.waiting_since = inf if reports is None else reports.sent
         return reports
 
-    def send(self, mail: Iterable[Mail]) -> None:
+    def send(self, mail: Iterable[Beat | Mail]) -> None:
         if self._channel is not None:
             self._channel.send_each(mail)
 
@@ -103,8 +107,10 @@ class WorkerLinks:
     ) -> None:
         """`wake` is called when there is news to `read`, and `refusal` for each new link."""
         self.setup = Setup("", b"", 0, "", 0)  # for link processes; due before the first `divert`
-        self.board = Switchboard(1, wake)
+        self.board = Switchboard(1, self._arrived)
         self.open: set[int] = set()
+        self.busy_workers = 0
+        self.has_news = False
         self._handle = handle
         self._wake = wake
         self._refusal = refusal
@@ -119,10 +125,6 @@ class WorkerLinks:
         self._next_beat = 0.0
 
     @property
-    def has_news(self) -> bool:
-        return any(keeper.has_news for keeper in self._keepers.values())
-
-    @property
     def _trunks(self) -> list[_Trunk]:
         return [each for each in self._keepers.values() if isinstance(each, _Trunk)]
 
@@ -131,6 +133,15 @@ class WorkerLinks:
         """For how long the oldest news has."""
         since = min(each.waiting_since for each in self._keepers.values())
         return max(time.monotonic() - since, 0.0)
+
+    def _arrived(self) -> None:
+        if self.has_news:
+            return
+        self.has_news = True
+        if self.board.gather:
+            asyncio.get_running_loop().call_later(STRAGGLING * self.board.gather, self._wake)
+        else:
+            self._wake()
 
     async def divert(self, channel: Channel, preamble: bytes) -> None:
         """Hands a worker's new connection to a link process and closes it here, or leaves it."""
@@ -141,7 +152,7 @@ class WorkerLinks:
             self._started += 1
             setup = replace(self.setup, first_link=self._started << NUMBER_BITS)
             try:
-                self._keepers[self._started] = _Trunk(setup, self._wake)
+                self._keepers[self._started] = _Trunk(setup, self._arrived)
             except OSError as error:
                 return log.warning("can't start a link process: %s", error)
         self._diverted += 1
@@ -150,19 +161,17 @@ class WorkerLinks:
 
     def read(self, deadline: float) -> None:
         """Hands on the oldest news first, until there is no more or the time is up."""
-        while True:
+        while self.has_news and time.monotonic() < deadline:
             keeper = min(self._keepers.values(), key=_WAITING_SINCE)
             if not keeper.has_news:
-                return
-            if (reports := keeper.take()) is not None:
+                self.has_news = False
+            elif (reports := keeper.take()) is not None:
                 self._hand_on(reports)
                 if reports.heard is not None:
                     self._heard += reports.heard
                     self._beats[keeper] = time.monotonic()
             elif isinstance(keeper, _Trunk) and keeper.ended:
                 self._bury(keeper)
-            if time.monotonic() > deadline:
-                return
 
     def _hand_on(self, reports: Reports) -> None:
         handle, is_open = self._handle, self.open
@@ -209,9 +218,11 @@ class WorkerLinks:
         heard, self._heard, now = self._heard, [], time.monotonic()
         if now >= self._next_beat:
             self._next_beat = now - now % BEAT_SECONDS + BEAT_SECONDS
+            gather = min(self.busy_workers // WORKERS_A_MILLISECOND, MOST_GATHER_MILLISECONDS)
+            self.board.gather = gather / 1000
             self.board.beat()
             for trunk in self._trunks:
-                trunk.send([Mail()])
+                trunk.send([Beat(self.board.gather)])
         for trunk in self._trunks:
             trunk.quiet_ticks += not trunk.has_news
             if trunk.quiet_ticks >= HUNG_TICKS:

@@ -42,6 +42,7 @@ from slackwater.protocol.base import Failure, Output
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Spent
 
+REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while no job runs
 SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
 
 
@@ -61,6 +62,7 @@ class Engine:
     ) -> None:
         self.cluster = cluster
         self.copies_settled = False  # an order may have been waiting for this; the owner resets it
+        self._rested = 0.0
         self._saturated = False  # workers were left waiting for their turn to be given work
         self.transfers = transfers = Transfers(cluster)
         self.arbiter = arbiter = Arbiter(cluster, transfers)
@@ -242,6 +244,10 @@ class Engine:
         self.generations.tick()
         self.capacity.cycle(elapsed)
         self.placement.tick()
+        is_at_rest = not (self.accounts.any_running or self.manager.changed)
+        if is_at_rest and cluster.now < self._rested + REST_SECONDS_A_WORKER * len(cluster.workers):
+            return
+        self._rested = cluster.now
         self.tiles.cycle(self.placement.idle_workers)
         sample = islice(cluster.workers.values(), SAMPLED_RATES)
         if measured := [rate for worker in sample if (rate := worker.health.network_rate)]:

@@ -201,3 +201,4 @@ class Ready:
     replaced: bool = False  # another scheduler has taken over, so stop
     again_in: float | None = None  # seconds until `ready` is due again, whatever else happens
     backlog: float = 0.0  # seconds for which some worker has waited to be given work
+    busy_workers: int = 0

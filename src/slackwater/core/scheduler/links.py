@@ -116,6 +116,7 @@ class Links:
             if replies and (link := link_of.get(session)) is not None:
                 mail.append((link, replies))
         ready.mail, ready.close, ready.replaced = mail, list(self._closing), self._replaced
+        ready.busy_workers = len(cluster.workers) - self._engine.placement.idle_workers
         self._greetings, self._closing = [], {}
 
     def _consider(self, link: Link, newcomer: _Newcomer) -> None:

@@ -55,6 +55,11 @@ class Accounts:
         self._read_back: dict[int, StoredAccount] = {}
         self._looked = self._next_look = self._next_sweep = 0.0
 
+    @property
+    def any_running(self) -> bool:
+        """Whether any job was, at the last look."""
+        return bool(self._running)
+
     def spent(self, spent: Spent) -> None:
         now = self._cluster.now
         for each in spent.groups:
