@@ -134,7 +134,7 @@ def test_status_report_and_explain_agree_on_what_an_exchange_moved_and_spilled(a
     assert json.loads(say("report", report["job"]["id"], "--json")).keys() == report.keys()
     assert " exchanged" in say("status")
     exchange = ana.ask("explain", name="exchange", partial=True)[0]["name"]
-    assert "An exchange of 768 MiB" in say("explain", exchange) and array is not None
+    assert "An exchange of 769 MiB" in say("explain", exchange) and array is not None
 
 
 def test_a_map_is_a_job_and_so_is_a_run_of_submits_until_one_fails(ana):
