@@ -188,7 +188,9 @@ class StandIn:
     def finish(self, run: link.Run) -> link.Done:
         basis = basis_of((each.checksum for each in run.inputs), run.members)
         seconds = max(self.fleet.pace * run.steps, LEAST_SECONDS)
-        done = link.Done(run.key, 1, max(run.members, 1) * MIB, as_checksum(run.key), basis, seconds)
+        done = link.Done(
+            run.key, 1, max(run.members, 1) * MIB, as_checksum(run.key), basis, seconds
+        )
         if (b"summary" in run.payload or b"total" in run.payload) and b"fit" not in run.payload:
             done.size, done.checksum, done.data = SUMMARY.size, SUMMARY_CHECKSUM, SUMMARY_BYTES
             if run.members > 1:  # a bundle is too large to travel in the report

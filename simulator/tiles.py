@@ -6,6 +6,7 @@ may depend on which tasks shared a tile.
 
 from __future__ import annotations
 
+from array import array
 from collections import Counter
 from collections.abc import Generator, Iterable, Sequence
 from random import Random
@@ -247,7 +248,8 @@ class TiledSlot(Slot):
             if world.stored[task.key] > 1 and not (world.faults or world.retried):
                 raise Violation(f"{task} was made twice without any fault")
         seconds = sum(task.seconds for task in made)
-        return slots.Result(whole.size, checksum, seconds, data, cut=cut)
+        checksums = array("q", values).tobytes() if order.members > 1 else b""
+        return slots.Result(whole.size, checksum, seconds, data, cut=cut, checksums=checksums)
 
 
 def _position(order: slots.Execute, source: Task) -> int:

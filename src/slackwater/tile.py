@@ -12,6 +12,7 @@ several is a bundle with a place for each, which is empty if all its users were 
 from __future__ import annotations
 
 import pickle
+from array import array
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -33,6 +34,7 @@ class Tile:
         """Runs `count` members from `key`. `inputs` has each input's key and number of members."""
         first, self.sources, uses, members = pickle.loads(payload)
         self.size = 0  # of the values that are kept
+        self.checksums = array("q")  # of every member's value, if there are several
         self._key, self._inputs = key, inputs
         self._members = members[key - first :][:count]
         self._uses: list[int] = uses[key - first :]
@@ -78,6 +80,8 @@ class Tile:
                     self.size -= self._made[index].size
                     self._made[index] = _NOTHING
         self._made.append(kept)
+        if len(self._members) > 1:
+            self.checksums.append(kept.checksum())
         self.size += kept.size
 
     def result(self) -> Serialized:

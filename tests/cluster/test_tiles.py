@@ -10,7 +10,7 @@ import pytest
 from dask import delayed
 from graph.test_tiles import random_graph
 
-from slackwater import KilledWorker, wait
+from slackwater import Client, KilledWorker, LocalCluster, ResultDiverged, wait
 
 
 def step(log, number, *inputs, act=None):
@@ -55,6 +55,29 @@ def test_an_error_fails_only_its_own_users_and_nothing_runs_twice(client, log, b
     with pytest.raises(ValueError, match="only this row"):
         client.recreate_error_locally(futures[bad])
     assert client.recreate_task_locally(futures[bad - 1]) == (1, 2)
+
+
+def test_two_errors_fail_no_third_output(client, log):
+    futures = client.compute(rows(log, {2: fail, 3: fail}))
+    wait(futures)
+    assert [each.status == "error" for each in futures] == [row in (2, 3) for row in range(8)]
+
+
+def test_a_random_member_makes_only_its_own_users_irreplaceable(log):
+    parts = [delayed(os.urandom if row % 2 else bytes)(2_000 + row) for row in range(8)]
+    join = delayed(lambda *pieces: b"".join(pieces))
+    outputs = join(*parts[::2]), join(parts[1], parts[3]), join(parts[5], parts[7])
+    with (
+        LocalCluster(n_workers=1, memory_limit="256MiB") as cluster,
+        Client(cluster, set_as_default=False) as client,
+    ):
+        seeded, read, unread = client.compute(outputs)
+        wait(unread), seeded.result(), read.result()
+        (worker,) = cluster.workers.values()
+        os.killpg(worker.pid, signal.SIGKILL)
+        assert client.gather(client.map(len, [seeded, unread])) == [8_012, 4_012]
+        with pytest.raises(ResultDiverged):
+            client.submit(len, read).result()
 
 
 def test_only_the_member_that_failed_is_retried(client, log):

@@ -147,6 +147,7 @@ class Result(Message):
     keeps: bool = False  # the process has its value, or holds the futures in it, until Forget
     drew: dict[int, str] | None = None  # see Done.drew
     cut: Cut | None = None  # if a tile ended early
+    checksums: bytes = b""  # as in Done
 
 
 class Raised(Message):

@@ -84,6 +84,7 @@ class Done(Message):
     meaning: int = 0  # see Serialized.meaning
     stays: bool = False  # the value is kept in the process that made it, and the bytes are a stub
     drew: dict[int, str] | None = None  # the marks of task/draws.py, each with its step's name
+    checksums: bytes = b""  # of a tile's members' values, as 64-bit integers, if it has several
 
 
 def same_numbers(step: str, earlier: str) -> str:

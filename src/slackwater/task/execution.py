@@ -82,6 +82,7 @@ class Execution:
         self._tile: Tile | None = None
         self._bundles: dict[int, Any] = {}  # those of `_placed` that a tile has opened
         self._carried: Any = None
+        self.checksums = b""  # see Done.checksums
         self.cut: Cut | None = None  # if a tile ended early
         self.stays = False  # the result is a stub, and its value is kept here
         self.drew: dict[int, str] | None = None  # see Done.drew
@@ -105,6 +106,7 @@ class Execution:
                 return failure
             self.cut, result = Cut(self._order.key, len(tile), failure), tile.result()
         finally:
+            self.checksums = self._tile.checksums.tobytes() if self._tile else b""
             self._carried = self._tile = None
             self._given.clear()
             self._bundles.clear()

@@ -168,7 +168,16 @@ class Slot:
             size, checksum, data = outcome.size, outcome.checksum, outcome.data
             facts = outcome.meaning, execution.stays, staying.keeps(order.key), execution.drew
             self._send_at_rest(
-                Result(size, checksum, seconds, data, tainted, *facts, execution.cut)
+                Result(
+                    size,
+                    checksum,
+                    seconds,
+                    data,
+                    tainted,
+                    *facts,
+                    execution.cut,
+                    execution.checksums,
+                )
             )
         self._kept.check()
         if self._kept.must_end:

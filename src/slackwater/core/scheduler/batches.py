@@ -58,16 +58,22 @@ def roster_of(tile: Tile) -> Roster:
     return _decode_roster(tile.roster)
 
 
-def inputs_of(key: int, tile: Tile, find: Find) -> tuple[Result, ...]:
-    """The results that have what a tile's members take from outside it. Raises KeyError."""
+def sources_of(key: int, tile: Tile | None) -> list[int]:
+    """The keys that a task's members take, once for each member."""
+    assert tile is not None
     roster, start = roster_of(tile), key - tile.first
     places = chain.from_iterable(roster.takes[start : start + tile.members])
-    sources = dict.fromkeys(roster.sources[place] for place in places)
+    return [roster.sources[place] for place in places]
+
+
+def inputs_of(key: int, tile: Tile, find: Find) -> tuple[Result, ...]:
+    """The results that have what a tile's members take from outside it. Raises KeyError."""
+    sources = dict.fromkeys(sources_of(key, tile))
     outside = (each for each in sources if not key <= each < key + tile.members)
-    return tuple(dict.fromkeys(_covering(each, find) for each in outside))
+    return tuple(dict.fromkeys(covering(each, find) for each in outside))
 
 
-def _covering(key: int, find: Find) -> Result:
+def covering(key: int, find: Find) -> Result:
     """A member's own result, or the bundle of the tile that it is in."""
     result = next(filter(None, map(find, range(key, key - MOST_MEMBERS, -1))), None)
     if result is None or key >= result.key + result.task.members:

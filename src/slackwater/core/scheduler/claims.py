@@ -73,6 +73,9 @@ class Claims:
     def postponed(self) -> list[link.Made]:
         return [(h.key, h.checksum, h.basis) for worker, h in self._postponed if worker.alive]
 
+    def running(self) -> list[int]:
+        return [key for keys in self._running.values() for key in keys]
+
     def settle_copies(self) -> None:
         """At the end of recovery, before it is known which results are needed."""
         postponed, self._postponed = self._postponed, []

@@ -80,12 +80,14 @@ class Engine:
         self.saving = saving = Saving(cluster, history, facts, lifecycle, generations)
         self.delivery = Delivery(cluster, history, facts, lifecycle, failures, generations)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, placement, gangs)
-        self.tiles = tiles = Tiles(cluster, history, states, lifecycle, self.batches)
-        failures.open_tile = tiles.open
+        self.tiles = tiles = Tiles(cluster, facts, states, lifecycle, self.batches)
+        failures.opens_tiles = tiles.spares
         self.capacity = capacity = Capacity(cluster, states, lifecycle, placement, reservations)
         self.probes = Probes(cluster)
         self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
-        self.recovery = Recovery(cluster, lifecycle, failures, generations, forgetting, claims)
+        self.recovery = Recovery(
+            cluster, lifecycle, failures, generations, forgetting, claims, tiles
+        )
         self.membership = members = Membership(
             cluster,
             history,

@@ -44,7 +44,7 @@ class Failures:
     proves nothing, and after a restart nobody knows which workers are away, or what they have.
     """
 
-    open_tile: Callable[[Task], None]
+    opens_tiles: Callable[[Task, Failure], bool]  # see Tiles.spares
 
     def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
         self._cluster = cluster
@@ -67,7 +67,7 @@ class Failures:
         if task.state < FAILED:
             failure.task = failure.task or task.name
             self._states.recall(task, stop=False)
-            if not self._spared(task, failure, own=True):
+            if not (self._spared(task, failure, own=True) or self.opens_tiles(task, failure)):
                 self.condemn(task, failure)
 
     def condemn(self, task: Task, failure: Failure) -> None:
@@ -88,16 +88,19 @@ class Failures:
 
     def inherit(self, task: Task, failure: Failure) -> None:
         """An active task fails with its input. After a restart that is worked out again."""
-        if task.may_cut:  # only some of its members may take that input
-            self.open_tile(task)
-        elif not self._spared(task, failure, own=False):
+        if self._spared(task, failure, own=False):
+            return
+        if not (task.members > 1 and self.opens_tiles(task, failure)):
             self._facts.assume(task.result, Fact.FAILED, failure)
             self._enter_failed(task, failure)
 
     def inherit_cancellation(self, task: Task) -> None:
-        if task.active and not task.made:
+        failure = next(filter(None, (dep.cancelled for dep in task.deps)), None)
+        if failure and task.may_cut and task.state == RUNNING:
+            self._states.recall(task, stop=False)  # its healthy members are not to run twice
+        elif failure and task.active and not task.made:
             self._states.recall(task, stop=True)
-            self.inherit(task, next(filter(None, (dep.cancelled for dep in task.deps))))
+            self.inherit(task, failure)
 
     def cancel(self, result: Result, failure: Failure) -> None:
         failure.task = failure.task or result.name
@@ -117,7 +120,7 @@ class Failures:
             stands = failure is result.cancelled or failure is result.task.failure
             if not stands or (task := next(dependents, None)) is None:
                 self.spreading.popleft()
-            elif task.active:
+            elif task.active and (task.tile is None or result in task.deps):
                 inputs += len(task.deps)
                 if failure is result.cancelled:
                     self.inherit_cancellation(task)

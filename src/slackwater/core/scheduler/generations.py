@@ -35,7 +35,7 @@ def _diverged() -> Failure:
     return Failure(Cause.DIVERGED, f"{text} in a delivered result")
 
 
-def _derived(result: Result) -> dict[Task, None]:
+def derived_from(result: Result) -> dict[Task, None]:
     """Every task that has made something, or is making something, from this generation."""
     derived: dict[Task, None] = {}
     stack = [result]
@@ -118,7 +118,7 @@ class Generations:
         if not result.checksum:
             self._facts.record(result, _CHECKSUM, checksum)
         elif checksum != result.checksum and not (known and checksum in known.checksums):
-            for task in (result.task, *_derived(result)):
+            for task in (result.task, *derived_from(result)):
                 self._states.recall(task, stop=True)
                 self._failures.condemn(task, _diverged())
                 self._facts.record(task.result, _CHECKSUM, DISPUTED)
@@ -151,7 +151,7 @@ class Generations:
 
     def _replace(self, result: Result) -> bool:
         """Undoes all that came from a result's earlier bytes. False if it is too late for that."""
-        derived = _derived(result)
+        derived = derived_from(result)
         affected = [result, *(each for task in derived for each in task.results)]
         # A copy that a user holds, and that is only out of reach, is never given up for another.
         if any(r.delivered or (r.holds and r.holders and not r.ready) for r in affected):

@@ -104,6 +104,8 @@ class Outcomes:
                 return self._done_unasked(worker, done)
             done.seconds = min(done.seconds, task.group.seconds)  # most of it took no slot
         if not made_from_current_inputs(task, done.basis):
+            if self._tiles.learn_cut(task, done.basis):
+                return self.done(worker, done)
             cluster.discard(worker, key, done.copy)
             return self._lifecycle.requeue(task)
         if done.drew and (failure := self._draws.note(task, done.drew)):
@@ -113,6 +115,8 @@ class Outcomes:
         self._count(task, worker, done)
         if not self._generations.accept(task, done.checksum, done.meaning):
             return cluster.discard(worker, key, done.copy)
+        if task.members > 1:
+            self._tiles.note_checksums(task, done.checksums)
         result = task.result
         result.size, result.data = done.size, None if done.stays else done.data
         if done.stays or result.stays:

@@ -10,6 +10,7 @@ from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.tuning import (
     CLIENT_WAIT_SECONDS,
     LAST_WORKERS_SECONDS,
@@ -37,6 +38,7 @@ class Recovery:
         generations: Generations,
         forgetting: Forgetting,
         claims: Claims,
+        tiles: Tiles,
     ) -> None:
         self._cluster = cluster
         self._lifecycle = lifecycle
@@ -44,6 +46,7 @@ class Recovery:
         self._generations = generations
         self._forgetting = forgetting
         self._claims = claims
+        self._tiles = tiles
         self._awaited: set[str] = set()
         self._on_record = 0  # workers
         self._seconds_left = 0.0
@@ -96,10 +99,12 @@ class Recovery:
 
     def _end(self) -> None:
         cluster, marked = self._cluster, self._marked()
+        self._learn_missed_checksums([task for task in marked if task.exchange is not None])
+        for key in sorted(self._claims.running(), reverse=True):
+            self._tiles.find_member(key)
         cluster.recovering = False
         self._failures.await_any_return()
         self._lifecycle.restore(marked)
-        self._learn_missed_checksums([task for task in marked if task.exchange is not None])
         self._forgetting.restarted(marked)
         self._generations.restore(marked)
         self._claims.settle_copies()
@@ -131,9 +136,10 @@ class Recovery:
         for key, checksum, basis in sorted(
             made + [(task.key, 0, 0) for task in exchanges], key=itemgetter(0)
         ):
-            if (task := self._cluster.tasks.get(key)) is None:
+            if (task := self._tiles.find_member(key)) is None:
                 continue
             if task.exchange is None:
+                self._tiles.learn_cut(task, basis)
                 self._generations.learn(task, checksum, basis)
             else:
                 self._generations.learn_exchange(task)

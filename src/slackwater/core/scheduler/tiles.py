@@ -3,19 +3,24 @@
 A tile costs the scheduler what one task does, for as long as nothing needs its members told apart.
 It is cut when one fails or is no longer needed, when an input fails, when its results are large or
 its inputs far apart, and when it holds up work that others could do. To *open* a tile is to cut it
-down to one member before it runs. A tile that has finished once is never cut, since other results
-were made from its bytes.
+down to one member before it runs. A tile that has finished once is opened only if it would
+otherwise fail: each member then has its own generation, and only those that are needed run again.
 """
 
 from __future__ import annotations
 
+from array import array
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import chain, islice
 
+from msgspec.structs import replace
+
 from slackwater.config.limits import TILE_SHARE
-from slackwater.core.scheduler.batches import Batches, inputs_of, roster_of
+from slackwater.core.scheduler.batches import Batches, covering, inputs_of, roster_of, sources_of
 from slackwater.core.scheduler.chores import Chore, some_of
+from slackwater.core.scheduler.generations import derived_from
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.scheduler.tuning import (
@@ -26,9 +31,9 @@ from slackwater.core.scheduler.tuning import (
     UNSUITED_TILES,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Fact, apply
-from slackwater.core.state.history import History
+from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.records import RUNNING, Job, Result, Session, Task, Tile, Worker
+from slackwater.protocol.base import Cause, Failure, basis_of
 from slackwater.protocol.clients import TaskSpec
 
 OPEN = 0  # in place of the number of members that a tile keeps
@@ -40,30 +45,77 @@ class Tiles:
     def __init__(
         self,
         cluster: Cluster,
-        history: History,
+        facts: Facts,
         states: Transitions,
         lifecycle: Lifecycle,
         batches: Batches,
     ) -> None:
         self._cluster = cluster
-        self._history = history
+        self._facts = facts
         self._states = states
         self._lifecycle = lifecycle
         self._batches = batches
         self._running_since: dict[Task, float] = {}  # noted only while slots are idle
 
     def cut(self, task: Task, members: int) -> None:
-        self._history.fact(task.result, Fact.CUT, members)
+        self._facts.note(task.result, Fact.CUT, members)
         self.apply(task, members)
 
     def open(self, task: Task) -> None:
+        delivered = self._delivered_members(task) if task.result.delivered else []
         self.cut(task, OPEN)
+        for result in filter(None, map(self._cluster.result, delivered)):
+            self._facts.deliver(result)
+
+    def note_checksums(self, task: Task, checksums: bytes) -> None:
+        if task.tile is not None and checksums != task.tile.checksums:
+            self._facts.record(task.result, Fact.MEMBERS, checksums)
+
+    def spares(self, task: Task, failure: Failure) -> bool:
+        """Opens the tiles whose other members a task's failure would take with it, if any."""
+        if _may_open(task):
+            self.open(task)
+            return True
+        derived = derived_from(task.result) if failure.cause is Cause.DIVERGED else ()
+        if not (tiles := [each for each in derived if _may_open(each) and each.made]):
+            return False
+        for each in tiles:
+            self.open(each)
+        self._lifecycle.requeue(task)
+        return True
+
+    def learn_cut(self, task: Task, basis: int) -> bool:
+        """Finds from a result's basis a cut that a lost link or a restart has missed."""
+        if (tile := task.tile) is None or task.made or task.failure is not None:
+            return False
+        checksums = [dep.checksum for dep in task.deps]
+        if kept := [n for n in range(1, tile.members) if basis_of(checksums, n) == basis]:
+            self.cut(task, kept[0])
+            return True
+        own = inputs_of(task.key, replace(tile, members=1), self._cluster.result)
+        is_other = own != task.deps or tile.members > 1
+        if was_opened := is_other and basis_of([dep.checksum for dep in own], 1) == basis:
+            self.open(task)
+        return was_opened
+
+    def find_member(self, key: int) -> Task | None:
+        """The task of this key. If a tile has it as a later member, it must have been cut."""
+        if key not in self._cluster.tasks:
+            with suppress(KeyError):
+                if (task := covering(key, self._cluster.result).task).may_cut:
+                    self.cut(task, key - task.key)
+        return self._cluster.tasks.get(key)
 
     def apply(self, task: Task, members: int) -> None:
         """Used as a cut is journalled and as it is read back."""
         tile = task.tile
         assert tile is not None
         roster, job, kept = roster_of(tile), task.group.job, max(members, 1)
+        checksums = array("q", tile.checksums)
+        if task.made:
+            self._lifecycle.undo(task)
+            self._facts.assume(task.result, Fact.CHECKSUM, 0)
+            task.result.delivered = 0
         others, tile.members = range(kept, tile.members), kept
         steps = sum(roster.steps[:kept])
         job.received -= task.steps - steps
@@ -81,6 +133,8 @@ class Tiles:
         groups = [self._batches.group(job, roster.groups[at]) for at in others]
         views = [Tile(task.key, tile.count, 1, tile.roster) for _ in others]
         parts = self._batches.insert(job, groups, specs, task.batch, views)
+        for part, checksum in zip([task, *parts], checksums, strict=False):
+            self._facts.assume(part.result, Fact.CHECKSUM, checksum)
         if task.key in job.session.held:  # for batches that are yet to come
             taken = Counter(roster.sources[at] for at in chain.from_iterable(roster.takes))
             for part in parts:
@@ -126,6 +180,14 @@ class Tiles:
                     self._states.recall(task, stop=False)
                     idle_workers -= 1
 
+    def _delivered_members(self, task: Task) -> list[int]:
+        """Those with a user that has been forgotten, and so may be why the tile is delivered."""
+        assert task.tile is not None
+        users = [each for each in task.result.dependents or () if each.deps]
+        taken = Counter(key for each in [task, *users] for key in sources_of(each.key, each.tile))
+        uses = enumerate(roster_of(task.tile).uses[: task.members], task.key)
+        return [key for key, count in uses if taken[key] < count]
+
     def _connect(self, task: Task, group: str | None = None) -> None:
         """Gives a task the inputs that now have its sources, and an opened one its own group."""
         assert task.tile is not None
@@ -141,7 +203,7 @@ class Tiles:
         except KeyError:  # as the journal is read back: it has been forgotten, with an input
             return
         if group is not None and task.failure is not None:  # that input was another member's
-            apply(self._cluster, task.result, Fact.CLEARED, 1)
+            self._facts.assume(task.result, Fact.CLEARED, 1)
         for dep in before:
             if dep not in task.deps and dep.dependents:
                 dep.children -= 1
@@ -163,6 +225,12 @@ class Tiles:
                     if task.may_cut and task.active and task.state != RUNNING:
                         self.open(task)
                 yield
+
+
+def _may_open(task: Task) -> bool:
+    """Not if something was made from its bytes, and its members' checksums have been missed."""
+    tile = task.tile
+    return bool(tile and tile.members > 1 and (tile.checksums or not task.result.checksum))
 
 
 def _has_awkward_inputs(task: Task, worker: Worker) -> bool:

@@ -28,9 +28,10 @@ class Fact(IntEnum):
     EQUIVALENT = 11  # an earlier checksum with the same meaning
     SAVED = 12  # as a literal of this size, in place of its lineage
     CUT = 13  # a tile keeps this many members; 0 is one, with only its own inputs
+    MEMBERS = 14  # the checksum of each member of a tile, as in Done
 
 
-def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure) -> None:
+def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | bytes) -> None:
     """Used as a fact is journalled and as it is read back. Holds are applied by their owner."""
     task = result.task
     if isinstance(value, Failure):
@@ -38,10 +39,15 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure) -> 
             result.cancelled = value
         else:
             task.failure = value
+    elif isinstance(value, bytes):
+        assert task.tile is not None
+        task.tile.checksums = value
     elif not fact:  # CHECKSUM, which every task has
         if result is task.result:
             task.group.job.finished += task.steps * (bool(value) - bool(result.checksum))
         result.checksum = value
+        if task.tile is not None:
+            task.tile.checksums = b""
         if value:
             task.made = True
         else:
@@ -61,7 +67,7 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure) -> 
 class Journal(Protocol):
     taken: int  # the number of the latest write
 
-    def fact(self, result: Result, fact: int, value: int | Failure) -> None: ...
+    def fact(self, result: Result, fact: int, value: int | Failure | bytes) -> None: ...
 
 
 class Facts:
@@ -71,8 +77,9 @@ class Facts:
         self._cluster = cluster
         self._journal = journal
         self.assume = partial(apply, cluster)
+        self.note = journal.fact  # of one that its caller applies
 
-    def record(self, result: Result, fact: int, value: int | Failure) -> None:
+    def record(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
         self._journal.fact(result, fact, value)
         apply(self._cluster, result, fact, value)
 

@@ -60,7 +60,7 @@ class History:
         self._next.size += size
         self.unwritten_bytes += size
 
-    def fact(self, result: Result, fact: int, value: int | Failure) -> None:
+    def fact(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
         batch = result.task.batch
         if not batch.facts:
             self._changed.append(batch)

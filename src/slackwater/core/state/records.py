@@ -104,6 +104,7 @@ class Tile(Struct, gc=False, eq=False):
     count: int  # and how many it has
     members: int  # that this task runs, from its own key on
     roster: bytes
+    checksums: bytes = b""  # of its members' values, while it has a checksum itself
 
 
 class Task(Struct, gc=False, eq=False):
@@ -222,7 +223,9 @@ class Batch:
     live: int = 0
     files: int = 0  # the version of the uploaded files that its tasks run with
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
-    facts: list[tuple[int, int, int | Failure]] = field(default_factory=list)  # not yet written
+    facts: list[tuple[int, int, int | Failure | bytes]] = field(
+        default_factory=list
+    )  # not yet written
 
 
 @dataclass(slots=True, eq=False, repr=False)

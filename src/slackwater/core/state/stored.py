@@ -140,7 +140,7 @@ class Head(Struct, array_like=True, frozen=True, order=True):
 _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.SESSION: Decoder(StoredSession),
     Shelf.BATCH: Decoder(Submit),
-    Shelf.FACTS: Decoder(list[tuple[int, int, int | Failure]]),
+    Shelf.FACTS: Decoder(list[tuple[int, int, int | Failure | bytes]]),
     Shelf.DATASET: Decoder(StoredDataset),
     Shelf.FILE: Decoder(StoredFile),
     Shelf.WORKERS: Decoder(list[str]),

@@ -218,6 +218,7 @@ class Tasks:
                 meaning=result.meaning,
                 stays=result.stays,
                 drew=result.drew,
+                checksums=result.checksums,
             )
         )
 

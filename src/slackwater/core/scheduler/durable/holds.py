@@ -29,13 +29,13 @@ class Holds:
         self._history.fact(result, fact, value)
         self.apply(result, fact, value)
 
-    def apply(self, result: Result, fact: int, value: int | Failure) -> None:
+    def apply(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
         if fact == Fact.SAVED and isinstance(value, int):
             self._lifecycle.save(result, value)
             self._quota.charge(LITERAL, result.key, result.group.session.principal, value)
         elif fact == Fact.CUT and isinstance(value, int):
             self._tiles.apply(result.task, value)
-        elif isinstance(value, Failure) or not Fact.HELD <= fact <= Fact.DETACHED:
+        elif not isinstance(value, int) or not Fact.HELD <= fact <= Fact.DETACHED:
             facts.apply(self._cluster, result, fact, value)
         elif fact == Fact.RELEASED:
             if session := self._cluster.sessions.get(value):
