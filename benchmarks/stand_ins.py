@@ -20,7 +20,12 @@ from slackwater.net.schedulers import Schedulers
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Ping, as_checksum, basis_of
 from slackwater.protocol.observing import GroupTime, Spent
-from slackwater.runtime.worker import CONNECT_SECONDS, RECONNECT_SECONDS, SILENT_TICKS, _linger
+from slackwater.runtime.worker import (
+    CONNECT_SECONDS,
+    LINGER_SECONDS,
+    RECONNECT_SECONDS,
+    SILENT_TICKS,
+)
 from slackwater.runtime.worker import TICK_SECONDS as WORKER_TICK_SECONDS
 from slackwater.serialization import serialize
 
@@ -122,7 +127,7 @@ class StandIn:
         if len(self.queue) <= 2 or not self.fleet.pace:
             self.send()
         elif self.lingering is None:
-            self.lingering = asyncio.get_running_loop().call_later(_linger(messages), self.send)
+            self.lingering = asyncio.get_running_loop().call_later(LINGER_SECONDS, self.send)
 
     def send(self) -> None:
         if self.lingering is not None:

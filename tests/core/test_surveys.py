@@ -20,3 +20,12 @@ def test_frequent_askers_wait_for_the_next_look_and_share_it(monkeypatch):
     desk.wait(0.6)
     first, second = (client.answer(request).value for client, request in asked.items())
     assert first == second and len(first["workers"]) == 2
+
+
+def test_a_job_learns_the_clusters_size_without_waiting_for_a_look(monkeypatch):
+    monkeypatch.setattr(questions, "FEW_WORKERS", 0)
+    desk = Desk()
+    desk.worker("a", slots=4, memory_limit=400), desk.worker("b", address="a:2", memory_limit=300)
+    ann = desk.client(1)
+    ann.ask("workers")
+    assert ann.answer(ann.pose("size")).value == [2, 1, 5, 100]

@@ -253,15 +253,14 @@ def _at_depth(client: Connection, options: Options | None) -> Options | None:
 
 def _survey(client: Connection) -> tuple[int, int]:
     """How many workers and machines there are."""
-    addresses = [worker["address"] for worker in client.ask("workers")]
-    return len(addresses), len({address.rpartition(":")[0] for address in addresses})
+    workers, machines, _, _ = client.ask("size")
+    return workers, machines
 
 
 def _room(client: Connection) -> tuple[int, int]:
     """The cluster's slots, and the least memory that a worker has for each of its own."""
-    workers = client.ask("workers")
-    shares = (each["memory_limit"] // each["slots"] for each in workers)
-    return sum(each["slots"] for each in workers), min(shares, default=0)
+    _, _, slots, memory = client.ask("size")
+    return slots, memory
 
 
 def _existing(compiled: Compiled, session: Session) -> dict[Hashable, Lease]:

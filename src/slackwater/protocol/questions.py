@@ -23,6 +23,10 @@ class Workers(Question):
     awaited: int = 0  # the asker waits for this many, so an adaptive cluster should start them
 
 
+class Size(Question):
+    """The workers, machines and slots, and the least memory that a worker has for each slot."""
+
+
 class WhoHas(Question):
     keys: list[Key]
 
@@ -114,6 +118,7 @@ class SetUser(Question):
 VERBS: dict[str, type[Question]] = {
     "status": Status,
     "workers": Workers,
+    "size": Size,
     "who_has": WhoHas,
     "has_what": HasWhat,
     "explain": Explain,

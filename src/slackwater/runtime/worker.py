@@ -35,7 +35,7 @@ from slackwater.protocol import workers as link
 from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.observing import Probe, Probed
-from slackwater.protocol.tasks import Done, Erred
+from slackwater.protocol.tasks import Erred
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.gathering import Gathering, count_links
@@ -54,7 +54,6 @@ SILENT_TICKS = 150  # from the scheduler, before the link is given up for a new 
 CONNECT_SECONDS = 15.0
 RECONNECT_SECONDS = 0.1
 LINGER_SECONDS = 0.003  # for which a worker with plenty queued gathers its reports into one frame
-SLOW_SECONDS, MOST_LINGER_SECONDS = 0.025, 0.15  # see `_linger`
 MOST_MESSAGES = 4_096  # in one frame, which is then at most a few MiB
 COPY_LINKS = 64  # that are accepted, beyond those of exchanges
 MOST_UNSENT = 2 * MIB  # past which tasks' prints are dropped
@@ -236,7 +235,7 @@ class Worker:
             if not ready.may_linger:
                 self._send()
             elif self._lingering is None:
-                self._lingering = self._loop.call_later(_linger(ready.messages), self._send)
+                self._lingering = self._loop.call_later(LINGER_SECONDS, self._send)
 
     def _send(self) -> None:
         if self._lingering is not None:
@@ -327,9 +326,3 @@ class Worker:
 
 def _checked(copy: effects.Copy, intact: tuple[bool, bool]) -> list[events.Event]:
     return [events.Checked(copy, *intact)]
-
-
-def _linger(messages: list[link.FromWorker]) -> float:
-    """Slow tasks queue deeply only when the scheduler is late, and it needs fewer frames then."""
-    seconds = max([each.seconds for each in messages if type(each) is Done], default=0.0)
-    return min(2.5 * seconds, MOST_LINGER_SECONDS) if seconds > SLOW_SECONDS else LINGER_SECONDS

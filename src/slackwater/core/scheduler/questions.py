@@ -170,6 +170,10 @@ class Questions:
                 if names is None:
                     return self._survey(asker, question, reports.workers)
                 return [reports.describe(worker) for worker in self._named(names)]
+            case q.Size():
+                shares = (each.memory_limit // each.slots for each in cluster.workers.values())
+                counts = len(cluster.workers), len(cluster.hosts), cluster.slots
+                return [*counts, min(shares, default=0)]
             case q.WhoHas(keys):
                 holders = (each and each.holders for each in map(cluster.result, keys))
                 return [[worker.address for worker in each or ()] for each in holders]
