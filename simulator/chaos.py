@@ -14,6 +14,7 @@ from simulator.graphs import RandomUser, between
 from simulator.world import Pace, World, default_policies
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
+from slackwater.core.replicas import transfers
 from slackwater.core.replicas.interface import (
     Add,
     Drop,
@@ -91,6 +92,7 @@ def build(seed: int) -> World:
         world.after(random.uniform(0, 15), _strike, world, random, kind, seconds)
     if seed >= FIRST_THIN_SEED:
         world.behind = random.choice([0.0, 0.5, 1.0])
+        world.garbled = 0.1 * (seed % 2)
     if seed % 3 == 1:
         _sicken(world, Random(f"sickness {seed}"), span)
     return world
@@ -128,6 +130,7 @@ def _thin_slices(seed: int) -> ExitStack:
         (transitions, "CROWD", [0, 2, 30]),
         (tuning, "WORKERS_AT_ONCE", [1, 2, 128]),
         (tuning, "WORKERS_WHEN_BEHIND", [1, 2]),
+        (transfers, "WATCHED_SECONDS", [0.0]),  # these results are small, and so are soon sent
         (rescue, "LEAST_STRANDED_SECONDS", [0.0, 5.0]),
         (rescue, "SICK_DISK", [1, 8]),
     ):

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from simulator.clock import Process
+from simulator.clock import Pipe, Process
 from slackwater.config.limits import STALL_SECONDS
 
 if TYPE_CHECKING:
@@ -38,11 +38,12 @@ class Transfer:
         sender.after(world.network.delay(), self._request, sender.serve, sender)
         self.receiver.after(STALL_SECONDS, self._watch, sender)
 
+    def pipes(self, source: Host) -> list[Pipe]:
+        return [source.loopback] if source is self.host else [source.outward, self.host.inward]
+
     def seconds(self, source: Host, size: int) -> float:
         """Books the links for the bytes."""
-        if source is self.host:
-            return source.loopback.carry(size)
-        return max(source.outward.carry(size), self.host.inward.carry(size))
+        return max(pipe.carry(size) for pipe in self.pipes(source))
 
     def sent(self, sender: Process, intact: bool) -> None:
         if self._reaches(sender):

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from simulator.clock import Action, Violation
+from simulator.following import Stream, fetch
 from simulator.gathering import Gathering, Pieces, measure
 from simulator.peer import Peer
 from simulator.promises import WorkerWatch
@@ -115,7 +116,8 @@ class Worker(Peer):
         elif isinstance(transfer, Pieces):
             transfer.read_at(self)
         else:
-            self.report(events.Requested(transfer, transfer.key, transfer.checksum))
+            follows = isinstance(transfer, Stream)
+            self.report(events.Requested(transfer, transfer.key, transfer.checksum, follows))
 
     def is_intact_on_disk(self, copy: Copy) -> bool:
         return self._read(self.spill_file, copy.disk, copy)
@@ -211,8 +213,10 @@ class Worker(Peer):
                 self.after(seconds, self._loaded, copy, copy.offset, copy.disk, content)
             case effects.Fetch(copy, address):
                 content = self.arena.write(copy.offset, Content(copy.key, 0, copy.size))
-                done = partial(self._fetched, copy, copy.offset, address, content)
-                Transfer(self.world, self, self.host, copy.key, copy.checksum, done).start(address)
+                done = partial(self._fetched, copy, copy.offset, address or "", content)
+                fetch(self, copy, address, done)
+            case effects.Send(Stream() as stream, lent):
+                stream.lent(self, lent)
             case effects.Send(Transfer() as transfer, lent):
                 self._send(transfer, lent)
             case effects.Check(copy, offset, disk):

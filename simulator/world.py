@@ -25,6 +25,7 @@ from typing import Any
 
 from simulator.client import Client, Program
 from simulator.clock import Action, Clock, Pipe, Violation
+from simulator.following import Arrival
 from simulator.leaks import leaks
 from simulator.network import Network
 from simulator.scheduler import Journal, Scheduler
@@ -36,6 +37,7 @@ from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.policies import BUILT_IN
 from slackwater.core.scheduler.machine import TICK_SECONDS
 from slackwater.core.scheduler.tuning import HOPELESS_SECONDS
+from slackwater.core.worker.effects import Copy
 from slackwater.protocol.base import Cause
 
 FIRST_PORT = 9000
@@ -89,12 +91,14 @@ class World:
         self.hosts: dict[str, Host] = {}
         self.workers: dict[str, Worker] = {}  # the latest life of each
         self.addresses: dict[str, Worker] = {}  # leaving out those that refuse connections
+        self.arrivals: dict[Worker, dict[Copy, Arrival]] = {}
         self.clients: list[Client] = []
         self.faults = 0  # while there has been none, no finished task may run again
         self.retried = False  # by a user, which may need released inputs again
         self.short_of_room = False  # a disk was full or limited, so NO_ROOM is a fair failure
         self.unreadable_seconds = 0.0  # for which workers' data ports are blocked, in all
         self.rehire_after: float | None = None  # seconds until a retired worker is started again
+        self.garbled = 0.0  # the chance that a stream of a broadcast has a bad byte
         self.behind = 0.0  # the share of its turns in which the scheduler has reports waiting
         self._rates = disk_rate, link_rate
         self.scheduler = Scheduler(self)

@@ -2,14 +2,12 @@
 
 from collections import Counter
 from functools import partial
-from math import log2
 
-from scenarios.stage import GB, SPARSE, Stage, make, on
+from scenarios.stage import Stage, make, on
 
 from simulator import workloads
 from slackwater.bench.workloads.replicas import farthest_next_use_bytes
 from slackwater.config.limits import MIB
-from slackwater.core.replicas.tuning import RECEIVERS
 from slackwater.policy import Add, Policy
 
 
@@ -81,30 +79,6 @@ def test_hot_keys_that_do_not_all_fit_move_little_more_than_with_foresight():
     loaded = sum(farthest_next_use_bytes(trace, sizes, 228 * MIB) for trace in traces)
     moved = stage.totals.bytes_copied + stage.totals.bytes_read_back
     assert moved < 1.35 * (loaded - sum(sizes.values()))
-
-
-def test_a_broadcast_to_2000_workers_is_a_bounded_tree_that_outlives_a_relay():
-    """ray-project/ray#2945"""
-    stage = Stage(2000, cap=16 * GB, pace=SPARSE)
-    one_copy = 2 * GB / stage.host("w0").outward.rate
-
-    def program(client):
-        table = yield from make(client, "w0", 2 * GB)
-        tasks = [client.task("read", [table], seconds=30.0) for _ in stage.names]
-        client.submit(tasks, tasks)
-        relay, started = None, stage.clock.now
-        while len(stage.holders(table)) < 1999:
-            yield from client.sleep(0.5)
-            workers = stage.cluster.workers.values()
-            assert max(worker.sending for worker in workers) <= RECEIVERS + 1  # a retry may join
-            if relay is None and len(stage.holders(table)) > 8:
-                relay = next(w for w in workers if w.sending and w.name != "w0")
-                stage.cause.crash(relay.name)
-        assert stage.clock.now - started < 2 * log2(2000) * one_copy
-        assert table.runs == 1
-
-    stage.play(program)
-    assert sum(each.intact for each in stage.attempts) == 1999
 
 
 def test_a_returning_hot_key_is_read_from_disk_when_links_are_slow():

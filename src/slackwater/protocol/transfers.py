@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from slackwater.config.limits import KIB
 from slackwater.protocol.base import Message
 
 
@@ -13,6 +14,22 @@ class Get(Message):
 
 class Blob(Message):
     size: int  # ABSENT if that generation of the key is not here
+
+
+class Follow(Message):
+    """Asks for a result that may still be arriving. Answered by Pieces, up to its end."""
+
+    key: int
+    checksum: int
+    start: int  # the bytes that the asker has already
+
+
+class Piece(Message):
+    """Followed by its bytes. An empty one is a sign of life while there is nothing to send."""
+
+    start: int  # 0 again if the sender found its bytes bad, and ABSENT if it has given up
+    size: int
+    arrived: int  # the bytes that the sender has
 
 
 class Put(Message):
@@ -28,5 +45,6 @@ class PutDone(Message):
     full: bool = False  # the state folder is full or failing, so a later try may work
 
 
+PIECE_BYTES = 256 * KIB  # between machines; every hop of a broadcast is late by one piece's time
 ABSENT = -1
 BUSY = -2  # sent each second while a slow disk is read; the real Blob follows

@@ -88,6 +88,10 @@ class Locate(Message):
     key: int
     checksum: int
     failed: str | None = None  # the source that was just tried in vain
+    lagging: int = (
+        0  # the turn of a Source that is too slow. The fetch goes on, and no answer is due
+    )
+    silent: bool = False  # that source has not been heard from at all
 
 
 class Fetched(Message):
@@ -140,8 +144,12 @@ class WorkerWelcome(Message):
 
 
 class Source(Message):
+    """Answers a Locate. In a broadcast, more may follow unasked, and the latest counts."""
+
     key: int
     address: str | None  # "" is the scheduler; None means that the key is gone for now
+    turn: int = 0  # numbers it, in a broadcast: the source may itself still be receiving
+    rate: float = 0.0  # bytes a second to expect of a whole copy. If 0, lagging is not reported
 
 
 class Acquire(Message):

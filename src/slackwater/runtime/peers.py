@@ -8,22 +8,24 @@ import os
 import socket
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import cast
 
 from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import MIB, PAGE
-from slackwater.core.worker.effects import Copy, Send
-from slackwater.core.worker.events import Event, Received, Requested, Sent
+from slackwater.core.worker.effects import Busy, Copy, Send
+from slackwater.core.worker.events import Event, Lagging, Received, Requested, Sent
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool, Purpose
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import GetSections
-from slackwater.protocol.transfers import ABSENT, Blob, Get
+from slackwater.protocol.transfers import ABSENT, Blob, Follow, Get, Piece
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.following import Arrival, pass_on, pass_on_from_disk, watch
 from slackwater.runtime.rates import Rate
 from slackwater.runtime.sections import Sections
 from slackwater.runtime.spill import Damaged, SpillFile
@@ -36,7 +38,7 @@ EAGER_BYTES = MIB  # a smaller batch is acted on as a whole
 THREADED_BYTES = 32 * MIB
 SENDERS = 4
 TURN_SECONDS = 0.05
-_REQUEST: Decoder[Get | GetSections] = Decoder(Get | GetSections)
+_REQUEST: Decoder[Get | Follow | GetSections] = Decoder(Get | Follow | GetSections)
 
 
 def _send_briefly(link: socket.socket, view: memoryview) -> int:
@@ -72,13 +74,20 @@ class Peers:
         self._senders = ThreadPoolExecutor(SENDERS, "sender")
         self._turns = asyncio.Semaphore(PEERS_AT_ONCE)
         self._queues: dict[str, tuple[deque[Copy], asyncio.Task[None]]] = {}
+        self._arrivals: dict[Copy, Arrival] = {}
+        self._following: dict[Copy, asyncio.Task[None]] = {}
 
     @property
     def rate(self) -> float:
         """Between machines, once that has been measured."""
         return self._rates[True].value or self._rates[False].value
 
-    def fetch(self, copy: Copy, address: str) -> None:
+    def fetch(self, copy: Copy, address: str | None) -> None:
+        if copy.source is not None or address is None:
+            if (former := self._following.get(copy)) is not None:
+                former.cancel()
+            self._following[copy] = asyncio.create_task(self._follow(copy, address))
+            return
         if address not in self._queues:
             self._queues[address] = deque(), asyncio.create_task(self._fetch_all(address))
         self._queues[address][0].append(copy)
@@ -88,29 +97,95 @@ class Peers:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
             if isinstance(request, GetSections):
                 await self._sections.serve(channel, request)
-                continue
-            for key, checksum in request.wanted:
-                if (copy := await self._borrow(key, checksum)) is None:
-                    channel.send(Blob(ABSENT))
-                    continue
-                damaged = False
-                try:
-                    await self._send(channel, copy)
-                except Damaged:
-                    damaged = True
-                    raise
-                finally:
-                    self._report(Sent(copy, damaged))
-                    self._step()
+            elif isinstance(request, Follow):
+                send = partial(self._pass_on, channel, request.start)
+                if not await self._lend(request.key, request.checksum, send, follows=True):
+                    channel.send(Piece(ABSENT, 0, 0))
+            else:
+                for key, checksum in request.wanted:
+                    if not await self._lend(key, checksum, partial(self._send, channel)):
+                        channel.send(Blob(ABSENT))
 
     def lent(self, send: Send) -> None:
         cast("asyncio.Future[Copy | None]", send.ticket).set_result(send.copy)
 
-    async def _borrow(self, key: int, checksum: int) -> Copy | None:
+    async def _lend(
+        self,
+        key: int,
+        checksum: int,
+        send: Callable[[Copy], Awaitable[None]],
+        follows: bool = False,
+    ) -> bool:
+        """Keeps a copy where it is while it is sent. False if it is not here."""
         ticket: asyncio.Future[Copy | None] = asyncio.Future()
-        self._report(Requested(ticket, key, checksum))
+        self._report(Requested(ticket, key, checksum, follows))
         self._step()
-        return await ticket
+        if (copy := await ticket) is None:
+            return False
+        damaged = False
+        try:
+            await send(copy)
+        except Damaged:
+            damaged = True
+            raise
+        finally:
+            self._report(Sent(copy, damaged))
+            self._step()
+        return True
+
+    async def _pass_on(self, channel: Channel, start: int, copy: Copy) -> None:
+        if not 0 <= start < copy.size or copy.data is not None:
+            raise ConnectionError(f"{channel.peer_host} asked for a piece that does not exist")
+        if copy.ready or copy.disk < 0:
+            view = self._arena.view(copy.offset, copy.size)
+            await pass_on(channel, self._arrival_of(copy), view, start)
+        else:
+            async with contextlib.aclosing(self._spill.stream(copy)) as pieces:
+                await pass_on_from_disk(channel, copy.size, pieces, start)
+
+    def _arrival_of(self, copy: Copy) -> Arrival:
+        self._arrivals = {c: each for c, each in self._arrivals.items() if c.busy >= Busy.LOCATING}
+        if copy not in self._arrivals:
+            self._arrivals[copy] = Arrival(copy, self._arena.view(copy.offset, copy.size))
+        return self._arrivals[copy]
+
+    async def _follow(self, copy: Copy, address: str | None) -> None:
+        """Takes no turn: others may be waiting for this copy, and it may be waiting for theirs.
+
+        The one that it replaces was cancelled first, so has aborted its link by now.
+        """
+        arrival, intact = self._arrival_of(copy), False
+        watching = None
+        if address and copy.source and copy.source.rate:
+            complain = partial(self._complain, copy)
+            watching = asyncio.create_task(watch(arrival, copy.source.rate, complain))
+        try:
+            with contextlib.suppress(OSError):
+                intact = address is not None and await self._receive(arrival, address)
+        finally:
+            if watching is not None:
+                watching.cancel()
+        del self._following[copy]
+        self._report(Received(copy, address or "", intact))
+        self._step()
+
+    async def _receive(self, arrival: Arrival, address: str, fresh: bool = False) -> bool:
+        reused, began, had = False, time.monotonic(), arrival.arrived
+        try:
+            async with self._pool.channel(address or self._schedulers.leader, fresh=fresh) as link:
+                reused = link.reused
+                intact = await (arrival.follow(link) if address else arrival.get(link))
+        except ConnectionError:
+            if not reused:
+                raise
+            return await self._receive(arrival, address, fresh=True)
+        if intact and not arrival.waited:
+            self._rates[link.encrypted].add(arrival.arrived - had, time.monotonic() - began)
+        return intact
+
+    def _complain(self, copy: Copy, silent: bool) -> None:
+        self._report(Lagging(copy, silent))
+        self._step()
 
     async def _send(self, channel: Channel, copy: Copy) -> None:
         if not copy.ready:

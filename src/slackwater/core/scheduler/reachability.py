@@ -53,6 +53,9 @@ class Reachability:
     def locate(self, worker: Worker, locate: link.Locate) -> None:
         """A worker that can't fetch even from the scheduler is told to give up, and is shunned."""
         cluster, key = self._cluster, locate.key
+        if locate.lagging:
+            self._transfers.lagging(worker, key, locate.lagging, locate.silent)
+            return
         if locate.failed == SCHEDULER and cluster.now >= self._holders_suspect_until:
             since = self._unfetched.setdefault((worker, key), cluster.now)
             if cluster.now - since >= FAILED_RELAY_SECONDS:

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from slackwater.core.worker.slot_effects import SlotEffect
 from slackwater.protocol.exchanges import Holders, MeasureSections
+from slackwater.protocol.workers import Source
 
 DISK_FULL = "the spill disk is full"  # the error of a Write that freeing other space would cure
 
@@ -45,6 +46,7 @@ class Copy(Struct, gc=False, eq=False):
     index_digest: int = 0  # of a block's index, noted by the driver before it writes the block
     disk_damaged: bool = False  # only its bytes in memory are good
     stays: bool = False  # see Done.stays
+    source: Source | None = None  # while it is on its way in a broadcast
     recorded_by: int = 0  # an earlier scheduler, if the present one may not know of its work
 
 
@@ -112,10 +114,15 @@ class Check(Struct, gc=False):
 
 
 class Fetch(Struct, gc=False):
-    """Peer to arena, checking the checksum. Report with Received."""
+    """Peer to arena, checking the checksum. Report with Received.
+
+    If the copy has a `source`, it is passed on as it arrives, and what has arrived is kept for
+    the next Fetch. One that comes before the Received takes this one's place, or with no address
+    ends it.
+    """
 
     copy: Copy
-    address: str
+    address: str | None
 
 
 class Gather(Struct, gc=False):
@@ -135,7 +142,8 @@ class StopGathering(Struct, gc=False):
 class Send(Struct, gc=False):
     """Answers a peer's request: from memory if the copy is `ready`, or else from disk.
 
-    With a copy, report with Sent. With none, the result is not here.
+    A follower may be lent a copy that is still arriving. With a copy, report with Sent. With
+    none, the result is not here.
     """
 
     ticket: object

@@ -88,6 +88,14 @@ class Requested(Struct, gc=False):
     ticket: object
     key: int
     checksum: int
+    follows: bool = False  # it takes the bytes as they arrive here
+
+
+class Lagging(Struct, gc=False):
+    """A copy's source in a broadcast is too slow, or has not been heard from."""
+
+    copy: Copy
+    silent: bool
 
 
 class Sent(Struct, gc=False):
@@ -131,5 +139,6 @@ class Ended(Struct, gc=False):
 
 LinkEvent = Found | Connected | Disconnected | Terminated | ToWorker
 ClockEvent = Tick | Heartbeat | Rates | Measured
-CopyEvent = Written | Loaded | Checked | Received | Requested | Sent | FoundDamaged | ReadBack
+PeerEvent = Received | Requested | Lagging | Sent
+CopyEvent = Written | Loaded | Checked | PeerEvent | FoundDamaged | ReadBack
 Event = LinkEvent | ClockEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended

@@ -97,13 +97,14 @@ class WorkerMachine:
                 for key, number in event.copies:
                     store.free(key, number)
             case link.Source():
-                store.source(event.key, event.address)
+                store.source(event)
                 if event.address is None:
                     self._tasks.input_gone(event.key)
             case events.Received():
                 store.fetched(event.copy, event.address, event.intact)
             case events.Requested():
-                self._effects.append(Send(event.ticket, store.lend(event.key, event.checksum)))
+                copy = store.lend(event.key, event.checksum, event.follows)
+                self._effects.append(Send(event.ticket, copy))
             case events.Sent():
                 if event.damaged:
                     store.damaged_on_disk(event.copy)
@@ -172,6 +173,8 @@ class WorkerMachine:
             case events.Rates():
                 self.health.disk_rate, self.health.network_rate = event.disk, event.network
                 self.store.disk.free_space = event.disk_free
+            case events.Lagging():
+                self.store.lagging(event.copy, event.silent)
             case events.FoundDamaged():
                 self.store.damaged_on_disk(event.copy)
             case events.SlotDied():

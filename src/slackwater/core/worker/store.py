@@ -149,22 +149,31 @@ class Store(Holdings):
 
     # For what comes from a peer or the disk.
 
-    def source(self, key: int, address: str | None) -> None:
-        copy = self.copies.get(key)
-        if copy is None or copy.busy is not Busy.LOCATING:
+    def source(self, source: link.Source) -> None:
+        copy = self.copies.get(source.key)
+        if copy is None or not (copy.busy is Busy.LOCATING or copy.source):
             return
-        if address is None:
+        if source.address is None:
+            if copy.busy is Busy.FETCHING:
+                self._effects.append(Fetch(copy, None))
             self.delete(copy)
         else:
             copy.busy, copy.assembled = Busy.FETCHING, False
-            self._effects.append(Fetch(copy, address))
+            copy.source = source if source.turn or copy.source else None
+            self._effects.append(Fetch(copy, source.address))
+
+    def lagging(self, copy: Copy, silent: bool) -> None:
+        if self.copies.get(copy.key) is copy and copy.source and copy.source.turn:
+            self._outbox.append(
+                link.Locate(copy.key, copy.checksum, None, copy.source.turn, silent)
+            )
 
     def assemble(self, key: int) -> Copy | None:
         """The copy that waited for a source, if it still does. The caller has it gathered."""
         copy = self.copies.get(key)
         if copy is None or copy.busy is not Busy.LOCATING:
             return None
-        copy.busy, copy.assembled = Busy.FETCHING, True
+        copy.busy, copy.assembled, copy.source = Busy.FETCHING, True, None
         return copy
 
     def fetched(self, copy: Copy, address: str, intact: bool) -> None:
@@ -172,7 +181,7 @@ class Store(Holdings):
         copy.busy = Busy.LOCATING  # nothing is writing to it any more
         if current and intact:
             self.fetching -= 1
-            copy.busy, copy.ready = Busy.NO, True
+            copy.busy, copy.ready, copy.source = Busy.NO, True, None
             if copy.assembled:
                 self.rest(copy)
             else:
@@ -224,8 +233,12 @@ class Store(Holdings):
             return None
         return None if copy.assembled else copy
 
-    def lend(self, key: int, checksum: int) -> Copy | None:
-        if (copy := self.find(key, checksum)) is not None:
+    def lend(self, key: int, checksum: int, follows: bool) -> Copy | None:
+        """Only a follower is lent a copy that is on its way. That has no number, so can't count."""
+        copy = self.find(key, checksum)
+        if follows and (coming := self.copies.get(key)) and coming.busy >= Busy.LOCATING:
+            copy = coming if coming.checksum == checksum and not coming.assembled else None
+        if copy is not None:
             self.eviction.discard(copy)
             self.pin(copy)
             copy.elsewhere = True

@@ -1,0 +1,143 @@
+"""The shape of one broadcast: who has or is receiving the result, and who follows whom."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+from collections.abc import Container
+from itertools import chain, islice
+
+from slackwater.core.replicas.tuning import RECEIVERS, SENDERS_COMPARED
+from slackwater.core.state.records import Worker
+
+End = Worker | str  # of a link: a worker within its machine, and else the whole machine
+
+
+class Relays:
+    """A forest whose roots are holders or the scheduler. Nobody ever follows its own follower.
+
+    Being a member only lets a worker serve. Who holds a copy is `Cluster`'s record alone.
+    """
+
+    def __init__(self, key: int, fanout: int) -> None:
+        self.fanout = fanout  # the other machines that one machine sends to
+        self.turns: dict[Worker, int] = {}  # each receiver's latest Source
+        self._key = key
+        self._members: dict[str, dict[Worker, None]] = {}  # by machine
+        self._spare: defaultdict[str, dict[Worker, None]] = defaultdict(dict)  # for their own
+        self._exporters: dict[str, None] = {}  # machines that can send to one more
+        self._serving: Counter[End] = Counter()
+        self._senders: dict[Worker, Worker] = {}
+        # By address, since a request that is on its way reaches whoever is there by then.
+        self._followers: dict[str, dict[Worker, None]] = {}
+        self._suspects: set[End] = set()
+        self._accusers: dict[End, End] = {}  # the first that each was too slow for
+        self._unserved: set[Worker] = set()  # receivers that have heard nothing from a sender
+
+    def add(self, worker: Worker) -> None:
+        self._members.setdefault(worker.host, {})[worker] = None
+        self._refresh(worker)
+
+    def remove(self, worker: Worker) -> None:
+        if worker in (members := self._members.get(worker.host, {})):
+            del members[worker]
+            if not members:
+                del self._members[worker.host]
+            self._refresh(worker)
+        self._suspects.discard(worker)
+        self._accusers.pop(worker, None)
+
+    def attach(self, receiver: Worker, sender: Worker | None) -> None:
+        if sender is not None:
+            self._senders[receiver] = sender
+            self._followers.setdefault(sender.address, {})[receiver] = None
+            self._count(sender, receiver, +1)
+        self.add(receiver)
+
+    def release(self, receiver: Worker) -> None:
+        """Frees its place behind its sender, for as long as it has no other."""
+        if (sender := self._senders.pop(receiver, None)) is not None:
+            del self._followers[sender.address][receiver]
+            if not self._followers[sender.address]:
+                del self._followers[sender.address]
+            self._count(sender, receiver, -1)
+
+    def detach(self, receiver: Worker) -> None:
+        self.release(receiver)
+        del self.turns[receiver]
+        self._unserved.discard(receiver)
+
+    def followers(self, sender: Worker) -> list[Worker]:
+        """Those on other machines come first, since more depends on them."""
+        followers = self._followers.get(sender.address, ())
+        return sorted(followers, key=lambda each: each.host == sender.host)
+
+    def choose(
+        self, receiver: Worker, tried: Container[str], avoid: Worker | None
+    ) -> Worker | None:
+        """A sender with a place free: one that is near, then not suspect, and then a holder."""
+        behind = [receiver]
+        for each in behind:
+            behind += self._followers.get(each.address, ())
+        barred = {*behind, avoid}
+        skipped = {receiver.host, avoid.host if avoid else ""}
+        far = (self._members[host] for host in self._exporters if host not in skipped)
+        usable = (
+            (each for each in some if each not in barred and each.address not in tried)
+            for some in (
+                self._spare[receiver.host],
+                filter(self._exports, chain.from_iterable(far)),
+            )
+        )
+        return min(
+            (each for some in usable for each in islice(some, SENDERS_COMPARED)),
+            key=lambda each: (
+                each.unreachable,
+                each.host != receiver.host,
+                _end_of_link(each, receiver) in self._suspects,
+                self._key not in each.held,
+            ),
+            default=None,
+        )
+
+    def culprits(self, receiver: Worker, sender: Worker | None, silent: bool) -> list[Worker]:
+        """Who goes to the end of the line for a link that fails. Either end may be the cause.
+
+        Slowness is put down to the receiver, and silence to the sender, until it happens again
+        with another partner.
+        """
+        if sender is None:
+            return []
+        near, far = _end_of_link(receiver, sender), _end_of_link(sender, receiver)
+        found = {}
+        if silent or far in self._suspects or self._accusers.setdefault(far, near) != near:
+            found[far] = sender
+        if not found or (silent and receiver in self._unserved):
+            found[near] = receiver
+        if silent:
+            self._unserved.add(receiver)
+        self._suspects.update(found)
+        return list(found.values())
+
+    def _exports(self, worker: Worker) -> bool:
+        """Only the one that brings it in does, so that moving it moves the machine."""
+        sender = self._senders.get(worker)
+        return sender is None or sender.host != worker.host
+
+    def _count(self, sender: Worker, receiver: Worker, change: int) -> None:
+        self._serving[_end_of_link(sender, receiver)] += change
+        self._refresh(sender)
+
+    def _refresh(self, worker: Worker) -> None:
+        host = worker.host
+        if worker in self._members.get(host, ()) and self._serving[worker] < RECEIVERS:
+            self._spare[host][worker] = None
+        else:
+            self._spare[host].pop(worker, None)
+        if host in self._members and self._serving[host] < self.fanout:
+            self._exporters[host] = None
+        else:
+            self._exporters.pop(host, None)
+
+
+def _end_of_link(worker: Worker, other: Worker) -> End:
+    return worker if worker.host == other.host else worker.host

@@ -1,0 +1,39 @@
+"""Tells when a receiver in a broadcast is held up by its own link, and not by one further up."""
+
+from __future__ import annotations
+
+WINDOW_SECONDS = 0.3  # doubled by each silence, so that a dead link ends in a failed fetch
+ALIVE_SECONDS = 0.1  # between the signs of life of a sender that has nothing to send
+SHARE = 0.7  # of the sender's pace, below which a receiver lags
+LEAST_BEHIND_SECONDS = 0.1  # of a link's bytes; any less may just be on its way
+
+
+class Lag:
+    """Compares a receiver's progress with its sender's. A driver calls `lags` every `window`."""
+
+    def __init__(self, size: int) -> None:
+        self.window = WINDOW_SECONDS
+        self._size = size
+        self._ours = 0
+        self._theirs: int | None = None
+
+    def begin(self, ours: int) -> None:
+        """It has a new sender."""
+        self._ours, self._theirs = ours, None
+
+    def heard(self, theirs: int) -> None:
+        if self._theirs is None:
+            self._theirs = theirs
+
+    def lags(self, ours: int, theirs: int | None, rate: float) -> bool:
+        """`theirs` is None if the sender was silent. `rate` is what to expect of a whole copy."""
+        lags = True
+        if theirs is not None:
+            gained = theirs - (self._theirs or 0)
+            expected = rate * self.window if theirs == self._size else gained
+            is_behind = theirs - ours > rate * LEAST_BEHIND_SECONDS
+            lags = is_behind and ours - self._ours < SHARE * expected
+        self._ours, self._theirs = ours, theirs
+        if theirs is None:
+            self.window *= 2
+        return lags

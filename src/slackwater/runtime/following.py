@@ -1,0 +1,177 @@
+"""Both ends of a Follow: receiving a result in a broadcast, and passing it on meanwhile."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+import xxhash
+from msgspec.msgpack import Decoder
+
+from slackwater.config.limits import KIB, MIB, STALL_SECONDS
+from slackwater.core.worker.effects import Busy, Copy
+from slackwater.core.worker.following import ALIVE_SECONDS, Lag
+from slackwater.net.blobs import is_coming
+from slackwater.net.channel import Channel
+from slackwater.protocol.base import as_checksum
+from slackwater.protocol.transfers import ABSENT, PIECE_BYTES, Follow, Get, Piece
+
+NEAR_PIECE_BYTES = 2 * MIB  # within a machine, where a piece takes no time but costs a wake-up
+_PIECE = Decoder(Piece)
+
+
+class Arrival:
+    """The start of a copy, as far as it has come. It outlasts any one sender.
+
+    Its last piece counts only once the whole has passed its checksum, so nobody finishes from a
+    copy that is bad. It is then begun afresh, and so are those that follow it.
+    """
+
+    def __init__(self, copy: Copy, view: memoryview) -> None:
+        self.copy = copy
+        self.arrived = 0
+        self.round = 0  # rises when it is begun afresh
+        self.lag = Lag(copy.size)
+        self.theirs: int | None = None  # what the sender said that it has, since the last look
+        self.waited = False  # for the sender's own source, so the time says nothing of the link
+        self._view = view
+        self._digest = xxhash.xxh3_64()
+        self._waiters: dict[asyncio.Future[None], int] = {}
+
+    async def follow(self, channel: Channel) -> bool:
+        """Takes the rest from a peer. False if that gives up, or the checksum fails."""
+        copy = self.copy
+        channel.send(Follow(copy.key, copy.checksum, self.arrived))
+        while True:
+            async with asyncio.timeout(STALL_SECONDS):
+                piece = await channel.receive(_PIECE, KIB)
+            if piece.start == ABSENT:
+                return False
+            if piece.start == 0 < self.arrived:
+                self._begin_afresh()
+            if piece.start != self.arrived or not 0 <= piece.size <= copy.size - piece.start:
+                raise ConnectionError(f"{channel.peer_host} sent a piece that was not asked for")
+            self.theirs = piece.arrived
+            self.lag.heard(piece.arrived)
+            self.waited |= piece.arrived < copy.size
+            if piece.size and (intact := await self._take(channel, piece.size)) is not None:
+                return intact
+
+    async def get(self, channel: Channel) -> bool:
+        """Takes it from the scheduler, which sends only whole results."""
+        copy = self.copy
+        channel.send(Get([(copy.key, copy.checksum)]))
+        if not await is_coming(channel, copy.size):
+            return False
+        self._begin_afresh()
+        intact = None
+        while intact is None:
+            intact = await self._take(channel, min(PIECE_BYTES, copy.size - self.arrived))
+        return intact
+
+    async def wait_for(self, end: int) -> None:
+        """Returns once that much has arrived, or when a sign of life is due."""
+        if self.arrived < end:
+            loop = asyncio.get_running_loop()
+            waiter = loop.create_future()
+            self._waiters[waiter] = end
+            timer = loop.call_later(ALIVE_SECONDS, _wake, waiter)
+            try:
+                await waiter
+            finally:
+                timer.cancel()
+                del self._waiters[waiter]
+
+    async def _take(self, channel: Channel, size: int) -> bool | None:
+        """After the last piece, returns whether the whole is intact."""
+        end = self.arrived + size
+        with self._view[self.arrived : end] as piece:
+            await channel.receive_into(piece)
+            self._digest.update(piece)
+        is_last = end == self.copy.size
+        if is_last and as_checksum(self._digest.intdigest()) != self.copy.checksum:
+            self._begin_afresh()
+            return False
+        self.arrived = end
+        for waiter, wanted in self._waiters.items():
+            if wanted <= end:
+                _wake(waiter)
+        return is_last or None
+
+    def _begin_afresh(self) -> None:
+        self.round += self.arrived > 0
+        self.arrived = 0
+        self._digest.reset()
+
+
+async def pass_on(channel: Channel, arrival: Arrival, view: memoryview, start: int) -> None:
+    """Sends a copy that is in memory, or on its way there."""
+    copy, known_round = arrival.copy, arrival.round
+    most = PIECE_BYTES if channel.encrypted else NEAR_PIECE_BYTES
+    while start < copy.size:
+        if not copy.ready:
+            await arrival.wait_for(min(start + most, copy.size))
+        if not (copy.ready or copy.busy >= Busy.LOCATING):
+            channel.send(Piece(ABSENT, 0, 0))
+            return
+        if arrival.round != known_round:
+            start, known_round = 0, arrival.round
+        arrived = copy.size if copy.ready else arrival.arrived
+        size = max(min(arrived - start, most), 0)
+        channel.send(Piece(start, size, arrived))
+        await channel.send_bytes(view[start : start + size])
+        start += size
+        if start < arrived:
+            await asyncio.sleep(0)  # a fast follower must not keep the loop to itself
+
+
+async def pass_on_from_disk(
+    channel: Channel, size: int, pieces: AsyncIterator[memoryview], start: int
+) -> None:
+    """`pieces` are the whole copy's, since only that has a checksum."""
+    read = 0
+    while read < size:
+        piece = await _showing_life(channel, Piece(max(start, read), 0, size), anext(pieces))
+        for at in range(max(start - read, 0), len(piece), PIECE_BYTES):
+            part = piece[at : at + PIECE_BYTES]
+            channel.send(Piece(read + at, len(part), size))
+            await channel.send_bytes(part)
+        read += len(piece)
+        if read <= start:
+            channel.send(Piece(start, 0, size))
+
+
+async def _showing_life(channel: Channel, sign: Piece, work: Awaitable[memoryview]) -> memoryview:
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+
+    def show_life() -> None:
+        nonlocal timer
+        channel.send(sign)
+        timer = loop.call_later(ALIVE_SECONDS, show_life)
+
+    timer = loop.call_later(ALIVE_SECONDS, show_life)
+    try:
+        return await work
+    finally:
+        timer.cancel()
+
+
+async def watch(arrival: Arrival, rate: float, complain: Callable[[bool], None]) -> None:
+    """Calls `complain` whenever the sender lags, with whether it is silent. Never returns."""
+    lag = arrival.lag
+    lag.begin(arrival.arrived)
+    while True:
+        arrival.theirs, due = None, time.monotonic() + lag.window
+        await asyncio.sleep(lag.window)
+        if time.monotonic() > due + ALIVE_SECONDS:  # this process stood still, not the sender
+            lag.begin(arrival.arrived)
+        elif lag.lags(arrival.arrived, arrival.theirs, rate):
+            complain(arrival.theirs is None)
+
+
+def _wake(waiter: asyncio.Future[None]) -> None:
+    with contextlib.suppress(asyncio.InvalidStateError):
+        waiter.set_result(None)
