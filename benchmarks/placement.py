@@ -83,6 +83,12 @@ def _of(program: Callable[..., Wait[None]], *arguments: object) -> Program:
     return lambda client: program(client, *arguments)
 
 
+def _uneven(faults: Faults) -> None:
+    """A third of every machine's workers are a little slow, as when they share cores."""
+    for index in range(0, 96, 3):
+        faults.slow_tasks(f"w{index}", 1.6)
+
+
 _NIGHT = partial(Scenario, _of(shapes.nightly, 12 * 37), 12, machines=3)
 _WIDE = partial(Scenario, workers=2, slots=8, memory=2 * GIB)
 _FLEET = partial(Scenario, _of(shapes.nightly, 14 * 80, 16 * MIB, 0.05), 14, 4, GIB, 14)
@@ -90,6 +96,7 @@ _SHUFFLES = partial(Scenario, _of(shapes.shuffles, 96, 4), 8, 2, GIB, 8)
 SCENARIOS = {
     "nightly": _NIGHT(),
     "wide-night": Scenario(_of(shapes.nightly, 64 * 10), 64, machines=4),
+    "uneven-night": Scenario(_of(shapes.nightly, 96 * 10), 96, machines=4, trouble=_uneven),
     "large-parts": _WIDE(_of(shapes.nightly, 150, 128 * MIB, 0.1), slots=16, memory=8 * GIB),
     "small-job": _NIGHT(small_jobs=True),
     "many-users": Scenario(_of(shapes.pipeline, 20), 4, 4, GIB, 2, users=20, small_jobs=True),

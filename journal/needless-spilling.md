@@ -23,7 +23,7 @@ processes on a busy machine, on 4 workers of 512 MiB, where bytes are steadier t
 | A group kept the size of an earlier job's namesake, so a mean looked too large to follow its input | Its own first result replaces that | Six rounds of persist and mean: 27 GiB read back | 16 GiB |
 | With 16 slots, 16 more inputs were read ahead, and a result made from a spilled input counted as no growth | Queue a third as many, and count it | `nightly` of 128 MiB parts, simulated: 63 s, 82 GiB | 52 s, 70 GiB |
 
-They build on the three rules at the end of [placement.md](placement.md).
+They build on the three rules for running ahead of a reduction in [placement.md](placement.md).
 
 ## How long to wait
 

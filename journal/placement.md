@@ -113,3 +113,67 @@ One run of real processes on a busy machine then gave 0.30 and 0.32 s.
 
 Tasks that other tasks wait for have a share for each depth. Up to a slot's worth of the deepest
 pass a full window, since the tasks in it may be unable to start until a waiting one ends.
+
+## Making each rule earn its place
+
+Placement had grown a rule for each symptom, and nobody knew which still mattered. So
+`benchmarks/placement.py` records scenarios in the simulator, and 46 rules were switched off one at a
+time. Figures are means of two seeds, in seconds and MiB, with the rule and then without it.
+
+| Rule | Scenario | With | Without |
+|---|---|---|---|
+| Stay with the largest input | `nightly` | 19.3 s, 708 copied | 25.3 s, 12,016 |
+| Runs of neighbours | `nightly` | 708 copied | 3,932 |
+| Runs are dealt in rounds | `nightly` | 708 copied | 1,008 |
+| Neighbouring runs share a machine | `wide-night` | 256 between machines | 776 |
+| A run's waiting results fit a quarter of the room | `anomalies` | 0.67 s, none spilled | 1.32 s, 612 |
+| A lane for each set of hot inputs | `models` | 5.0 s | 13.7 s |
+| A lane's holders first; others only if that is sooner | `dear-table` | 4.9 s | 21.9 s; 21.8 s |
+| Hot inputs decide among holders | `hot-keys` | 4,016 copied | 5,584 |
+| The emptiest idle worker first | `hot-keys` | 4,016 copied | 6,176 |
+| Growth leaves a filling worker | `storm` | 166 copied, none spilled | 946, 170 |
+| A product's terms are dealt out | `product` | 11.0 s | 13.6 s |
+| Tiny inputs draw no task | `prefix-scan` | 0.86 s | 0.93 s |
+| An earlier tiny step goes first | `prefix-scan` | 0.86 s | 1.29 s |
+| A full worker waits | `prefix-scan` | 0.86 s | 15 s |
+| ... while earlier work goes on | `distant-scan` | none spilled | 1,429 |
+| ... unless spilling is free | `slow-anomalies` | 14.1 s | 15.2 s |
+| A later job follows its input | `persist-and-mean` | 2.0 s | 4.2 s |
+| Its other inputs are made alongside | `maps-of-maps` | 2.3 s | 3.8 s |
+| A small job is urgent | `many-users` | waits 0.15 s | 0.72 s |
+| Urgent work is limited at a worker | `many-users` | waits 0.15 s | 0.40 s |
+| It goes where a slot is free soonest | `small-job` | waits 0.11 s | 0.30 s |
+| Stealing; recalling what was sent; counting overdue tasks | `few-long` | 5 s | 20 s; 10 s; 10 s |
+| Moves are booked on the links | `one-link` | 2.2 s | 4.9 s |
+| Thieves try their own machine first | `uneven-night` | 459 between machines | 973 |
+| A paused worker keeps its backlog | `large-parts` | 2,544 copied, but 23.2 s | 4,784, in 21.1 s |
+| Windows hold seconds of work | `short-tasks` | 1.1 s | 4.5 s |
+| ... and bytes of room | `tall-anomalies` | none spilled | 208 |
+| ... with inputs standing in for an unknown size | `large-parts` | 23.2 s | 29.7 s |
+
+Nothing missed these, and they are gone: three of the four depths of a window, ending a run where it
+parts the fewest results, a shortest run, a paced worker's earlier run and its waking for new work,
+what a busy worker may queue for, and making a result hot for its holders as a task is placed. Three
+limits by size became one. Five separate guesses at a waiting time became `estimate.ending`.
+
+Five rules stay though no scenario misses them:
+
+- Turns: with 500 saturated stand-ins, the longest stall was 253 ms against 539, and 2,208 MiB were
+  copied against 2,938. That is one run each on a busy machine, at the same CPU a task.
+- The short cut for a lone task saves about 25 of placement's 50 µs.
+- Counting the roots that have not arrived yet: a simulated client sends its graph at once.
+- Filling free slots before windows, and ending a wait when nothing runs, each prevent an idle
+  worker that a unit test shows.
+
+The rules for teams and nested tasks were not switched off. Teams were measured on real machines
+([exchange.md](exchange.md)), and without the rule for nested tasks a cluster deadlocks.
+
+We expected to delete far more. The first 20 scenarios showed no loss for 15 rules, but five of
+those turned out to matter once a scenario had the right shape or size: a product of one matrix with
+itself, a table that is dear to copy, 64 workers. "No effect" is weak evidence until one has tried to
+build the case that a rule was made for.
+
+What the rewrite changed by itself: `resources` went from 5.8 s and 1,080 MiB copied to 4.5 s and 16,
+since a freed worker now takes a task whose inputs it holds. `dear-table` went from 4.9 s to 0.9,
+since a copy that is on its way no longer counts as free. `large-parts` went from 23.2 s to 21.4, but
+copies 3,184 MiB against 2,544. The scheduler makes 6% to 20% fewer calls, and 10% more with resources.

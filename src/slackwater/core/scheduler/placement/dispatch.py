@@ -12,7 +12,7 @@ from slackwater.core.scheduler.placement.constraints import preferred, tied_to
 from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.following import follows_input, partners
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
-from slackwater.core.scheduler.placement.pacing import Pacing
+from slackwater.core.scheduler.placement.pacing import Pacing, is_large
 from slackwater.core.scheduler.placement.queues import priority
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
@@ -47,7 +47,7 @@ class Placement:
         self._teams = Teams(cluster, self._backlogs)
         self._pacing = Pacing(cluster)
         self._turns = Turns()
-        self._is_arranged = False  # the idle workers, in this policy cycle
+        self._stirred = False  # some worker was filled in this policy cycle
 
     @property
     def busy(self) -> bool:
@@ -132,7 +132,7 @@ class Placement:
             locality.mark_wanted_at_once(self._cluster, new)
             for task in new:
                 if task.state == QUEUED and task.worker is None:
-                    self._route(task)
+                    self._route(task, is_alone=len(new) == 1)
         workers, backlogs.changed = backlogs.changed, {}
         workers = self._turns.admit(workers, self._cluster.now, behind)
         workers.update(dict.fromkeys(self._pacing.woken()))
@@ -147,6 +147,7 @@ class Placement:
         for lane in grown if backlogs.idle else ():
             workers.update(dict.fromkeys(self._offer(lane)))
         for worker in workers:
+            self._stirred = True
             if worker.open:
                 self._fill(worker, whole_window=True)
                 if self._shares.any_nested:
@@ -161,7 +162,9 @@ class Placement:
 
     def tick(self) -> None:
         """Called once a policy cycle."""
-        self._is_arranged = False
+        if self._stirred:  # a few tasks are better off apart, and in empty memory [hot-keys]
+            self._backlogs.arrange_idle(by_machine=False)
+        self._stirred = False
         self._cluster.speeds.review()
         for worker in self._cluster.speeds.slow:  # these are offered nothing, but look for work
             self._backlogs.idle.pop(worker, None)
@@ -174,7 +177,7 @@ class Placement:
         if self._shares.any_nested:
             self._backlogs.changed.update(dict.fromkeys(self._backlogs))
 
-    def _route(self, task: Task) -> None:
+    def _route(self, task: Task, is_alone: bool) -> None:
         """Puts a ready task where it is to wait, or sends it at once if it is urgent."""
         cluster, backlogs = self._cluster, self._backlogs
         options, share, worker = task.options, self._shares.of(task), None
@@ -200,7 +203,12 @@ class Placement:
             urgent = worker is None or sum(backlogs[worker].urgent.values()) < MOST_URGENT_SECONDS
         if urgent and worker is None and not backlogs.idle:
             worker = self._soonest_free(task)
-        if worker is None:
+        is_plain = worker is None and is_alone and not (task.deps or self._lanes)
+        if is_plain and (taker := next(iter(backlogs.idle), None)) and not is_large(task, taker):
+            # As its lane would, in half the time: journal/one-task.md.
+            self._assign(task, share, backlogs[taker], urgent=False)
+            backlogs.put_last(taker)
+        elif worker is None:
             self._lanes.add(task, share)
             if share.depth:
                 backlogs.changed.update(dict.fromkeys(backlogs.sample(1)))
@@ -225,12 +233,8 @@ class Placement:
         cluster, backlogs, takers = self._cluster, self._backlogs, list[Worker]()
         if (head := lane.first()) is None:
             return takers
-        # Where neighbouring runs meet on one machine, no link is crossed [wide-night]. A few tasks
-        # are better off apart, and in empty memory [hot-keys].
-        together = len(cluster.hosts) > 1 and lane.foreseen(head) >= 2 * cluster.slots
-        if together or not self._is_arranged:
-            backlogs.arrange_idle(together)
-            self._is_arranged = not together
+        if len(cluster.hosts) > 1 and lane.foreseen(head) >= 2 * cluster.slots:
+            backlogs.arrange_idle(by_machine=True)  # runs then meet on no link [wide-night]
         idle, holders = backlogs.idle, (lane.hot and lane.hot[0].holders) or {}
         fewer, more = sorted((holders.keys(), idle.keys()), key=len)
         first = list(islice((w for w in fewer if w in more), len(lane)))[::-1]  # [dear-table]
@@ -291,7 +295,7 @@ class Placement:
         return True
 
     def _relief(self, task: Task, share: Share, slow: Worker, last: Worker | None) -> Worker | None:
-        """A worker to take a slow one's task. Its neighbours go to the same, while that pays."""
+        """A worker to take a slow one's task, and its neighbours while that pays. [slow-tasks]"""
         backlogs, waiting = self._backlogs, sum(map(len, self._lanes.get(share, {}).values()))
         same = last and backlogs.sooner_than(slow, task, waiting, [last])
         return same or backlogs.sooner_than(slow, task, waiting, backlogs.sample())

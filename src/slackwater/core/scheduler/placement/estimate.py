@@ -10,12 +10,12 @@ from slackwater.core.state.records import Result, Slowness, Task, Worker
 
 
 def missing_bytes(inputs: Iterable[Result], worker: Worker) -> int:
-    """What a worker would have to copy. An input with no holder costs the same anywhere."""
+    """What a worker has yet to copy. An input with no holder costs the same anywhere."""
     held, incoming = worker.held, worker.incoming
     return sum(
-        each.size
+        each.size // 2 if each.key in incoming else each.size  # [dear-table]
         for each in inputs
-        if each.key not in held and each.key not in incoming and each.holders and each.data is None
+        if each.key not in held and each.holders and each.data is None
     )
 
 

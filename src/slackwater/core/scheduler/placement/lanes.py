@@ -107,7 +107,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         if not (worker.slow or missing_bytes(lane.hot, worker)) or (head := lane.first()) is None:
             return True
         if worker.slow and backlogs.sooner_than(worker, head, len(lane), backlogs.sample()):
-            return False
+            return False  # or it would pass the whole lane on to them, in one turn
         if not missing_bytes(lane.hot, worker):
             return True
         cluster, holders = self._cluster, min((each.holders or {} for each in lane.hot), key=len)
@@ -129,7 +129,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         """Moves a worker's part of a lane, from its front, to that worker's backlog."""
         cluster, share, turns = self._cluster, lane.share, self._turns
         if (head := lane.first()) is not None:
-            part = worker.slots / cluster.slots / (worker.slow.tasks if worker.slow else 1)
+            part = worker.slots / cluster.slots
             length = min(max(round(lane.foreseen(head) * part), 1), LONGEST_RUN)
             for task in _take_neighbours(lane, length, int(RUN_ROOM * cluster.room * part)):
                 self._backlogs.add(task, share, worker)

@@ -50,7 +50,7 @@ class Stealing:
             (-surplus / worker.slots, index, worker)
             for index, (worker, surplus) in enumerate(backlogs.surpluses())
         )
-        nearby: defaultdict[str, _Victims] = defaultdict(list)  # tried first [heavy-tail]
+        nearby: defaultdict[str, _Victims] = defaultdict(list)  # tried first [uneven-night]
         for entry in everywhere if len(cluster.hosts) > 1 else ():
             nearby[entry[2].host].append(entry)
         for thief in list(islice(backlogs.idle, THIEVES_AT_ONCE)) if everywhere else ():
@@ -58,7 +58,7 @@ class Stealing:
                 backlogs.put_last(thief)
 
     def relieve_stuck(self) -> None:
-        """Recalls what is queued behind tasks that take far too long, idle workers or not."""
+        """Recalls what is queued behind tasks that take far too long. [stuck-worker]"""
         cluster, earlier, self.stuck = self._cluster, self.stuck, set()
         for worker in self._backlogs.long:
             if (
@@ -122,8 +122,7 @@ class Stealing:
         copying = (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)
         if is_far and size:  # a machine's workers share its link, so moves queue [one-link]
             queueing = max(links[victim.host], links[thief.host], cluster.now) - cluster.now
-            rate = cluster.network_rate * LINK_SHARE / (victim.slow.link if victim.slow else 1)
-            copying = queueing + size / rate
+            copying = queueing + size / (cluster.network_rate * LINK_SHARE)
         moving = LEAST_GAIN + 2 * cluster.lag + leaving_seconds(cluster, task, victim, thief)
         there = ending(cluster, task, thief, len(thief.assigned) + stolen, copying + moving)
         if ending(cluster, task, victim, ahead, 0.0) <= there:

@@ -1,7 +1,8 @@
 """When the scheduler is the bottleneck, workers queue for work, and then take a whole window.
 
 If all were topped up at once, their reports would queue instead, ahead of everyone else's, and
-each frame would carry few tasks.
+each frame would carry few tasks. The simulator has no busy scheduler, so this rule is judged by
+benchmarks/scheduler_alone.py.
 """
 
 from __future__ import annotations
