@@ -78,10 +78,43 @@ def test_set_up_makes_only_its_own_user_load_again(slots):
     for user, loads in (BOB, 1), (BOB, 1), (ANN, 2):
         node.end(node.start(table))
         node.end(node.start(user=user, sets_up=True))
-        node.end(process := node.start())
+        node.end(process := node.start(user=user))
         assert process.origin is node.slots.pool.setup.template
         node.end(node.start(table))
         assert len(node.loads) == loads
+
+
+@pytest.mark.parametrize(
+    ("cached", "user", "pause", "is_kept"),
+    [(50, BOB, 1, True), (50, ANN, 1, False), (0, BOB, 1, False), (50, BOB, 11, False)],
+)
+def test_what_tasks_have_cached_outlives_other_users_set_up(cached, user, pause, is_kept):
+    node = Forking(2)
+    first = node.start()
+    node.held[first.index] = held, _ = first.held // MIB + cached, 0
+    node.says(first.index, Holding(held * MIB, 0))
+    node.end(first)
+    node.end(node.start(user=user, sets_up=True))
+    node.wait(pause)
+    node.answer()
+    node.end(other := node.start(user=user))
+    assert other.origin is node.slots.pool.setup.template
+    assert (node.start() is first) == is_kept
+
+
+def test_a_value_that_is_small_only_as_stored_is_loaded_once():
+    node = Forking(4, size=30)
+    table = node.acquire(MIB)
+    assert all(node.start(table).holder for _ in range(4)) and len(node.loads) == 1
+
+
+def test_an_image_gives_back_what_forking_took():
+    node = Forking(2)
+    table = node.acquire(5 * MIB)
+    holder = node.start(table).origin
+    size = holder.allowance
+    node.says(holder.index, Holding(size + 16 * MIB, 0))
+    assert node.start(table).origin is holder and holder.allowance == size
 
 
 def test_a_task_that_takes_no_value_keeps_none_in_memory():

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
-from slackwater.config.limits import KIB, MIB
+from slackwater.config.limits import KIB
 from slackwater.protocol.base import Message
 
 COSTLY_BYTES = 16 * KIB  # to parse or copy: about 0.2 ms
-LARGE_VALUE = 4 * MIB  # as stored: from this size, processes may share one loaded copy
+# As stored. From this size the worker learns what a value takes when loaded, which may be 20 times
+# as much, and processes may share one copy.
+LARGE_VALUE = 512 * KIB
 
 
 class Loaded(Message):

@@ -100,6 +100,8 @@ class Slot:
             self._kept.after_fork()
             self._prefaulter = Prefaulter(self._kit.allowance)
             self._send_at_rest(Idle())
+        else:  # a fork's page faults pass for growth
+            self._kit.allowance.rest(task_has_ended=True)
 
     def _give_up(self) -> NoReturn:
         self._link.send(Stale())

@@ -8,7 +8,7 @@ from enum import Enum
 from slackwater.core.worker.processes.process import Process, State
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
-from slackwater.protocol.memory import LEAST_LOOSE, Recount
+from slackwater.protocol.memory import LEAST_LOOSE
 from slackwater.protocol.slots import NeedInputs
 
 # Waiting this long for running tasks costs about as much as a new process's imports.
@@ -76,18 +76,20 @@ class Reclaimer:
         urgent = own is not None and own.task is not None
         resting = [s for s in everyone if s.is_idle and s is not own and s.loose >= LEAST_LOOSE]
         if resting:
-            self._ask(max(resting, key=lambda slot: slot.loose), keep=0)
+            self._slots.recount(max(resting, key=lambda slot: slot.loose), keep=0)
             return True
         for slot in everyone:
             if slot.task is None:
                 if slot.is_idle and slot.allowance - slot.held - slot.loose >= LEAST_LOOSE:
-                    self._ask(slot, keep=None)  # granted to a parent, or to a thread left behind
+                    self._slots.recount(
+                        slot, keep=None
+                    )  # granted to a parent, or to a thread left behind
             elif slot.waiting_since is not None:
                 loose = slot.hunger.loose if slot.hunger else slot.loose
                 if loose >= LEAST_LOOSE:
-                    self._ask(slot, keep=0)
+                    self._slots.recount(slot, keep=0)
             elif _lent(slot, urgent) >= least and self._is_due(slot, RECOUNT_SECONDS):
-                self._ask(slot, keep=slot.expected)
+                self._slots.recount(slot, keep=slot.expected)
         return any(slot.recounting for slot in everyone)
 
     def recount(
@@ -96,16 +98,11 @@ class Reclaimer:
         """Asks processes what they hold. False if all have answered lately."""
         for slot in slots:
             if self._is_due(slot, older_than):
-                self._ask(slot, keep=0 if trim else None)
+                self._slots.recount(slot, keep=0 if trim else None)
         return any(slot.recounting for slot in slots)
 
     def _is_due(self, slot: Process, age: float) -> bool:
         return slot.counted_at is None or self._store.now - slot.counted_at > age
-
-    def _ask(self, slot: Process, keep: int | None) -> None:
-        if not slot.recounting:
-            slot.recounting = True
-            self._slots.tell(slot, Recount(keep))
 
     def _shrink_idle(self) -> bool:
         idle = [slot for slot in self._slots.all if slot.is_idle and not slot.shrunk]

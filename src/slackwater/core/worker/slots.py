@@ -19,6 +19,7 @@ from slackwater.core.worker.slot_effects import Interrupt
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import session_of
+from slackwater.protocol.memory import Recount
 from slackwater.protocol.tasks import File, ForgetFile, Input
 
 REST_SECONDS = 10.0  # an idle process then gives its caches back
@@ -141,14 +142,22 @@ class Slots:
             elif paused and self.pool.is_bloated(slot):  # a leak can't be spilled
                 self.end(slot)
 
+    def recount(self, slot: Process, keep: int | None = None) -> None:
+        if not slot.recounting:
+            slot.recounting = True
+            self.tell(slot, Recount(keep))
+
     def shrink(self, slot: Process) -> None:
-        slot.values.clear()
+        if slot in self.all:
+            slot.values, slot.users = set(), set()
         self.tree.order(slot, process.Shrink())
 
     def rested(self, slot: Process) -> None:
         """A process has started, or has carried out an order."""
         if not slot.was_up:
             self.tree.came_up(slot)
+            if slot.origin is not None and slot.origin.is_idle:
+                self.recount(slot.origin)  # for what it was granted in order to fork
         self.vacate(slot)
         slot.shrunk = True
 
@@ -166,7 +175,7 @@ class Slots:
             self._setup.catch_up()
             self.pool.set_up(user)
         else:
-            self.pool.rested(slot)
+            self.pool.rested(slot, task)
 
     def pin(
         self, slot: Process, task: Task, inputs: list[Input], crowded: bool

@@ -8,13 +8,14 @@ import weakref
 from typing import Any
 
 from slackwater.config.limits import MIB
-from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE
+from slackwater.protocol.live import COSTLY_BYTES
 from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, is_plain_data, pickle_bytes, tables
 from slackwater.system import pages
 from slackwater.system.linux import checked, libc
 from slackwater.task.live import heap, native
 
+LEAST_LAID_OUT = 4 * MIB  # as stored: a smaller value would not fill the special heap's chunks
 MOST_MAPPED = 64  # a value that is this many times more mapped than copied is better not kept
 CHEAP = object()
 _PIECE_BYTES = 4 * MIB
@@ -25,7 +26,7 @@ def load_if_costly(placed: Placed, file: int, stored: memoryview) -> Any:
     """The value, or CHEAP. `file` is the arena or the spill file."""
     if is_plain_data(stored):
         return CHEAP
-    if placed.size < LARGE_VALUE:
+    if placed.size < LEAST_LAID_OUT:
         is_costly = pickle_bytes(stored) >= max(COSTLY_BYTES, placed.size // MOST_MAPPED)
         return deserialize(stored, copy=True) if is_costly else CHEAP
     # Only loading shows which buffers a value copies, as a forest does, and which it points at.

@@ -27,14 +27,14 @@ class Holders:
         """Those that may be forked, newest first."""
         return [each for each in reversed(self.all) if not each.is_retired]
 
-    def promote(self, process: Process, values: list[Value]) -> Holder:
+    def promote(self, process: Process, values: list[Value], user: int) -> Holder:
         inherited = process.holder.values if process.holder else ()
         holder = Holder(process, {*values, *inherited}, self._store.now)
         holder.wear = holder.size // 3
         self.all.append(holder)
         self._tree.leaves.remove(process)
         self._tree.parents.append(process)
-        process.task, process.values = None, set()
+        process.task, process.values, process.users = None, set(), {user}
         self._tree.order(process, Hold())
         return holder
 

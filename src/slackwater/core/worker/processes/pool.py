@@ -16,6 +16,7 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.slots import Granted
 
+LEAST_CACHED = 4 * MIB  # left by tasks in a process, for it to outlive other users' set-up
 SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
@@ -23,9 +24,9 @@ BLOATED = 32 * MIB  # growth past which replacing an idle process is always wort
 class Pool:
     """There is a process for each slot, and more while tasks want different images or secede.
 
-    A task that takes no loaded value runs in a fork of the template, so that it sees all set-up
-    and keeps no holder in memory. One that does may stay with its values in an older process,
-    unless its own user has set something up since.
+    A task that takes no loaded value runs in a fork of the template, so that it keeps no holder in
+    memory. A task may stay in an older process with its values, or with what its user's tasks have
+    cached, unless that user has set something up since.
     """
 
     def __init__(self, count: int, tree: Tree, files: Files, store: Store) -> None:
@@ -70,7 +71,7 @@ class Pool:
             must_be_new &= not (holder and holder.values.issuperset(values))
         for each in self._all:
             is_ready = each.state is State.IDLE and not (must_be_new and each.is_used)
-            if is_ready and self._is_of(each, holder):
+            if is_ready and self._is_of(each, holder, task.run.user):
                 return each
         self._provide(task, holder)
         return None
@@ -82,7 +83,7 @@ class Pool:
         is_free = not (is_ending or process in self.staying.keepers)
         if is_free and self._values.are_worth_sharing(values):
             if said.forkable:
-                self._start(self.holders.promote(process, values)).claim = task
+                self._start(self.holders.promote(process, values, task.run.user)).claim = task
                 return False
             for value in values:
                 value.refusals += 1
@@ -117,8 +118,10 @@ class Pool:
                 new.claim = process.claim
         self.holders.end_retired()
 
-    def rested(self, process: Process) -> None:
+    def rested(self, process: Process, task: Task | None) -> None:
         process.claim = None
+        if task and process.growth >= LEAST_CACHED and self.setup.has_own(process, task.run.user):
+            process.users.add(task.run.user)
         if process.taken:
             self.sharing.task_ended(process)
         if self._is_useless(process) and process in self._all:
@@ -192,9 +195,10 @@ class Pool:
         idle = [each for each in self._all if each.is_idle and each not in self.staying.keepers]
         return sorted(idle, key=lambda each: (bool(each.values), each.started))
 
-    def _is_of(self, process: Process, holder: Holder | None) -> bool:
-        """Whether it is a fork of this holder, or else has what a fork of the template has."""
+    def _is_of(self, process: Process, holder: Holder | None, user: int | None = None) -> bool:
+        """Whether it is a fork of this holder, or else is as good as a fork of the template."""
         is_current = holder is not None or process.epoch == self.setup.epoch
+        is_current = is_current or (user in process.users and self.setup.has_own(process, user))
         return process.holder is holder and is_current and not process.is_spent
 
     def _owns(self, process: Process, task: Task, values: list[Value]) -> bool:
@@ -207,7 +211,8 @@ class Pool:
         elif process.values and process.users:
             is_useless = False
         else:
-            is_useless = process.epoch != self.setup.epoch or self.setup.has_only_copies(process)
+            is_old = process.epoch != self.setup.epoch and not process.users
+            is_useless = is_old or self.setup.has_only_copies(process)
         return (is_useless or process.is_spent) and process not in self.staying.keepers
 
     def _provide(self, task: Task, holder: Holder | None) -> None:

@@ -45,7 +45,7 @@ class Process(Account):
     epoch: int = 0  # how many of the worker's set-ups it has inherited
     holder: Holder | None = None  # its origin, if that is one
     values: set[Value] = field(default_factory=set)  # that it has loaded for itself
-    users: set[int] = field(default_factory=set)  # for whom it has kept or held values
+    users: set[int] = field(default_factory=set)  # for whom it has values or caches
     is_used: bool = False  # a task has ended in it
     has_imported: bool = False  # a library that could be shared
     has_worn: bool = False  # a task in it has used its holder's values

@@ -253,8 +253,9 @@ EXPORT void slackwater_rest(int task_has_ended) {
     inside = 1;
     pthread_mutex_lock(&lock);
     measure(0);
-    /* Outside a task it has been asked to shrink, and has the time to check even a small doubt. */
-    if ((doubt > 2 * MOST_CREDIT && is_survey_due()) || (!page->in_task && written_off > MIB)) survey();
+    /* Outside a task it has shrunk or forked, and has the time to check even a small doubt. */
+    int has_time = !page->in_task && written_off > MIB + resident / 64;
+    if (has_time || (doubt > 2 * MOST_CREDIT && is_survey_due())) survey();
     if (task_has_ended) pending = page->in_task = 0;
     surge = page->surge = 0;
     if (join()) publish(0);
