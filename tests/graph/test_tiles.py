@@ -6,6 +6,8 @@ import dask
 import dask.array as da
 import numpy as np
 import pytest
+import xarray as xr
+from dask.base import collections_to_expr
 from dask.task_spec import Task, TaskRef
 
 from slackwater.bench.workload import Size
@@ -81,3 +83,15 @@ def test_a_long_band_is_divided_and_a_cycle_is_still_named(tiled):
     graph[0] = Task(0, list, TaskRef(5))
     with pytest.raises(GraphError, match="cycle"):
         specs(graph, [599], 1)
+
+
+@pytest.mark.parametrize("days", [1, 30])
+def test_kept_results_share_a_tile_only_if_they_are_wanted_together(days):
+    """A climatology reads its parts day by day, and then again in the order of time."""
+    day = "t", np.arange(1200) % days
+    by_day = xr.DataArray(da.ones((1200, 2), chunks=(1, 2)), {"day": day}, ("t", "x")).groupby(
+        "day"
+    )
+    spread = ((by_day - by_day.mean("t")) ** 2).mean("t").data
+    tasks = specs(collections_to_expr(spread), spread.__dask_keys__(), slots=8)
+    assert any(task.members > 1 for task in tasks) == (days == 1)

@@ -29,6 +29,7 @@ USES_A_SLOT = 4  # of an input that every worker will hold
 MOST_INPUTS = 1_024  # of a member, so that a tile is within the limit on inputs
 LEAST_GAIN = 1.5  # times fewer tasks for the scheduler
 MOST_WASTE = 3.0  # results that tiles are brought, for each that they take
+FEW_KEPT = 0.01  # of the chains: so many kept results may be wasted beyond that
 
 Flags = NDArray[np.bool_]
 Room = Callable[[], tuple[int, int]]  # the cluster's slots, and the least memory for one
@@ -62,8 +63,9 @@ def cut(edges: Edges, outputs: Numbers, result_bytes: float, room: Room) -> Tile
     native.call("find_bands", edges.size, order, local_starts, local.needed, popular, width, band)
     alone = popular | (np.diff(starts) > MOST_INPUTS)
     alone[outputs] = True
-    tiles = _grouped(edges, order, band, _levels(edges, starts, order, band, alone), alone)
-    return tiles if pays(tiles, edges) else None
+    level = _levels(edges, starts, order, band, alone)
+    tiles = _grouped(edges, order, band, level, alone)
+    return tiles if pays(tiles, edges, level) else None
 
 
 def band_width(roots_a_slot: float, fitting: float) -> int:
@@ -72,13 +74,20 @@ def band_width(roots_a_slot: float, fitting: float) -> int:
     return 1 << most.bit_length() - 1 if most >= NARROWEST else 0
 
 
-def pays(tiles: Tiles, edges: Edges) -> bool:
+def pays(tiles: Tiles, edges: Edges, level: Numbers) -> bool:
+    """Results that are kept for later are also judged by themselves, as they fill the memory."""
     tile, count = tiles.tile, tiles.edges.size
     leaving = edges.where(tile[edges.owners] != tile[edges.needed])
     stored = np.bincount(tile[leaving.uses() > 0], minlength=count)
-    taken = Edges(edges.size, tile[leaving.owners], leaving.needed).distinct()
-    brought = stored[tiles.edges.needed].sum()
-    return count * LEAST_GAIN <= edges.size and brought <= MOST_WASTE * len(taken.needed)
+
+    def excess(uses: Edges) -> float:
+        taken = Edges(edges.size, tile[uses.owners], uses.needed).distinct()
+        brought = Edges(count, taken.owners, tile[taken.needed]).distinct()
+        return float(stored[brought.needed].sum() - MOST_WASTE * len(taken.needed))
+
+    kept = leaving.where(level[leaving.owners] > level[leaving.needed] + 1)
+    is_close = excess(leaving) <= 0 and excess(kept) <= FEW_KEPT * edges.size
+    return count * LEAST_GAIN <= edges.size and is_close
 
 
 def _depth_first(edges: Edges, starts: Numbers, outputs: Numbers) -> Numbers | None:
