@@ -190,6 +190,19 @@ def test_a_link_that_gets_no_mail_is_pinged(play):
     play(story)
 
 
+@pytest.mark.parametrize("python", ["/bin/false", "/no/such/python"])
+def test_workers_still_join_when_no_link_process_can_start(play, monkeypatch, python):
+    async def story(desk):
+        first = asyncio.create_task(desk.dial())
+        await desk.until(lambda: first.done() and not desk.links._trunks)
+        first.exception()  # it may have been handed over, and must then call again
+        await desk.join()
+        assert not desk.links._trunks
+
+    monkeypatch.setattr("sys.executable", python)
+    play(story)
+
+
 def test_a_link_process_ends_with_its_scheduler(play):
     async def story(desk):
         channel, _ = await desk.join()

@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 
 FEW_WORKERS = 32  # whose links it keeps itself, so a small cluster starts no process and has no hop
 MOST_PROCESSES = 6  # two carry 2,000 workers, but after a takeover all shake hands at once
+RETRY_SECONDS = 60.0  # after one has failed to start; the scheduler keeps new links meanwhile
 NUMBER_BITS = 40  # of a link's number, below those that say who keeps it
 # Each turn of the scheduler has a fixed cost. So the more workers are busy, the longer their
 # reports are gathered, and a lone task's never is. See journal/link-processes.md.
@@ -122,7 +123,7 @@ class WorkerLinks:
         self._most_trunks = max(min(usable_cores() - 2, MOST_PROCESSES), 1)
         self._beats: dict[Switchboard | _Trunk, float] = {}  # when each one's latest was read
         self._started = self._diverted = 0
-        self._next_beat = 0.0
+        self._next_beat = self._next_start = 0.0
 
     @property
     def _trunks(self) -> list[_Trunk]:
@@ -148,16 +149,20 @@ class WorkerLinks:
         self._kept = {each for each in self._kept if not each.closed}
         if len(self._kept) < FEW_WORKERS:
             return self._kept.add(channel)
-        if len(self._trunks) < self._most_trunks:
-            self._started += 1
-            setup = replace(self.setup, first_link=self._started << NUMBER_BITS)
-            try:
-                self._keepers[self._started] = _Trunk(setup, self._arrived)
-            except OSError as error:
-                return log.warning("can't start a link process: %s", error)
-        self._diverted += 1
-        trunk = self._trunks[self._diverted % len(self._trunks)]
-        await hand_over(channel, preamble, trunk.chute)
+        if len(self._trunks) < self._most_trunks and time.monotonic() >= self._next_start:
+            self._start()
+        if trunks := self._trunks:
+            self._diverted += 1
+            await hand_over(channel, preamble, trunks[self._diverted % len(trunks)].chute)
+
+    def _start(self) -> None:
+        self._started += 1
+        setup = replace(self.setup, first_link=self._started << NUMBER_BITS)
+        try:
+            self._keepers[self._started] = _Trunk(setup, self._arrived)
+        except OSError as error:
+            log.warning("can't start a link process: %s", error)
+            self._next_start = time.monotonic() + RETRY_SECONDS
 
     def read(self, deadline: float) -> None:
         """Hands on the oldest news first, until there is no more or the time is up."""
@@ -192,7 +197,8 @@ class WorkerLinks:
     def _bury(self, trunk: _Trunk) -> None:
         del self._keepers[trunk.number]
         trunk.close()
-        self._beats.pop(trunk, None)
+        if self._beats.pop(trunk, None) is None:
+            self._next_start = time.monotonic() + RETRY_SECONDS
         links = [link for link in self.open if link >> NUMBER_BITS == trunk.number]
         status = trunk.process.returncode
         log.warning("a link process ended (%d), so %d workers must reconnect", status, len(links))
