@@ -9,8 +9,10 @@ from slackwater import Client, ClusterFull, LocalCluster, TaskMemoryError
 from slackwater.core.worker.assembling import Assembling
 from slackwater.exchange.declaring import declare
 from slackwater.exchange.rows import chunks, chunks_of
-from slackwater.graph import exchanges
+from slackwater.graph import exchanges, grids
 from slackwater.protocol.exchanges import Assemble, Directory
+
+GRIDS = grids.AtSenders(80, 4, 3, 1), grids.AtReaders(80, 4, 3), grids.Early(4)
 
 
 def piece(source, output, words):
@@ -45,14 +47,14 @@ def small():
         yield client
 
 
-@pytest.mark.parametrize("teams", [0, 4])
+@pytest.mark.parametrize(("grid", "hops"), [(None, 1), *zip(GRIDS, [2, 2, 1.4], strict=True)])
 @pytest.mark.parametrize("words", [3, 12_001])
-def test_outputs_are_in_source_order_from_memory_and_disk(small, monkeypatch, teams, words):
-    monkeypatch.setattr(exchanges, "count_teams", lambda *_: teams)
+def test_outputs_are_in_source_order_from_memory_and_disk(small, monkeypatch, grid, hops, words):
+    monkeypatch.setattr(exchanges, "grid_for", lambda *_: grid)
     before = small.ask("status")["totals"]
     assert all(small.get(*exchange(80, 60, words)))
     after = small.ask("status")["totals"]
-    size, hops = 80 * 60 * 8 * words, 2 if teams else 1
+    size = 80 * 60 * 8 * words
     assert after["tasks_recomputed"] == before["tasks_recomputed"]
     if words > 3:
         assert 1 <= (after["bytes_exchanged"] - before["bytes_exchanged"]) / (hops * size) < 1.1
@@ -79,9 +81,9 @@ def slow_cut(source):
     return chunks(range(4), [bytes(1 << 20)] * 4)
 
 
-@pytest.mark.parametrize("teams", [0, 2])
-def test_an_exchange_that_the_disks_cannot_hold_fails_before_they_fill(monkeypatch, teams):
-    monkeypatch.setattr(exchanges, "count_teams", lambda *_: teams)
+@pytest.mark.parametrize("grid", [None, grids.AtSenders(2_000, 2, 1, 1)])
+def test_an_exchange_that_the_disks_cannot_hold_fails_before_they_fill(monkeypatch, grid):
+    monkeypatch.setattr(exchanges, "grid_for", lambda *_: grid)
     cuts = [Task(None, slow_cut, source) for source in range(2_000)]
     graph = declare("x", cuts, {at: (("x", at), len) for at in range(4)}, 4)
     cluster = LocalCluster(

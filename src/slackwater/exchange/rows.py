@@ -20,6 +20,7 @@ from slackwater.serialization import deserialize, serialize
 
 Numbers = NDArray[np.integer[Any]]
 Words = NDArray[np.int64]
+ORIGIN = np.dtype("<u2")
 _TEXT_LENGTH = np.dtype("<u4")
 
 
@@ -216,7 +217,10 @@ class Objects:
 
 
 class Origins(Fixed):
-    """Each row's source, counted from its piece's. It is the last column of a regrouped piece."""
+    """Each row's source, counted from its piece's. It is the last column of a regrouped piece.
+
+    A piece of one source may have it with no bytes.
+    """
 
     __slots__ = ()
 
@@ -236,12 +240,15 @@ class Rows:
     source: int = 0
     note: bytes = b""  # a source's, for the exchange's last output
     pieces: tuple[Any, Any] = (), ()  # once joined, their sources and lengths
-    origins: Origins | None = None
+    origins: Spans | None = None
 
     def sources(self) -> Numbers:
         """Each row's source, once the rows have been joined."""
-        firsts = np.repeat(words(self.pieces[0]), self.pieces[1])
-        return firsts if self.origins is None else firsts + self.origins.values
+        sources = np.repeat(words(self.pieces[0]), self.pieces[1])
+        if self.origins is not None:
+            is_regrouped = np.repeat(self.origins.lengths > 0, self.pieces[1])
+            sources[is_regrouped] += self.origins.end_to_end().view(ORIGIN)
+        return sources
 
 
 def chunks(labels: Iterable[int], items: Iterable[Any]) -> Rows:

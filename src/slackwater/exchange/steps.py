@@ -12,12 +12,15 @@ import numpy as np
 
 from slackwater.exchange import blocks
 from slackwater.exchange.pieces import from_sections, to_block
-from slackwater.exchange.rows import NOTES, Fixed, Origins, Rows, chunks
+from slackwater.exchange.rows import NOTES, ORIGIN, Fixed, Origins, Rows, chunks
 from slackwater.serialization import Packed
 
 
-def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
-    """Makes one source's block: for `count` outputs, or for the teams that they belong to."""
+def divide(rows: Rows, source: int, count: int, teams: int = 0, mixed: bool = False) -> Packed:
+    """Makes one source's block: for `count` outputs, or for the teams that they belong to.
+
+    If it is `mixed` with sources that are regrouped, its pieces are given the form of theirs.
+    """
     labels, rows.source = rows.labels, source
     if rows.count and not 0 <= labels.min() <= labels.max() < count:
         raise ValueError(f"a row is meant for an output that is not one of the {count}")
@@ -29,6 +32,8 @@ def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
     for at, run in enumerate(runs if teams else ()):
         within, sections[at] = np.divmod(run.labels.astype(np.uint32), np.uint32(teams))
         run.columns.append(Fixed(within.astype(np.min_scalar_type(-(-count // teams)))))
+    for run in runs if mixed else ():
+        run.columns.append(Origins(np.empty((run.count, 0), np.uint8)))
     return _block(runs, sections, teams or count)
 
 
@@ -37,14 +42,20 @@ def regroup(sections: Any, count: int) -> Packed:
     runs = from_sections(sections)
     labels = [run.columns.pop() for run in runs]
     for run in runs:
-        offsets = (run.pieces[0] - run.source).astype(np.uint16)
+        offsets = (run.pieces[0] - run.source).astype(ORIGIN)
         run.columns.append(Origins(np.repeat(offsets, run.pieces[1])))
     return _block(runs, [each.values for each in labels if isinstance(each, Fixed)], count)
 
 
 def join(function: Callable[..., Any], sections: Any, *arguments: Any) -> Any:
     """Concatenates one output's pieces. This is not a relational join."""
-    return function(from_sections(sections), *arguments)
+    parts = sections if type(sections) is tuple else (sections,)
+    return function(from_sections(*parts), *arguments)
+
+
+def together(*sections: Any) -> tuple[Any, ...]:
+    """For an output whose sources come by both one hop and two."""
+    return sections
 
 
 def meet(count: int, *cut: Rows) -> list[bytes]:

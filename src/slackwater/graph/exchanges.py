@@ -8,17 +8,18 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Hashable, Mapping, Sequence
+from functools import cache
 from itertools import cycle
 from typing import Any
 
 import numpy as np
-from dask.task_spec import Alias, GraphNode, Task, TaskRef
+from dask.task_spec import Alias, GraphNode, List, Task, TaskRef
 
 from slackwater.exchange import steps
 from slackwater.exchange.declaring import Meeting, Section
 from slackwater.graph.batch import Handle
 from slackwater.graph.edges import Numbers
-from slackwater.graph.grids import AtReaders, Grid, Team, count_teams, grid_for
+from slackwater.graph.grids import AtReaders, Grid, Team, grid_for
 from slackwater.graph.grids import Survey as Survey
 from slackwater.graph.topology import Topology
 
@@ -40,9 +41,11 @@ class Plan:
         self._input_counts = topology.edges.reversed().uses()
         self._is_output = np.isin(np.arange(len(topology.keys)), topology.outputs)
         meetings = of_kind(topology, Meeting)
+        self._inlined_in: dict[int, int] = {}
         self._inline_merge_sides(meetings)
         self._futures = sum(isinstance(each, Handle) for each in topology.constants.values())
         self._shared: dict[int, Grid] = {}  # by the number of teams, laid out for the largest
+        survey = cache(survey)
         for meeting in sorted(meetings, key=lambda each: -len(topology.nodes[each].args)):
             self._plan_hops(meeting, survey)
 
@@ -69,38 +72,54 @@ class Plan:
             if len(sides) == len({meeting for meeting, _ in sides}) == 2:
                 for _, path in sides:
                     for inner, outer in zip(path, [*path[1:], user], strict=False):
+                        self._inlined_in[inner] = user
                         nested = {keys[inner]: graph.pop(keys[inner])}
                         graph[keys[outer]] = graph[keys[outer]].substitute(nested)
 
     def _plan_hops(self, number: int, survey: Survey) -> None:
         """Wraps each source in `divide`, and adds a second hop if that is better."""
-        topology, graph = self._topology, self.graph
+        topology = self._topology
         count, *sources = topology.nodes[number].args
-        is_placed = 2 * self._futures >= len(sources)
-        teams = count_teams(len(sources), count, survey, is_placed)
         keys = [topology.keys[topology.target[topology.index[each.key]]] for each in sources]
-        for source, key in enumerate(keys):
-            graph[key] = Task(key, steps.divide, graph[key], source, count, teams)
-        if teams:
-            grid = grid_for(len(sources), teams, survey, is_placed)
-            if isinstance(grid, AtReaders):  # so that both sides of a merge use the same links
-                grid = self._shared.setdefault(teams, grid)
-            self._add_hop(number, keys, grid)
+        grid = grid_for(len(sources), count, survey, 2 * self._futures >= len(sources))
+        if grid is None:
+            return self._divide(keys, range(len(keys)), count)
+        if isinstance(grid, AtReaders):  # so that both sides of a merge use the same links
+            grid = self._shared.setdefault(grid.teams, grid)
+        self._add_hop(number, keys, grid)
+
+    def _divide(self, keys: list[Hashable], sources: range, *how: int) -> None:
+        for source in sources:
+            key = keys[source]
+            self.graph[key] = Task(key, steps.divide, self.graph[key], source, *how)
 
     def _add_hop(self, number: int, keys: list[Hashable], grid: Grid) -> None:
-        """Replaces a meeting by one for each group of sources, and one for each team."""
+        """Adds a meeting for each group that is regrouped, and one for each team.
+
+        The declared meeting keeps only the other groups' sources.
+        """
         topology, graph, teams = self._topology, self.graph, grid.teams
-        meeting = topology.nodes[number]
+        meeting = graph.pop(topology.keys[number])
         (name, index), (count, *sources) = meeting.key, meeting.args
-        wanted = [topology.nodes[each] for each in self._users_of(number)]
-        regrouped: dict[int, list[TaskRef]] = {each.args[1] % teams: [] for each in wanted}
+        wanted = {each: topology.nodes[each].args[1] for each in self._users_of(number)}
+        regrouped: dict[int, list[TaskRef]] = {output % teams: [] for output in wanted.values()}
         within, groups = -(-count // teams), grid.groups(len(sources))
+        direct: list[TaskRef] = []
+        ordered = 0
         for group, members in enumerate(groups):
             start, stop = members.start, members.stop
-            first = name, index, "from", start
-            graph[first] = Meeting(first, steps.meet, teams, *sources[start:stop])
             makers = cycle(grid.makers(group, len(groups)))
             self.teams.update(zip(keys[start:stop], makers, strict=False))
+            if not grid.is_regrouped(group):
+                self._divide(keys, members, count, 0, True)
+                direct += sources[start:stop]
+                continue
+            self._divide(keys, members, count, teams)
+            # `after` is never waited for. It only has both kinds of group take turns in the order.
+            first, after, ordered = (name, index, "from", start), direct[ordered:], len(direct)
+            graph[first] = Meeting(
+                first, steps.meet, teams, *sources[start:stop], after=List(*after)
+            )
             for team, blocks in regrouped.items():
                 section = self._section((f"team-{name}", index, start, team), first, team)
                 self.teams[section.key] = grid.regrouper(group, team)
@@ -111,12 +130,23 @@ class Plan:
             second = name, index, "for", team
             graph[second] = Meeting(second, steps.meet, within, *blocks)
             self.teams[second] = team, teams
-        for each in wanted:
-            place, team = divmod(each.args[1], teams)
-            self._section(each.key, (name, index, "for", team), place)
+        if direct:
+            graph[meeting.key] = Meeting(meeting.key, steps.meet, count, *direct)
+        for each, output in wanted.items():
+            place, team = divmod(output, teams)
+            section = self._section(topology.keys[each], (name, index, "for", team), place)
             if grid.places_outputs:
-                self.teams[each.key] = team, teams
-        del graph[meeting.key]
+                self.teams[section.key] = team, teams
+            if direct:
+                rest = self._section((f"direct-{name}", index, output), meeting.key, output)
+                self._replace(each, Task(None, steps.together, section, rest))
+
+    def _replace(self, number: int, node: Task) -> None:
+        """In the arguments of a node's users."""
+        keys = self._topology.keys
+        for user in self._users_of(number):
+            key = keys[self._inlined_in.get(user, user)]
+            self.graph[key] = self.graph[key].substitute({keys[number]: node})
 
     def _section(self, key: Any, meeting: Any, number: int) -> TaskRef:
         self.graph[key] = Section(key, steps.section, TaskRef(meeting), number)

@@ -6,9 +6,10 @@ pieces by output. That task runs near the group's sources, or else near the team
 
 from __future__ import annotations
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from itertools import pairwise
-from math import sqrt
+from math import ceil, sqrt
 
 Team = tuple[int, int]  # its number, and how many there are
 Survey = Callable[[], tuple[int, int]]  # gives the cluster's workers and machines
@@ -22,38 +23,71 @@ MOST_STRETCH = 6  # of the best number of teams, to give each machine one
 SOURCES_A_WORKER = range(5, 13)  # of one group: more saves requests, but takes memory
 LEAST_TEAMS = 4
 PIECES_A_SOURCE = 128  # in the second hop; fewer would need larger groups, and gain little
+EARLY = 0.4  # of the sources: about what links can carry while all are made
+LEAST_GROUPS = 4  # for moving some early; a shorter exchange has little to overlap
 
 
-def count_teams(sources: int, outputs: int, survey: Survey, is_placed: bool) -> int:
-    """0 for one hop. `is_placed` means that the sources must run where their inputs are."""
+def grid_for(sources: int, outputs: int, survey: Survey, is_placed: bool) -> Grid | None:
+    """None for one hop. `is_placed` means that the sources must run where their inputs are."""
     pieces, least = sources * outputs, min(sources, outputs)
     if least <= FEW or (pieces <= PIECES_A_MACHINE and least <= MOST_PEERS):
-        return 0
+        return None
     workers, machines = (max(each, 1) for each in survey())
     if pieces <= PIECES_A_MACHINE * machines and min(workers, least) <= MOST_PEERS:
-        return 0
+        is_long = least >= LEAST_GROUPS * REGROUPED * workers
+        return Early(workers) if machines > 1 and is_long and not is_placed else None
     best = sqrt(outputs / REGROUPED)  # teams, for the fewest pieces in both hops together
-    if _is_at_senders(machines, is_placed):
+    # Not at the senders if an output would need too many links, or a byte would cross two.
+    if machines == 1 or (machines <= MOST_PEERS and not is_placed):
         enough = max(outputs / (REGROUPED * PIECES_A_SOURCE), LEAST_TEAMS)
-        return round(best if workers > MOST_PEERS else min(best, enough))
+        teams = round(best if workers > MOST_PEERS else min(best, enough))
+        return AtSenders(sources, teams, workers, machines)
     # The second hop stays inside a machine, or a worker, if those hold whole teams.
     unit = workers if workers <= best else machines
-    return unit * max(round(best / unit), 1) if unit <= MOST_STRETCH * best else round(best)
-
-
-def grid_for(sources: int, teams: int, survey: Survey, is_placed: bool) -> Grid:
-    workers, machines = (max(each, 1) for each in survey())
-    if _is_at_senders(machines, is_placed):
-        return AtSenders(sources, teams, workers, machines)
+    teams = unit * max(round(best / unit), 1) if unit <= MOST_STRETCH * best else round(best)
     return AtReaders(sources, teams, workers)
 
 
-def _is_at_senders(machines: int, is_placed: bool) -> bool:
-    """Not if an output would need too many links, or a byte would cross two."""
-    return machines == 1 or (machines <= MOST_PEERS and not is_placed)
+class Grid(ABC):
+    teams: int
+    places_outputs = True  # whether an output runs in its team
+
+    def groups(self, sources: int) -> list[range]:
+        size = REGROUPED * self.teams
+        return [range(sources)[at : at + size] for at in range(0, sources, size)]
+
+    def is_regrouped(self, group: int) -> bool:
+        """If not, its sources are cut for the outputs, and take one hop."""
+        return True
+
+    @abstractmethod
+    def makers(self, group: int, groups: int) -> list[Team]:
+        """They make the group's sources in turn."""
+
+    @abstractmethod
+    def regrouper(self, group: int, team: int) -> Team: ...
 
 
-class AtSenders:
+class Early(Grid):
+    """Some groups go to their readers, a team each, while links would otherwise be idle.
+
+    The others take one hop, so that links are busy while the outputs are joined too.
+    """
+
+    def __init__(self, workers: int) -> None:
+        self.teams = workers
+
+    def is_regrouped(self, group: int) -> bool:
+        return ceil((group + 1) * EARLY) > ceil(group * EARLY)
+
+    def makers(self, group: int, groups: int) -> list[Team]:
+        return [(team, self.teams) for team in range(self.teams)]
+
+    def regrouper(self, group: int, team: int) -> Team:
+        return team, self.teams
+
+
+class AtSenders(Grid):
     """A group is made and regrouped at one site, which is a machine or one of a few workers.
 
     So a lost site costs only its own sources, and an output is read from one worker of each site.
@@ -81,24 +115,19 @@ class AtSenders:
         return group % self._sites * self.teams + team, self._sites * self.teams
 
 
-class AtReaders:
+class AtReaders(Grid):
     """Each team regroups its own pieces, so a lost machine needs a part of every source again.
 
     A few workers make a group, and each member of a team always asks the same makers. So it needs
     few links and keeps them: opening one costs as much as ten requests.
     """
 
-    places_outputs = True
-
     def __init__(self, sources: int, teams: int, workers: int) -> None:
-        self.teams, self._size = teams, REGROUPED * teams
+        self.teams, size = teams, REGROUPED * teams
         rounds = -(-sources // (workers * SOURCES_A_WORKER[-1]))
-        self._turns = -(-sources // (self._size * rounds))
-        self._parts = max(self._turns, workers * SOURCES_A_WORKER[0] // self._size)
+        self._turns = -(-sources // (size * rounds))
+        self._parts = max(self._turns, workers * SOURCES_A_WORKER[0] // size)
         self._members = max(min(workers // teams, self._turns), 1)
-
-    def groups(self, sources: int) -> list[range]:
-        return [range(sources)[at : at + self._size] for at in range(0, sources, self._size)]
 
     def makers(self, group: int, groups: int) -> list[Team]:
         """With fewer groups than turns, a group takes several of its member's turns."""
@@ -109,6 +138,3 @@ class AtReaders:
     def regrouper(self, group: int, team: int) -> Team:
         member = group % self._turns % self._members
         return team * self._members + member, self.teams * self._members
-
-
-Grid = AtSenders | AtReaders
