@@ -41,3 +41,19 @@ def test_sections_that_are_cut_short_are_refused():
     for end in range(1, len(section)):
         with pytest.raises(ValueError, match="cut short"):
             steps.join(list, section[:end])
+
+
+def test_each_source_sends_its_numbers_in_as_few_bytes_as_they_need():
+    edges = [
+        edge
+        for width in range(1, 9)
+        for edge in (2 ** (8 * width - 1) - 1, -(2 ** (8 * width - 1)))
+    ]
+    columns = [
+        np.array([0, edge, -1] * 300) for edge in [*edges, *(e + e // abs(e) for e in edges[:-2])]
+    ]
+    met = steps.meet(1, *(Rows(900, [Fixed(each)], np.zeros(900, int)) for each in columns))
+    widths = [len(steps.section([block], 0)) // 900 for block in met]
+    assert widths == [*np.repeat(range(1, 9), 2), *np.repeat(range(2, 9), 2)]
+    (run,) = steps.join(list, steps.section(met, 0))
+    assert np.array_equal(run.columns[0].view(np.int64), np.concatenate(columns))

@@ -7,6 +7,7 @@ the buffers: the kinds of the columns, the layout, and the columns' own.
 from __future__ import annotations
 
 from collections.abc import Sequence
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -22,6 +23,7 @@ from slackwater.exchange.rows import (
     Column,
     Division,
     Fixed,
+    Narrowed,
     Numbers,
     Objects,
     Origins,
@@ -34,7 +36,8 @@ from slackwater.exchange.rows import (
     words,
 )
 
-_KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects, Origins)  # stored by number
+# Blocks store these by number.
+_KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects, Origins, Narrowed)
 _WORD = 8
 _FIELDS = 3  # of a header, before the buffers' lengths
 
@@ -66,7 +69,7 @@ def to_block(runs: Sequence[Rows], sections: Sequence[Numbers], count: int) -> N
 
 def _cut(rows: Rows, sections: Numbers, count: int) -> list[Outgoing]:
     """The first source's empty pieces are sent, so that an empty output has its dtypes."""
-    division = Division(sections, count)
+    division, rows.columns = Division(sections, count), list(map(_narrowed, rows.columns))
     sent = np.flatnonzero(division.rows) if rows.source else np.arange(count)
     pieces, kinds = Division(sent, count), bytes(_KINDS.index(type(each)) for each in rows.columns)
     buffers = [
@@ -80,6 +83,12 @@ def _cut(rows: Rows, sections: Numbers, count: int) -> list[Outgoing]:
     for place, buffer in enumerate(buffers, _FIELDS):
         headers[:, place] = buffer.sizes[sent]
     return [pieces.fixed(headers), *buffers]
+
+
+def _narrowed(column: Column) -> Column:
+    if type(column) is not Fixed or column.values.itemsize * prod(column.values.shape[1:]) != _WORD:
+        return column
+    return Narrowed(column.values)
 
 
 def from_sections(*inputs: Any) -> list[Rows]:
@@ -124,6 +133,6 @@ def _join(data: NDArray[np.uint8], starts: Words) -> Rows:
         if kind is Origins:
             rows.origins = buffers[0]
         else:
-            rows.columns.append(kind.join(rows.count, buffers[: kind.BUFFERS]))
+            rows.columns.append(kind.join(counts, buffers[: kind.BUFFERS]))
         del buffers[: kind.BUFFERS]
     return rows

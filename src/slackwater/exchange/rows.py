@@ -21,7 +21,6 @@ from slackwater.serialization import deserialize, serialize
 Numbers = NDArray[np.integer[Any]]
 Words = NDArray[np.int64]
 ORIGIN = np.dtype("<u2")
-_TEXT_LENGTH = np.dtype("<u4")
 
 
 def words(numbers: Any) -> Words:
@@ -50,11 +49,13 @@ class Division:
         self.sections, self.count = np.ascontiguousarray(sections, np.uint32), count
         self.rows = self._tally(None)  # by section
 
-    def fixed(self, values: NDArray[Any]) -> Outgoing:
+    def fixed(self, values: NDArray[Any], narrowed: bool = False) -> Outgoing:
+        """Rows of 8 bytes can be `narrowed`, by leaving out high bytes that only repeat a sign."""
         assert len(values) == len(self.sections)
         values = values if values.ndim == 1 else np.ascontiguousarray(values)
-        width = values[:1].nbytes
-        return self._outgoing(self.rows * width, "scatter_fixed", values, values.strides[0], width)
+        source = values, values.strides[0]
+        width = call("narrowest", len(values), *source) if narrowed else values[:1].nbytes
+        return self._outgoing(self.rows * width, "scatter_fixed", *source, width)
 
     def spans(self, data: Any, starts: Any, lengths: Any) -> Outgoing:
         starts, lengths = words(starts), words(lengths)
@@ -102,6 +103,12 @@ class Spans:
         call("join_spans", len(self.starts), whole, self.data, self.starts, self.lengths)
         return whole
 
+    def widened(self, counts: Words) -> Words:
+        """Joins narrowed rows, of which each part has one of `counts`."""
+        whole = np.empty(counts.sum(), np.int64)
+        call("join_words", len(counts), whole, self.data, self.starts, self.lengths, counts)
+        return whole
+
 
 class Boxes:
     """Slices of an array, one for each combination of its axes' cuts, in C order."""
@@ -130,7 +137,7 @@ class Boxes:
 
 
 # Each kind of column has BUFFERS runs of bytes in a piece. `cut` describes them for a division, and
-# `join` takes them from many pieces.
+# `join` takes them from many pieces, given each one's rows.
 
 
 @dataclass(slots=True)
@@ -144,13 +151,26 @@ class Fixed:
         return [division.fixed(self.values)]
 
     @classmethod
-    def join(cls, count: int, buffers: Sequence[Spans]) -> Fixed:
+    def join(cls, counts: Words, buffers: Sequence[Spans]) -> Fixed:
         whole = buffers[0].end_to_end()
-        width = len(whole) // count if count else 1
+        width = len(whole) // counts.sum() if len(whole) else 1
         return cls(whole.view(f"u{width}" if width in (1, 2, 4, 8) else f"V{width}"))
 
     def view(self, dtype: Any) -> Any:
         return self.values.reshape(-1).view(np.uint8).view(dtype)
+
+
+class Narrowed(Fixed):
+    """Rows of 8 bytes. Most integers need far fewer, and travel in as many as their source's do."""
+
+    __slots__ = ()
+
+    def cut(self, division: Division) -> list[Outgoing]:
+        return [division.fixed(self.values, narrowed=True)]
+
+    @classmethod
+    def join(cls, counts: Words, buffers: Sequence[Spans]) -> Narrowed:
+        return cls(buffers[0].widened(counts))
 
 
 @dataclass(slots=True)
@@ -164,13 +184,13 @@ class Text:
     def cut(self, division: Division) -> list[Outgoing]:
         lengths, data = np.diff(self.offsets), np.frombuffer(self.data, np.uint8)
         return [
-            division.fixed(lengths.astype(_TEXT_LENGTH)),
+            division.fixed(lengths, narrowed=True),
             division.spans(data, self.offsets[:-1], lengths),
         ]
 
     @classmethod
-    def join(cls, count: int, buffers: Sequence[Spans]) -> Text:
-        return cls(offsets_of(buffers[0].end_to_end().view(_TEXT_LENGTH)), buffers[1].end_to_end())
+    def join(cls, counts: Words, buffers: Sequence[Spans]) -> Text:
+        return cls(offsets_of(buffers[0].widened(counts)), buffers[1].end_to_end())
 
 
 @dataclass(slots=True)
@@ -189,7 +209,7 @@ class Chunks:
         return [division.fixed(items.lengths), data]
 
     @classmethod
-    def join(cls, count: int, buffers: Sequence[Spans]) -> Chunks:
+    def join(cls, counts: Words, buffers: Sequence[Spans]) -> Chunks:
         lengths, data = buffers[0].end_to_end().view(np.int64), buffers[1]
         gaps = data.starts - offsets_of(data.lengths)[:-1]  # before each piece's data
         starts = offsets_of(lengths)[:-1] + np.repeat(gaps, buffers[0].lengths // lengths.itemsize)
@@ -211,9 +231,9 @@ class Objects:
         return [Division(np.flatnonzero(division.rows), division.count).items(pickles)]
 
     @classmethod
-    def join(cls, count: int, buffers: Sequence[Spans]) -> Objects:
+    def join(cls, counts: Words, buffers: Sequence[Spans]) -> Objects:
         pieces = (deserialize(each, copy=True) for each in buffers[0] if len(each))
-        return cls(np.fromiter((item for piece in pieces for item in piece), object, count))
+        return cls(np.fromiter((item for piece in pieces for item in piece), object, counts.sum()))
 
 
 class Origins(Fixed):

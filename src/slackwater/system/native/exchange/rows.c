@@ -39,9 +39,37 @@ EXPORT void scatter_fixed(
     switch (width) {  // a constant width is copied without a call
         case 1: SCATTER(1);
         case 2: SCATTER(2);
+        case 3: SCATTER(3);
         case 4: SCATTER(4);
+        case 5: SCATTER(5);
+        case 6: SCATTER(6);
+        case 7: SCATTER(7);
         case 8: SCATTER(8);
         default: SCATTER(width);
+    }
+}
+
+// The fewest bytes that hold each of these words, as a signed number.
+EXPORT number narrowest(number count, const char *from, number stride) {
+    number bits = 0;
+    for (number row = 0; row < count && !(bits >> 55); row++, from += stride) {
+        number word = word_at(from, 0);
+        bits |= word ^ word >> 63;
+    }
+    return (64 - __builtin_clzll((uint64_t)bits << 1 | 1) + 7) / 8;
+}
+
+// Joins pieces of such numbers as whole words. Each piece has a width of its own.
+EXPORT void join_words(
+    number count, number *to, const char *base, const number *starts, const number *lengths,
+    const number *rows
+) {
+    for (number at = 0; at < count; at++) {
+        if (!rows[at]) continue;
+        number width = lengths[at] / rows[at], unused = 8 * (WORD - width);
+        // A number is the top of the word that ends with it. Its piece's header lies before it.
+        const char *from = base + starts[at] + width - WORD;
+        for (number left = rows[at]; left--; from += width) *to++ = word_at(from, 0) >> unused;
     }
 }
 
