@@ -70,7 +70,8 @@ class Join:
     disk_floor: float  # what no memory holds is written, and then read
     slot_floor: float
     read_back: int
-    costs: Costs
+    remade: float  # the share of sources that were made twice
+    costs: Costs  # where only what crosses a link counts as copied
 
     @property
     def floor(self) -> float:
@@ -82,7 +83,7 @@ class Join:
             "floors": f"disks {self.disk_floor:,.1f} s, links {self.link_floor:,.1f} s, "
             f"slots {self.slot_floor:,.1f} s",
             "input": f"{self.size / 1e9:,.0f} GB",
-            "gathered": f"{self.costs.copied / 1e9:,.0f} GB, in both hops",
+            "sent": f"{self.costs.copied / 1e9:,.0f} GB, between machines",
             "spilled": f"{self.costs.spilled / 1e9:,.0f} GB",
             "read back": f"{self.read_back / 1e9:,.0f} GB",
         }
@@ -107,10 +108,10 @@ def _declared(parts: int) -> dict[Any, Any]:
     return graph
 
 
-def _compiled(client: Client, parts: int, workers: int) -> list[tuple[str, TaskSpec]]:
+def _compiled(client: Client, parts: int, cluster: tuple[int, int]) -> list[tuple[str, TaskSpec]]:
     keys = count(client.session << COUNTER_BITS, 1 << COUNTER_BITS - 4)
     compiled = compile_graph(
-        _declared(parts), ["answer"], lambda _: next(keys), survey=lambda: (workers, workers)
+        _declared(parts), ["answer"], lambda _: next(keys), survey=lambda: cluster
     )
     return [(batch.groups[t.group], t) for batch in compiled.batches() for t in batch.tasks]
 
@@ -140,17 +141,28 @@ def _simulated(client: Client, specs: list[tuple[str, TaskSpec]], random: Random
 
 
 def run_join(
-    workers: int, parts: int, seed: int = 1, progress: Callable[[str], None] = lambda line: None
+    workers: int,
+    parts: int,
+    seed: int = 1,
+    progress: Callable[[str], None] = lambda line: None,
+    machines: int = 0,
+    prepare: Callable[[JoinWorld], None] = lambda world: None,
 ) -> Join:
-    """Raises Violation if a promise is broken or the join never ends."""
-    world = JoinWorld(seed, default_policies)
+    """Raises Violation if a promise is broken or the join never ends.
+
+    By default each worker has a machine. `prepare` may change their rates, or plan faults.
+    """
+    world, machines = JoinWorld(seed, default_policies), machines or workers
     for index in range(workers):
-        world.add_worker(f"w{index}", memory_limit=MEMORY, slots=SLOTS)
+        world.add_worker(f"w{index}", f"m{index % machines}", memory_limit=MEMORY, slots=SLOTS)
+    prepare(world)
     world.run_for(2.0)
     graph: list[Task] = []
 
     def program(client: Client) -> Wait[None]:
-        graph.extend(_simulated(client, _compiled(client, parts, workers), Random(seed)))
+        graph.extend(
+            _simulated(client, _compiled(client, parts, (workers, machines)), Random(seed))
+        )
         client.submit(graph, graph[-1:], BATCH_TASKS)
         if failure := (yield from client.collect(graph[-1:])):
             raise Violation(f"the join failed: {failure}")
@@ -161,13 +173,16 @@ def run_join(
         progress(f"{world.clock.now:4.0f} s: {world.work.finishes / len(graph):.1%} run, {spilled}")
         if world.clock.now > 20 * parts / workers + 100:
             raise Violation("hang: the join does not end")
-    share, host = parts * PART_BYTES / workers, world.host("w0")
+    share, host = parts * PART_BYTES / machines, world.host("m0")
+    sources = [task for task in graph if not task.deps]
+    world.costs.copied = sum(each.inward.carried for each in world.hosts.values())
     return Join(
         size=parts * PART_BYTES,
         seconds=world.clock.now - started,
         link_floor=share / host.inward.rate,
-        disk_floor=2 * max(share - MEMORY, 0) / host.disk.rate,
+        disk_floor=2 * max(share - MEMORY * workers / machines, 0) / host.disk.rate,
         slot_floor=sum(task.seconds for task in graph) / (workers * SLOTS),
+        remade=sum(task.finishes > 1 for task in sources) / len(sources),
         read_back=sum(worker.machine.store.read_back for worker in world.workers.values()),
         costs=world.costs,
     )
