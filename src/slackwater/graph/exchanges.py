@@ -6,7 +6,7 @@ with sources plus outputs.
 
 from __future__ import annotations
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Mapping, Sequence
 from functools import cache
 from itertools import cycle
@@ -68,8 +68,12 @@ class Plan:
                         paths[number].append((meeting, path))
                         break
                     path.append(number)
+        pairs = {user: frozenset(meeting for meeting, _ in each) for user, each in paths.items()}
+        counts = Counter(pairs.values())
         for user, sides in paths.items():
-            if len(sides) == len({meeting for meeting, _ in sides}) == 2:
+            # A few such tasks, as in a sum over two bands, would keep one exchange for the other.
+            fewest = min(len(self._users_of(meeting)) for meeting in pairs[user])
+            if len(sides) == len(pairs[user]) == 2 and 2 * counts[pairs[user]] >= fewest:
                 for _, path in sides:
                     for inner, outer in zip(path, [*path[1:], user], strict=False):
                         self._inlined_in[inner] = user
