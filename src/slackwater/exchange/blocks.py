@@ -19,6 +19,7 @@ MARK = b"\xffBLOCK\x00\x01"
 HEAD = struct.Struct("<8sQ")
 FRAME = struct.Struct("<QQ")  # before a section's contents: their length and checksum
 GATHERED_HEAD = 64  # bytes before gathered sections, which make them a value that a task can take
+MOST_PEERS = 64  # that one output is fetched from, since each needs a link of its own
 _WORD = 8
 
 Bytes = bytes | bytearray | memoryview

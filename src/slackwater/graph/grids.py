@@ -11,12 +11,13 @@ from collections.abc import Callable
 from itertools import pairwise
 from math import ceil, sqrt
 
+from slackwater.exchange.blocks import MOST_PEERS
+
 Team = tuple[int, int]  # its number, and how many there are
 Survey = Callable[[], tuple[int, int]]  # gives the cluster's workers and machines
 
-# One hop is faster until it passes one of these limits.
+# One hop is faster until it passes this limit, or MOST_PEERS.
 PIECES_A_MACHINE = 320_000  # past which small reads of its disk may take many seconds
-MOST_PEERS = 64  # that one output is fetched from, since each needs a link of its own
 FEW = 32  # with no more sources or outputs than this, a second hop can't make fewer pieces
 REGROUPED = 2  # sources' worth of bytes in a block of the second hop
 MOST_STRETCH = 6  # of the best number of teams, to give each machine one

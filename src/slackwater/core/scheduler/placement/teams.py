@@ -16,6 +16,7 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
+from slackwater.exchange.blocks import MOST_PEERS
 
 
 def has_team(task: Task) -> bool:
@@ -33,13 +34,17 @@ def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker)
         return 0.0
     if task.group.job.received < task.group.job.declared:
         return inf  # the thief's own part may be yet to arrive
-    if not (is_source := is_two_hop_source(task)) and victim.host == thief.host:
+    is_source = is_two_hop_source(task)
+    if len(cluster.workers) > MOST_PEERS:  # a moved task opens links, and so do its block's readers
+        running = islice(victim.assigned.values(), victim.slots)
+        if task.group.seconds < LEAST_LEAVING_SECONDS and all(map(has_team, running)):
+            return inf
+        if is_source:
+            return SOURCE_MOVE_SECONDS
+    if victim.host == thief.host:
         return 0.0
-    running = islice(victim.assigned.values(), victim.slots)
-    if task.group.seconds < LEAST_LEAVING_SECONDS and all(map(has_team, running)):
-        return inf
-    sections = sum(dep.size for dep in task.deps if not dep.holders)
-    return SOURCE_MOVE_SECONDS if is_source else sections / (cluster.network_rate * LINK_SHARE)
+    moved = task.group.size if is_source else sum(d.size for d in task.deps if not d.holders)
+    return moved / (cluster.network_rate * LINK_SHARE)
 
 
 def _weight(worker: Worker) -> int:
