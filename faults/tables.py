@@ -8,6 +8,8 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
+import math
 import operator
 import sys
 from collections.abc import Callable
@@ -26,7 +28,7 @@ from dask._expr import Expr
 from faults.jobs import Answer, Job, digest_of
 from slackwater.bench.realistic.exchanges import Join, Transpose
 from slackwater.bench.workload import Size, digest
-from slackwater.graph import grids
+from slackwater.graph import exchanges, grids
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -158,8 +160,18 @@ def spilling_exchange(job: Job) -> Answer:
 
 
 def take_two_hops() -> None:
-    """Has this process plan its exchanges as it would on a cluster of many workers."""
-    grids.FEW = grids.MOST_PEERS = 2
+    """Has this process plan its exchanges as it would large ones, in each of the ways in turn."""
+    turns = itertools.cycle(range(3))
+
+    def grid_for(sources: int, outputs: int, survey: grids.Survey, _: bool) -> grids.Grid | None:
+        if min(sources, outputs) <= 2:
+            return None
+        (workers, machines), teams = survey(), math.isqrt(outputs)
+        workers, machines = max(workers, 1), max(machines, 1)
+        senders = grids.AtSenders(sources, teams, workers, machines)
+        return (senders, grids.AtReaders(sources, teams, workers), grids.Early(2))[next(turns)]
+
+    vars(exchanges)["grid_for"] = grid_for
 
 
 def _records(index: int, seed: int) -> list[tuple[int, str]]:
