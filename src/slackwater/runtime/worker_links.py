@@ -51,7 +51,7 @@ class _Trunk:
         self.number = setup.first_link >> NUMBER_BITS
         self.quiet_ticks = 0
         self.waiting_since = inf
-        self.ended = False
+        self.has_spoken = self.ended = False
         self._wake = wake
         self._channel: Channel | None = None
         (ours, theirs), (self.chute, lower) = socket.socketpair(), make_chute()
@@ -82,6 +82,7 @@ class _Trunk:
         assert self._channel is not None
         reports = next(self._channel.frames(_REPORTS, TRUNK_FRAME_BYTES), None)
         self.waiting_since = inf if reports is None else reports.sent
+        self.has_spoken |= reports is not None
         return reports
 
     def send(self, mail: Iterable[Beat | Mail]) -> None:
@@ -197,7 +198,8 @@ class WorkerLinks:
     def _bury(self, trunk: _Trunk) -> None:
         del self._keepers[trunk.number]
         trunk.close()
-        if self._beats.pop(trunk, None) is None:
+        self._beats.pop(trunk, None)
+        if not trunk.has_spoken:
             self._next_start = time.monotonic() + RETRY_SECONDS
         links = [link for link in self.open if link >> NUMBER_BITS == trunk.number]
         status = trunk.process.returncode
