@@ -32,6 +32,8 @@ from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Halt, Halted, NeedMemory, Stage, ToGate
 from slackwater.protocol.tasks import Cut
 
+# From here on, a few unseeded tasks lie among seeded ones, and odd seeds lose results often.
+FIRST_GALE_SEED = 2_000
 Running = Generator[float | slots.FromSlot | NeedMemory, Any, slots.FromSlot]
 
 
@@ -64,7 +66,15 @@ class TiledUser(RandomUser):
         for task in random.choices(tasks + middle, k=random.choice([0, 0, 1, 3])):
             task.habits = replace(task.habits, raises=99)
             task.excuse(Cause.RAISED)
-        return tasks + middle + last, last
+        tasks = tasks + middle + last
+        if client.world.seed >= FIRST_GALE_SEED:
+            for task in (each for each in tasks if not each.literal):
+                task.habits, task.expected = (
+                    replace(task.habits, unstable=random.random() < 0.04),
+                    0,
+                )
+                client.world.work.add(task)
+        return tasks, last
 
     def _exchange(
         self, client: Client, layer: list[Task], width: int, tasks: list[Task]
@@ -80,7 +90,8 @@ class TiledClient(Client):
         work = self.world.work
         for failed in (each for each in messages if isinstance(each, clients.Failed)):
             cause = failed.failure.cause
-            for task in map(work.tasks.__getitem__, failed.keys if cause is Cause.RAISED else ()):
+            keys = failed.keys if cause in (Cause.RAISED, Cause.DIVERGED) else []
+            for task in map(work.tasks.__getitem__, keys):
                 if not work.may_fail([task], cause):
                     raise Violation(f"promise 2: {task} failed with another's {failed.failure}")
         super().receive(messages)
@@ -275,4 +286,8 @@ def build(seed: int) -> World:
     for _ in range(random.choice([0, 2, 6, 12, 24])):
         kind, seconds = random.choice(kinds), between(random, 0.05, random.choice([2, 20, 100]))
         world.after(random.uniform(0, span), chaos._strike, world, random, kind, seconds)
+    kinds = random.sample(chaos.RECOMPUTING_KINDS, random.randint(2, 4))
+    for _ in range(30 if seed >= FIRST_GALE_SEED and seed % 2 else 0):
+        kind, seconds = random.choice(kinds), between(random, 0.3, 6)
+        world.after(random.uniform(0, 20), chaos._strike, world, random, kind, seconds)
     return world
