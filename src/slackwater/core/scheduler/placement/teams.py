@@ -43,6 +43,8 @@ def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker)
             return SOURCE_MOVE_SECONDS
     if victim.host == thief.host:
         return 0.0
+    if not is_source and task.group.report.tasks < task.group.active:
+        return inf  # until half have run, the thief's own part may be about to become ready
     moved = task.group.size if is_source else sum(d.size for d in task.deps if not d.holders)
     return moved / (cluster.network_rate * LINK_SHARE)
 
