@@ -15,7 +15,8 @@ INLINE_BOOKKEEPING, STORED_BOOKKEEPING = 400, 1024  # bytes of heap for each inp
 FEW_SIBLINGS = 2  # a model and its successor, say
 SEVERAL_USES = 4
 LEAST_FORECAST = 64 * KIB
-FILLED = 0.8  # of today's room, since the tasks that take those results will need some too
+# Tasks that take those results will need room too: this much in each slot, up to a share of all.
+NEEDED_RESULTS, NEEDED_BYTES, MOST_NEEDED = 2, 32 * MIB, 0.2
 COPIES = 3  # of a message's bytes at once: decoded, encoded for the task process, and unsent
 
 
@@ -76,9 +77,10 @@ def _overflow(task: Task, next_use: int, cluster: Cluster) -> float:
     group = task.group
     if (next_use < group.last_key and not task.result.holds) or follower(task):
         return 0.0
-    kept = group.in_memory + group.report.bytes_spilled + group.active * group.size
+    kept = group.in_memory + group.spilled_bytes + group.active * group.size
     room = cluster.room - cluster.in_memory + group.in_memory
-    return min(1 - room * FILLED / kept, 1.0) if kept > room else 0.0
+    needed = min(MOST_NEEDED * room, cluster.slots * (NEEDED_RESULTS * group.size + NEEDED_BYTES))
+    return min(1 - (room - needed) / kept, 1.0) if kept > room else 0.0
 
 
 def _is_one_of_a_kind(result: Result) -> bool:

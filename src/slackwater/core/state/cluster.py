@@ -231,6 +231,7 @@ class Cluster:
     def _count_on_disk(self, result: Result, worker: Worker, change: int) -> None:
         self.spilled_bytes += change
         worker.spilled_bytes += change
+        result.group.spilled_bytes += change
         result.group.job.spilled_bytes += change
 
     def _track_large(self, result: Result) -> None:

@@ -240,6 +240,7 @@ class Group:
     active: int = 0  # waiting, queued or running
     last_key: int = 0
     in_memory: int = 0
+    spilled_bytes: int = 0  # of its results that are only on disk
     seconds: float = UNKNOWN_SECONDS  # of one task: a moving mean
     longest: float = 0.0
     size: int = 0  # of one result: a decaying maximum, and 0 until one has finished
