@@ -157,6 +157,13 @@ class WorkerMachine:
         self._outbox.clear()
         return ready
 
+    @property
+    def calm_until(self) -> float:
+        """While nothing here waits, a Tick is needed only for the next heartbeat."""
+        store, admission = self.store, self.admission
+        waits = admission.blocked or admission.holding_back or self.health.paused
+        return 0.0 if waits or store.leaving else self._reported_at + self._heartbeat
+
     def find(self, key: int, checksum: int) -> Copy | None:
         """A copy that can be read now, with no pin: in memory if `ready`, or else on disk."""
         return self.store.find(key, checksum)
