@@ -27,7 +27,7 @@ class Bench:
         self.cluster = cluster = Cluster(SchedulerSettings(), now=0.0)
         self.arbiter = Arbiter(cluster, Transfers(cluster))
         job = SimpleNamespace(spilled_bytes=0, in_memory=0, peak=0, session=None)
-        group = SimpleNamespace(job=job, in_memory=0, report=GroupReport("table"))
+        group = SimpleNamespace(job=job, in_memory=0, spilled_bytes=0, report=GroupReport("table"))
         self.table = Table(
             key=KEY, name="table", size=8 * MIB, checksum=7, group=group, holders=None
         )

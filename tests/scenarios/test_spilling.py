@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scenarios.stage import GB, Stage, make, on, read
 
-from simulator import Habits, workloads
+from simulator import Habits, shapes, workloads
 from slackwater import wait
 from slackwater.config.limits import MIB
 
@@ -17,7 +17,9 @@ def test_a_value_in_use_is_neither_spilled_nor_held_twice():
     def program(client):
         table = yield from make(client, "w0", 2 * GB)
         offset = store.copies[table.key].offset
-        readers = [client.task("read", [table], options=on(name)) for name in stage.names[1:]]
+        readers = [  # busy throughout, since idle workers would take the parts
+            client.task("read", [table], seconds=20.0, options=on(name)) for name in stage.names[1:]
+        ]
         parts = [client.task("part", [table], 100 * MIB, 0.2, options=on("w0")) for _ in range(80)]
         client.submit(readers + parts, readers + parts)
         while parts[-1].key not in client.ended:
@@ -230,3 +232,10 @@ def test_a_huge_result_waits_for_short_tasks_rather_than_go_to_disk():
 
     stage.play(program)
     assert store.spilled == 0
+
+
+def test_a_large_worker_writes_ahead_little_more_than_will_not_fit():
+    stage, kept = Stage(0, disk_rate=2e9), 5120 * MIB
+    machine = stage.add_worker("w0", memory_limit=4096 * MIB, slots=2).machine
+    stage.play(lambda client: shapes.nightly(client, kept // (16 * MIB), 16 * MIB))
+    assert 0 < machine.store.spilled < 1.2 * (kept - machine.health.room)
