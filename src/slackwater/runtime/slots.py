@@ -46,6 +46,8 @@ from slackwater.task.environment import task_environment
 
 log = logging.getLogger(__name__)
 
+MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
+
 
 class SlotDriver:
     """Owns the task processes and the folder of uploaded files.
@@ -78,7 +80,6 @@ class SlotDriver:
         self._processes: dict[int, TaskProcess] = {}
         self.recorder = Recorder(settings.memory_limit, self._running)
         self._closed = self._has_forked = False
-        self._measured_heap = 0
         shutil.rmtree(self._files, ignore_errors=True)
         self._measure()
 
@@ -88,6 +89,11 @@ class SlotDriver:
             process.kill()
         shutil.rmtree(self._files, ignore_errors=True)
         await asyncio.gather(*(p.life for p in self._processes.values()), return_exceptions=True)
+
+    @property
+    def must_watch(self) -> bool:
+        """Whether ticks must be frequent, since only they would see some of what tasks take."""
+        return self._watchdog.has_own_cgroup and bool(self._machine.assigned)
 
     def tick(self) -> None:
         """Measures the node."""
@@ -106,8 +112,9 @@ class SlotDriver:
         machine.health.peak = max(machine.health.peak, held)
 
     def before_step(self) -> None:
-        if self._machine.ledger.heap < self._measured_heap - MIB:
-            self._measure()  # heap that the ledger has freed may still be resident
+        has_freed = self._machine.ledger.heap < self._measured_heap - MIB  # it may be resident yet
+        if has_freed or time.monotonic() > self._measured_at + MEASURE_SECONDS:
+            self._measure()
 
     def perform(self, effect: effects.SlotEffect) -> None:
         match effect:
@@ -132,7 +139,7 @@ class SlotDriver:
         self._machine.handle(event, time.monotonic())
 
     def _measure(self) -> int:
-        self._measured_heap = self._machine.ledger.heap
+        self._measured_heap, self._measured_at = self._machine.ledger.heap, time.monotonic()
         overhead = self._watchdog.overhead(self._measured_heap)
         self._report(events.Measured(overhead))
         return overhead

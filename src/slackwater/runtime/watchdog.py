@@ -30,6 +30,10 @@ class Watchdog:
         self._companions: list[int] | None = None  # None unless the cgroup is this node's alone
         self._unexplained = (0, 0)  # at the last two looks
 
+    @property
+    def has_own_cgroup(self) -> bool:
+        return self._companions is not None
+
     def overhead(self, heap: int) -> int:
         """The worker process beyond `heap`, its guard, what nothing explains, and slack."""
         the_guard().revive()

@@ -26,7 +26,7 @@ class Page(ctypes.Structure):
     _fields_ = (
         *_cells("limit tight largest refused loose untidy peak waited stage begun halt in_task"),
         *_cells("shared correction surveyed in_maps foreign surge stopped outgrew dozing closed"),
-        *_cells("root first_files arena arena_inode"),
+        *_cells("root first_files own_files arena arena_inode"),
         ("memory_devices", ctypes.c_int64 * MOST_DEVICES),
         ("paid_for", SizedFile * MOST_PAID_FOR),
         *_cells("count"),

@@ -82,6 +82,7 @@ struct page {
     cell closed;     /* the worker has done with this page */
     cell root;       /* the task process */
     cell first_files; /* a bit for each descriptor that it began with */
+    cell own_files;   /* how many it had at a look that found only those and our own */
     cell arena, arena_inode;           /* the first is the worker's descriptor */
     cell memory_devices[MOST_DEVICES]; /* memfd's, the other file systems in memory, zeros */
     struct sized_file paid_for[MOST_PAID_FOR]; /* by others: the worker's two logs, and its parent's */

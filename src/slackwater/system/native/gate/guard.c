@@ -51,6 +51,7 @@ struct tree {
 
 static struct tree *trees;
 static int runnable, newest_pid; /* of the whole machine; the second changes when anything starts */
+static int64_t load_read_at;
 
 /* The processor time that these processes have used. No memory is made without any. */
 static int64_t cpu_time(struct family *family) {
@@ -63,12 +64,14 @@ static int64_t cpu_time(struct family *family) {
     return sum;
 }
 
-static void read_load(void) {
+static void read_load(int64_t now) {
     static int file = -1;
-    char text[128] = "";
+    char text[128] = "", *slash;
+    if (now == load_read_at) return;
     if (file < 0) file = open("/proc/loadavg", O_RDONLY);
-    if (pread(file, text, sizeof text - 1, 0) > 0)
-        sscanf(text, "%*s %*s %*s %d/%*d %d", &runnable, &newest_pid);
+    if (pread(file, text, sizeof text - 1, 0) <= 0 || !(slash = strchr(text, '/'))) return;
+    runnable = atoi(memrchr(text, ' ', slash - text)), newest_pid = atoi(strrchr(text, ' '));
+    load_read_at = now;
 }
 
 static void measure_crowding(struct tree *tree) {
@@ -116,6 +119,7 @@ static void resume(struct tree *tree) {
 static void survey(struct tree *tree, int64_t now, int is_urgent) {
     struct page *page = tree->page;
     int is_due = now > tree->searched_at + THOROUGH_US;
+    read_load(now);
     if (is_due || newest_pid != tree->newest_pid) {
         int count = tree->family.count;
         list_family(page->root, &tree->family);
@@ -222,7 +226,7 @@ __attribute__((constructor)) static void keep_guard(void) {
     int64_t active_at = 0;
     for (int wait = 0; poll(&(struct pollfd){0, POLLIN}, 1, wait) <= 0 || receive();) {
         int64_t now = now_us(), is_quiet = now > active_at + 1000 * DOZE_MS;
-        read_load();
+        if (now > load_read_at + CALM_US) read_load(now);
         int awake = LOOK_MS * MIN(MAX(runnable / core_count, 1), MOST_CROWDING);
         wait = is_quiet ? DOZE_MS : awake;
         for (struct tree **link = &trees, *tree; (tree = *link);) {

@@ -137,25 +137,35 @@ static void add(struct extents *found, struct extent extent) {
 
 static void find_open(struct page *tree, int pid, int64_t skipped, struct extents *found) {
     char path[32], name[sizeof OURS] = "";
+    struct stat folder;
+    int64_t own = 0, others = 0;
     sprintf(path, "/proc/%d/fd", pid);
+    /* From Linux 6.2 its size is the number of descriptors, at a tenth of the cost of a list. */
+    if (skipped && tree->own_files && !stat(path, &folder) && folder.st_size == tree->own_files) return;
     DIR *files = opendir(path);
     for (struct dirent *entry; files && (entry = readdir(files));) {
         struct statx file; /* unlike stat, this can be told never to ask a file server */
         struct stat link;
-        if (entry->d_name[0] == '.' || skipped >> MIN(atoi(entry->d_name), 63) & 1) continue;
+        if (entry->d_name[0] == '.') continue;
+        int is_skipped = skipped >> MIN(atoi(entry->d_name), 63) & 1;
+        own += is_skipped, others += !is_skipped;
+        if (is_skipped) continue;
         if (statx(dirfd(files), entry->d_name, AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &file))
             continue;
         struct file which = {makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino};
         if (!S_ISREG(file.stx_mode) || !is_memory_device(tree, which.device)) continue;
-        if (readlinkat(dirfd(files), entry->d_name, name, sizeof name - 1) < 0 ||
-            !strcmp(name, OURS))
+        if (readlinkat(dirfd(files), entry->d_name, name, sizeof name - 1) < 0) continue;
+        if (!strcmp(name, OURS)) {
+            own++, others--;
             continue;
+        }
         if (fstatat(dirfd(files), entry->d_name, &link, AT_SYMLINK_NOFOLLOW) ||
             !(link.st_mode & S_IWUSR))
             continue;
         add(found, (struct extent){which, -1, 512 * file.stx_blocks});
     }
     if (files) closedir(files);
+    if (skipped) tree->own_files = others ? 0 : own;
 }
 
 static void find_mapped(struct page *tree, int pid, struct extents *found) {
