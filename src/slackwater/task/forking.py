@@ -85,26 +85,27 @@ def can_fork_after_tasks() -> bool:
     # Such as mmap.mmap(-1, size), through which a fork would write to its parent.
     if re.search(rb"(?m)^\S+ rw.s (?!.*/memfd:slackwater-)", Path("/proc/self/maps").read_bytes()):
         return False
-    return threading.active_count() == 1 and not foreign_pool() and open_files() <= _own_files
+    is_alone = threading.active_count() == 1 and not foreign_pool()
+    return is_alone and _own_files.issuperset(open_files().values())
 
 
 def note_own_files(spill_path: str) -> None:
     """Those that are open before any task runs, and one that is opened now and then."""
     spill_file = os.stat(spill_path)
     _own_files.clear()
-    _own_files.update(open_files(), [(spill_file.st_dev, spill_file.st_ino)])
+    _own_files.update(open_files().values(), [(spill_file.st_dev, spill_file.st_ino)])
 
 
-def open_files() -> set[tuple[int, int]]:
-    """Without those that several processes can use at once, such as logs."""
-    found = set()
+def open_files() -> dict[int, tuple[int, int]]:
+    """By descriptor. Without those that several processes can use at once, such as logs."""
+    found = {}
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):
             path = os.readlink(f"/proc/self/fd/{descriptor}")
             flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_APPEND | os.O_ACCMODE)
             if not (path.startswith(_SHAREABLE) or flags == os.O_APPEND | os.O_WRONLY):
                 status = os.fstat(descriptor)
-                found.add((status.st_dev, status.st_ino))
+                found[descriptor] = status.st_dev, status.st_ino
     return found
 
 

@@ -83,8 +83,7 @@ class Task:
             if task is not self:
                 raise ValueError("the task that started this thread has ended")
             if self.access is None:
-                self._link.send(NeedAccess())
-                answer = self._link.receive()
+                answer = self._link.exchange(NeedAccess())
                 assert isinstance(answer, Access)
                 self.access = answer
             return self.access

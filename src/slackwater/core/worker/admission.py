@@ -256,6 +256,5 @@ class Admission:
         return True
 
     def _dismiss(self, task: Task, cause: Cause | None) -> bool:
-        self.queue.remove(task)
         self._endings.end(task, cause)
         return True

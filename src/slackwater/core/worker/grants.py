@@ -38,11 +38,8 @@ class Endings(Protocol):
     def cannot_fit(self, slot: Process, size: int) -> None:
         """It needs this much in all, and there would be less even with no other task running."""
 
-    def abort_stale(self, slot: Process) -> None:
-        """One of its inputs is out of date."""
-
     def end(self, task: Task, cause: Cause | None) -> None:
-        """Fails a queued task that will never fit here, or with no cause gives it back."""
+        """Fails a task that will never fit here, or with no cause gives it back."""
 
     def crowd_out(self, task: Task, reason: str) -> None:
         """Refuses a queued or running task for want of room, so that other workers are tried."""
@@ -311,7 +308,7 @@ class Grants:
         inputs = [task.run.inputs[position] for position in slot.need.positions]
         short = stage(self._store, task, [each for each in inputs if each.data is None])
         if short is None:
-            self._endings.abort_stale(slot)
+            self._endings.end(task, None)  # an input is out of date
         elif not short and have_arrived(self._store, task):
             task.losses_when_staged = -1
             self._answer(slot, process.Granted(self._slots.pin(slot, task, inputs, crowded=True)))

@@ -3,23 +3,15 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from typing import Protocol
 
 from slackwater.config.settings import WorkerSettings
+from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.store import Store
 from slackwater.protocol.workers import Health
 
 STALL_SECONDS = 2.0  # by which a pause may outlast twice the usual time of its writes
 LONGEST_BRIEF_PAUSE = 15.0  # whatever its writes usually take
 OUT_OF_ROOM_SECONDS = 1.0  # at least, so that a task that it refused can go to another worker
-
-
-class TaskMemory(Protocol):
-    @property
-    def held(self) -> int: ...
-
-    @property
-    def foreseen(self) -> int: ...
 
 
 class Pausing:
@@ -35,7 +27,7 @@ class Pausing:
         settings: WorkerSettings,
         store: Store,
         health: Health,
-        tasks: Callable[[], TaskMemory],
+        tasks: Callable[[], Admission],
         changed: Callable[[], None],
     ) -> None:
         """`changed` is called when a pause begins, becomes a stall, or ends."""

@@ -118,7 +118,6 @@ class Seceding:
         # Nothing here can be waiting for these, and a child may be behind them.
         for task in [task for task in queue if depths and task.run.depth <= min(depths)]:
             if not (task.run.sets_up or task.run.once):
-                queue.remove(task)
                 self._endings.end(task, None)
         held_up = hungry or [task for task in queue if depths and task.run.depth > min(depths)]
         rivals = [each for each in slots.seceded if depths[_depth(each)] > 1]

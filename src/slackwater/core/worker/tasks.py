@@ -107,8 +107,7 @@ class Tasks:
             if (task := slot.task) is None:
                 continue
             if task.abandoned and now > task.stopped_at + UNWIND_SECONDS:
-                self._slots.end(slot)
-                self._forget(task)
+                self.end(task, None)
             elif now > slot.started + LONG_TASK_SECONDS and slot.waiting_since is None:
                 long_running.append(slot)
             if now > slot.started + LONGEST_TILE_SECONDS:
@@ -158,7 +157,6 @@ class Tasks:
             if recall.stop and not task.abandoned:
                 task.abandoned, task.stopped_at = True, self._store.now
             if task in self.admission.queue:
-                self.admission.queue.remove(task)
                 self.end(task, None)
         for slot in () if recall.stop else self._slots.all:
             if slot.task is not None and slot.task.run.key in recall.keys:
@@ -172,12 +170,11 @@ class Tasks:
             return
         for task in [t for t in self.assigned.values() if any(e.key == key for e in t.stored)]:
             if task in self.admission.queue:
-                self.admission.queue.remove(task)
                 self.end(task, None)
         for slot in list(self._slots.all):
             waiting = slot.task if isinstance(slot.need, process.NeedInputs) else None
             if waiting and any(each.key == key for each in waiting.awaited):
-                self.abort_stale(slot)
+                self.end(waiting, None)
 
     def finish(self, slot: Process, result: process.Result) -> None:
         task = slot.task
@@ -309,22 +306,12 @@ class Tasks:
             task.from_disk = True
             self._stop(slot, Reason.STORED_INPUTS)
         else:
-            self._slots.end(slot)
             needs = f"needs {-(-(size + pinned) // MIB):,} MiB or more" if size else ""
             self.end(task, Cause.MEMORY, needs)
 
     def crowd_out(self, task: Task, reason: str) -> None:
-        if task in self.admission.queue:
-            self.admission.queue.remove(task)
-        else:
-            self._slots.end(next(slot for slot in self._slots.all if slot.task is task))
+        self._withdraw(task)
         self._fail(task, Failure(Cause.NO_ROOM, reason))
-
-    def abort_stale(self, slot: Process) -> None:
-        task = slot.task
-        assert task is not None
-        self._slots.end(slot)
-        self.end(task, None)
 
     def describe(self, key: int) -> None:
         self._outbox.append(link.Describe(key))
@@ -404,6 +391,7 @@ class Tasks:
 
     def end(self, task: Task, cause: Cause | None, needs: str = "") -> None:
         """With no cause it goes back to the scheduler. Otherwise it fails for want of memory."""
+        self._withdraw(task)
         if cause is None:
             self._forget(task)
             if not task.abandoned:
@@ -414,6 +402,13 @@ class Tasks:
             self._fail(task, Failure(Cause.NO_ROOM, reason))
         else:
             self._fail(task, self._too_large(needs or "needs more memory than there is"))
+
+    def _withdraw(self, task: Task) -> None:
+        """Takes it off the queue, or ends its process."""
+        if task in self.admission.queue:
+            self.admission.queue.remove(task)
+        for slot in [each for each in self._slots.everyone if each.task is task]:
+            self._slots.end(slot)
 
     def _fail(self, task: Task, failure: Failure) -> None:
         self._forget(task)

@@ -11,9 +11,8 @@ from typing import TYPE_CHECKING, Any
 
 from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.slots import Placed
-from slackwater.task import staying
+from slackwater.task import forking, staying
 from slackwater.task.draws import Given, Noting
-from slackwater.task.live import outside
 from slackwater.task.live.loading import CHEAP, load_if_costly
 from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
@@ -87,7 +86,7 @@ class Kept:
         """False if it is not worth keeping."""
         from slackwater.task.live.watch import Watch  # few processes need it
 
-        files = outside.files()
+        files = forking.open_files()  # to a watch, a descriptor is only a number
         generators: list[Given] = []
         with Noting(generators, placed.key):
             if placed.on_disk:
@@ -98,7 +97,7 @@ class Kept:
         if value is CHEAP:
             return False
         kept = _Value(value, Watch(value), generators, placed.size >= LARGE_VALUE, time.monotonic())
-        kept.watch.sees_all &= outside.files() <= files
+        kept.watch.sees_all &= forking.open_files().items() <= files.items()
         self._values[self._name(placed)] = kept
         return True
 
