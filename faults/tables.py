@@ -160,16 +160,17 @@ def spilling_exchange(job: Job) -> Answer:
 
 
 def take_two_hops() -> None:
-    """Has this process plan its exchanges as it would large ones, in each of the ways in turn."""
-    turns = itertools.cycle(range(3))
+    """Has this process plan its exchanges as it would large ones, in both ways in turn."""
+    turns = itertools.cycle([True, False])
 
     def grid_for(sources: int, outputs: int, survey: grids.Survey, _: bool) -> grids.Grid | None:
         if min(sources, outputs) <= 2:
             return None
         (workers, machines), teams = survey(), math.isqrt(outputs)
         workers, machines = max(workers, 1), max(machines, 1)
-        senders = grids.AtSenders(sources, teams, workers, machines)
-        return (senders, grids.AtReaders(sources, teams, workers), grids.Early(2))[next(turns)]
+        if next(turns):
+            return grids.AtSenders(sources, teams, workers, machines)
+        return grids.AtReaders(sources, teams, workers)
 
     vars(exchanges)["grid_for"] = grid_for
 

@@ -12,7 +12,7 @@ from slackwater.exchange.rows import chunks, chunks_of
 from slackwater.graph import exchanges, grids
 from slackwater.protocol.exchanges import Assemble, Directory
 
-GRIDS = grids.AtSenders(80, 4, 3, 1), grids.AtReaders(80, 4, 3), grids.Early(4)
+GRIDS = grids.AtSenders(80, 4, 3, 1), grids.AtReaders(80, 4, 3)
 
 
 def piece(source, output, words):
@@ -47,7 +47,7 @@ def small():
         yield client
 
 
-@pytest.mark.parametrize(("grid", "hops"), [(None, 1), *zip(GRIDS, [2, 2, 1.4], strict=True)])
+@pytest.mark.parametrize(("grid", "hops"), [(None, 1), *((each, 2) for each in GRIDS)])
 @pytest.mark.parametrize("words", [3, 12_001])
 def test_outputs_are_in_source_order_from_memory_and_disk(small, monkeypatch, grid, hops, words):
     monkeypatch.setattr(exchanges, "grid_for", lambda *_: grid)

@@ -34,21 +34,14 @@ TEAMS = 3
 
 
 def in_two_hops(count, *cut):
-    """`steps.meet`, by way of teams for all but one group. It gives each output's sections."""
-    made = [
-        steps.divide(rows, at, count, *((0, True) if at // 4 == 1 else (TEAMS,))).tobytes()
-        for at, rows in enumerate(cut)
-    ]
+    """`steps.meet`, by way of teams. It gives each output's section."""
+    made = [steps.divide(rows, at, count, TEAMS).tobytes() for at, rows in enumerate(cut)]
     groups, within = [made[at : at + 4] for at in range(0, len(made), 4)], -(-count // TEAMS)
-    direct = groups.pop(1) if groups[1:] else []
     teams = [
         [steps.regroup(steps.section(group, team), within).tobytes() for group in groups[::-1]]
         for team in range(TEAMS)
     ]
-    return [
-        (steps.section(teams[output % TEAMS], output // TEAMS), steps.section(direct, output))
-        for output in range(count)
-    ]
+    return [steps.section(teams[output % TEAMS], output // TEAMS) for output in range(count)]
 
 
 def parts(build, hops, get=dask.get):
@@ -181,7 +174,6 @@ def test_dataframes_on_a_cluster(client, monkeypatch, seed):
         lambda *_: None,
         lambda sources, *_: grids.AtSenders(sources, TEAMS, 2, 1),
         lambda sources, *_: grids.AtReaders(sources, TEAMS, 2),
-        lambda *_: grids.Early(1),
     ]
     monkeypatch.setattr(exchanges, "grid_for", plans[seed % len(plans)])
     check(random_operation(random.Random(-seed)), describe_frame, client.get, [1])

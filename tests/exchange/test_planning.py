@@ -67,8 +67,7 @@ def test_both_sides_of_a_merge_are_joined_where_it_runs(surveyed):
 @pytest.mark.parametrize(
     ("sources", "outputs", "cluster", "is_placed", "kind", "teams"),
     [
-        (2_000, 2_000, (28, 14), False, grids.Early, 28),
-        (2_000, 2_000, (28, 14), True, None, 0),
+        (2_000, 2_000, (28, 14), False, None, 0),
         (500, 500, (8, 1), False, None, 0),
         (10, 100_000, (999, 9), False, None, 0),
         (2_000, 400, (4, 1), True, grids.AtSenders, 4),
@@ -80,15 +79,6 @@ def test_both_sides_of_a_merge_are_joined_where_it_runs(surveyed):
 def test_hops(sources, outputs, cluster, is_placed, kind, teams):
     grid = grids.grid_for(sources, outputs, lambda: cluster, is_placed)
     assert (type(grid), grid.teams) == (kind, teams) if kind else grid is None
-
-
-def test_groups_that_move_early_take_turns_with_the_others():
-    tasks = specs(*exchange("x", 120, 120), cluster=(4, 2))
-    blocks = [task for task in tasks if task.name.startswith(("('divide", "('regroup"))]
-    turns = [kind for kind, _ in itertools.groupby(task.name[2:8] for task in blocks)]
-    assert turns == ["divide", "regrou"] * 6 + ["divide"]
-    assert sum(task.name.startswith("('divide") for task in blocks[-30:]) > 20
-    assert {len(task.deps) for task in tasks if task.sections} == {8, 6, 72}
 
 
 def makers_by_regrouper(tasks):

@@ -14,19 +14,8 @@ def test_a_small_fleet_joins_more_than_its_memory_and_sends_or_writes_no_byte_tw
     assert join.costs.copied < 1.01 * join.size * 3 / 4
 
 
-def test_slow_links_are_busy_while_sources_are_made():
-    def slow_links(world):
-        for host in world.hosts.values():
-            host.inward.rate = host.outward.rate = 500e6
-
-    join = run_join(workers=4, parts=300, prepare=slow_links)
-    assert join.seconds < 1.15 * join.link_floor
-
-
-@pytest.mark.parametrize(("pieces", "most_remade"), [(1_000, 0.26), (1_000_000, 0.6)])
-def test_a_lost_machine_costs_its_own_sources_and_those_that_moved_early(
-    monkeypatch, pieces, most_remade
-):
+@pytest.mark.parametrize(("pieces", "hops"), [(1_000_000, 1), (1_000, 2)])
+def test_a_lost_machine_costs_only_its_own_sources(monkeypatch, pieces, hops):
     def lose_a_machine(world):
         def once_joining():
             if not any(
@@ -39,4 +28,7 @@ def test_a_lost_machine_costs_its_own_sources_and_those_that_moved_early(
         once_joining()
 
     monkeypatch.setattr(grids, "PIECES_A_MACHINE", pieces)
-    assert 0.1 < run_join(8, 320, machines=4, prepare=lose_a_machine).remade < most_remade
+    assert bool(grids.grid_for(284, 284, lambda: (8, 4), False)) == (hops == 2)
+    join = run_join(8, 320, machines=4, prepare=lose_a_machine)
+    assert 0.2 < join.remade < 0.28
+    assert join.costs.copied < 0.85 * join.size

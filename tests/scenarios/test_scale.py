@@ -6,7 +6,7 @@ import pytest
 from scenarios.stage import SPARSE, Stage
 
 from benchmarks import policies_cost
-from simulator import Pace, fleet, fleet_join, workloads
+from simulator import Pace, fleet, workloads
 from slackwater.config.limits import MIB
 
 MOST_CALLS = 80_000  # in one cycle; a call takes about a third of a microsecond
@@ -67,12 +67,6 @@ def test_a_small_job_is_served_while_a_large_graph_arrives():
     stage.play(small)
     assert max(waits) < 0.5
     assert stage.totals.workers_lost == 0
-
-
-def test_a_small_fleet_joins_more_than_its_memory_and_writes_no_byte_twice():
-    join = fleet_join.run_join(workers=4, parts=600)
-    assert join.size - 4 * fleet.MEMORY < join.costs.spilled < 0.7 * join.size
-    assert join.costs.copied < 1.01 * join.size
 
 
 def test_a_small_fleet_meets_the_night_targets_and_trimming_to_one_does_not():

@@ -11,7 +11,6 @@ from math import prod
 from typing import Any
 
 import numpy as np
-from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
@@ -91,31 +90,19 @@ def _narrowed(column: Column) -> Column:
     return Narrowed(column.values)
 
 
-def from_sections(*inputs: Any) -> list[Rows]:
-    """The rows of some inputs' sections in the order of their sources, in as few runs as can be."""
-    parts = [np.frombuffer(each, np.uint8) for each in inputs if len(each)]
-    if not parts:
-        return []
-    # One array spans all the inputs, though nothing between them is ever read.
-    first, *_, last = sorted(parts * 2, key=lambda part: part.ctypes.data)
-    data = as_strided(first, [last.ctypes.data + len(last) - first.ctypes.data], [1])
-    starts, sources = np.hstack([_listed(part, data) for part in parts])
+def from_sections(sections: Any) -> list[Rows]:
+    """The rows of some sections in the order of their sources, in as few runs as can be."""
+    data = np.frombuffer(sections, np.uint8)
+    if (count := call("list_pieces", data, len(data), 0, 0)) < 0:
+        raise ValueError("a section is cut short")
+    starts, sources = np.empty((2, count), np.int64)
+    call("list_pieces", data, len(data), starts, sources)
     starts, runs = starts[np.argsort(sources, kind="stable")], []
     while len(starts):
         alike = call("count_alike", len(starts), data, starts)
         runs.append(_join(data, starts[:alike]))
         starts = starts[alike:]
     return runs
-
-
-def _listed(sections: NDArray[np.uint8], data: NDArray[np.uint8]) -> Words:
-    """Where each piece starts in `data`, and then each one's source."""
-    if (count := call("list_pieces", sections, len(sections), 0, 0)) < 0:
-        raise ValueError("a section is cut short")
-    listed = np.empty((2, count), np.int64)
-    call("list_pieces", sections, len(sections), *listed)
-    listed[0] += sections.ctypes.data - data.ctypes.data
-    return listed
 
 
 def _join(data: NDArray[np.uint8], starts: Words) -> Rows:

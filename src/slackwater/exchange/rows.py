@@ -237,10 +237,7 @@ class Objects:
 
 
 class Origins(Fixed):
-    """Each row's source, counted from its piece's. It is the last column of a regrouped piece.
-
-    A piece of one source may have it with no bytes.
-    """
+    """Each row's source, counted from its piece's. It is the last column of a regrouped piece."""
 
     __slots__ = ()
 
@@ -266,8 +263,7 @@ class Rows:
         """Each row's source, once the rows have been joined."""
         sources = np.repeat(words(self.pieces[0]), self.pieces[1])
         if self.origins is not None:
-            is_regrouped = np.repeat(self.origins.lengths > 0, self.pieces[1])
-            sources[is_regrouped] += self.origins.end_to_end().view(ORIGIN)
+            sources += self.origins.end_to_end().view(ORIGIN)
         return sources
 
 

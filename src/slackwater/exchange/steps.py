@@ -16,11 +16,8 @@ from slackwater.exchange.rows import NOTES, ORIGIN, Fixed, Origins, Rows, chunks
 from slackwater.serialization import Packed
 
 
-def divide(rows: Rows, source: int, count: int, teams: int = 0, mixed: bool = False) -> Packed:
-    """Makes one source's block: for `count` outputs, or for the teams that they belong to.
-
-    If it is `mixed` with sources that are regrouped, its pieces are given the form of theirs.
-    """
+def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
+    """Makes one source's block: for `count` outputs, or for the teams that they belong to."""
     labels, rows.source = rows.labels, source
     if rows.count and not 0 <= labels.min() <= labels.max() < count:
         raise ValueError(f"a row is meant for an output that is not one of the {count}")
@@ -32,8 +29,6 @@ def divide(rows: Rows, source: int, count: int, teams: int = 0, mixed: bool = Fa
     for at, run in enumerate(runs if teams else ()):
         within, sections[at] = np.divmod(run.labels.astype(np.uint32), np.uint32(teams))
         run.columns.append(Fixed(within.astype(np.min_scalar_type(-(-count // teams)))))
-    for run in runs if mixed else ():
-        run.columns.append(Origins(np.empty((run.count, 0), np.uint8)))
     return _block(runs, sections, teams or count)
 
 
@@ -49,13 +44,7 @@ def regroup(sections: Any, count: int) -> Packed:
 
 def join(function: Callable[..., Any], sections: Any, *arguments: Any) -> Any:
     """Concatenates one output's pieces. This is not a relational join."""
-    parts = sections if type(sections) is tuple else (sections,)
-    return function(from_sections(*parts), *arguments)
-
-
-def together(*sections: Any) -> tuple[Any, ...]:
-    """For an output whose sources come by both one hop and two."""
-    return sections
+    return function(from_sections(sections), *arguments)
 
 
 def meet(count: int, *cut: Rows) -> list[bytes]:

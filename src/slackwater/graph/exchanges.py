@@ -13,7 +13,7 @@ from itertools import cycle
 from typing import Any
 
 import numpy as np
-from dask.task_spec import Alias, GraphNode, List, Task, TaskRef
+from dask.task_spec import Alias, GraphNode, Task, TaskRef
 
 from slackwater.exchange import steps
 from slackwater.exchange.declaring import Meeting, Section
@@ -41,7 +41,6 @@ class Plan:
         self._input_counts = topology.edges.reversed().uses()
         self._is_output = np.isin(np.arange(len(topology.keys)), topology.outputs)
         meetings = of_kind(topology, Meeting)
-        self._inlined_in: dict[int, int] = {}
         self._inline_merge_sides(meetings)
         self._futures = sum(isinstance(each, Handle) for each in topology.constants.values())
         self._shared: dict[int, Grid] = {}  # by the number of teams, laid out for the largest
@@ -76,54 +75,38 @@ class Plan:
             if len(sides) == len(pairs[user]) == 2 and 2 * counts[pairs[user]] >= fewest:
                 for _, path in sides:
                     for inner, outer in zip(path, [*path[1:], user], strict=False):
-                        self._inlined_in[inner] = user
                         nested = {keys[inner]: graph.pop(keys[inner])}
                         graph[keys[outer]] = graph[keys[outer]].substitute(nested)
 
     def _plan_hops(self, number: int, survey: Survey) -> None:
         """Wraps each source in `divide`, and adds a second hop if that is better."""
-        topology = self._topology
+        topology, graph = self._topology, self.graph
         count, *sources = topology.nodes[number].args
         keys = [topology.keys[topology.target[topology.index[each.key]]] for each in sources]
         grid = grid_for(len(sources), count, survey, 2 * self._futures >= len(sources))
-        if grid is None:
-            return self._divide(keys, range(len(keys)), count)
+        for source, key in enumerate(keys):
+            graph[key] = Task(
+                key, steps.divide, graph[key], source, count, grid.teams if grid else 0
+            )
         if isinstance(grid, AtReaders):  # so that both sides of a merge use the same links
             grid = self._shared.setdefault(grid.teams, grid)
-        self._add_hop(number, keys, grid)
-
-    def _divide(self, keys: list[Hashable], sources: range, *how: int) -> None:
-        for source in sources:
-            key = keys[source]
-            self.graph[key] = Task(key, steps.divide, self.graph[key], source, *how)
+        if grid is not None:
+            self._add_hop(number, keys, grid)
 
     def _add_hop(self, number: int, keys: list[Hashable], grid: Grid) -> None:
-        """Adds a meeting for each group that is regrouped, and one for each team.
-
-        The declared meeting keeps only the other groups' sources.
-        """
+        """Replaces a meeting by one for each group of sources, and one for each team."""
         topology, graph, teams = self._topology, self.graph, grid.teams
         meeting = graph.pop(topology.keys[number])
         (name, index), (count, *sources) = meeting.key, meeting.args
         wanted = {each: topology.nodes[each].args[1] for each in self._users_of(number)}
         regrouped: dict[int, list[TaskRef]] = {output % teams: [] for output in wanted.values()}
         within, groups = -(-count // teams), grid.groups(len(sources))
-        direct: list[TaskRef] = []
-        ordered = 0
         for group, members in enumerate(groups):
             start, stop = members.start, members.stop
             makers = cycle(grid.makers(group, len(groups)))
             self.teams.update(zip(keys[start:stop], makers, strict=False))
-            if not grid.is_regrouped(group):
-                self._divide(keys, members, count, 0, True)
-                direct += sources[start:stop]
-                continue
-            self._divide(keys, members, count, teams)
-            # `after` is never waited for. It only has both kinds of group take turns in the order.
-            first, after, ordered = (name, index, "from", start), direct[ordered:], len(direct)
-            graph[first] = Meeting(
-                first, steps.meet, teams, *sources[start:stop], after=List(*after)
-            )
+            first = name, index, "from", start
+            graph[first] = Meeting(first, steps.meet, teams, *sources[start:stop])
             for team, blocks in regrouped.items():
                 section = self._section((f"team-{name}", index, start, team), first, team)
                 self.teams[section.key] = grid.regrouper(group, team)
@@ -134,23 +117,11 @@ class Plan:
             second = name, index, "for", team
             graph[second] = Meeting(second, steps.meet, within, *blocks)
             self.teams[second] = team, teams
-        if direct:
-            graph[meeting.key] = Meeting(meeting.key, steps.meet, count, *direct)
         for each, output in wanted.items():
             place, team = divmod(output, teams)
             section = self._section(topology.keys[each], (name, index, "for", team), place)
             if grid.places_outputs:
                 self.teams[section.key] = team, teams
-            if direct:
-                rest = self._section((f"direct-{name}", index, output), meeting.key, output)
-                self._replace(each, Task(None, steps.together, section, rest))
-
-    def _replace(self, number: int, node: Task) -> None:
-        """In the arguments of a node's users."""
-        keys = self._topology.keys
-        for user in self._users_of(number):
-            key = keys[self._inlined_in.get(user, user)]
-            self.graph[key] = self.graph[key].substitute({keys[number]: node})
 
     def _section(self, key: Any, meeting: Any, number: int) -> TaskRef:
         self.graph[key] = Section(key, steps.section, TaskRef(meeting), number)

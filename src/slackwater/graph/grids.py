@@ -6,10 +6,9 @@ pieces by output. That task runs near the group's sources, or else near the team
 
 from __future__ import annotations
 
-from abc import ABC, abstractmethod
 from collections.abc import Callable
 from itertools import pairwise
-from math import ceil, sqrt
+from math import sqrt
 
 from slackwater.exchange.blocks import MOST_PEERS
 
@@ -24,8 +23,6 @@ MOST_STRETCH = 6  # of the best number of teams, to give each machine one
 SOURCES_A_WORKER = range(5, 13)  # of one group: more saves requests, but takes memory
 LEAST_TEAMS = 4
 PIECES_A_SOURCE = 128  # in the second hop; fewer would need larger groups, and gain little
-EARLY = 0.4  # of the sources: about what links can carry while all are made
-LEAST_GROUPS = 4  # for moving some early; a shorter exchange has little to overlap
 
 
 def grid_for(sources: int, outputs: int, survey: Survey, is_placed: bool) -> Grid | None:
@@ -35,8 +32,7 @@ def grid_for(sources: int, outputs: int, survey: Survey, is_placed: bool) -> Gri
         return None
     workers, machines = (max(each, 1) for each in survey())
     if pieces <= PIECES_A_MACHINE * machines and min(workers, least) <= MOST_PEERS:
-        is_long = least >= LEAST_GROUPS * REGROUPED * workers
-        return Early(workers) if machines > 1 and is_long and not is_placed else None
+        return None
     best = sqrt(outputs / REGROUPED)  # teams, for the fewest pieces in both hops together
     # Not at the senders if an output would need too many links, or a byte would cross two.
     if machines == 1 or (machines <= MOST_PEERS and not is_placed):
@@ -49,46 +45,7 @@ def grid_for(sources: int, outputs: int, survey: Survey, is_placed: bool) -> Gri
     return AtReaders(sources, teams, workers)
 
 
-class Grid(ABC):
-    teams: int
-    places_outputs = True  # whether an output runs in its team
-
-    def groups(self, sources: int) -> list[range]:
-        size = REGROUPED * self.teams
-        return [range(sources)[at : at + size] for at in range(0, sources, size)]
-
-    def is_regrouped(self, group: int) -> bool:
-        """If not, its sources are cut for the outputs, and take one hop."""
-        return True
-
-    @abstractmethod
-    def makers(self, group: int, groups: int) -> list[Team]:
-        """They make the group's sources in turn."""
-
-    @abstractmethod
-    def regrouper(self, group: int, team: int) -> Team: ...
-
-
-class Early(Grid):
-    """Some groups go to their readers, a team each, while links would otherwise be idle.
-
-    The others take one hop, so that links are busy while the outputs are joined too.
-    """
-
-    def __init__(self, workers: int) -> None:
-        self.teams = workers
-
-    def is_regrouped(self, group: int) -> bool:
-        return ceil((group + 1) * EARLY) > ceil(group * EARLY)
-
-    def makers(self, group: int, groups: int) -> list[Team]:
-        return [(team, self.teams) for team in range(self.teams)]
-
-    def regrouper(self, group: int, team: int) -> Team:
-        return team, self.teams
-
-
-class AtSenders(Grid):
+class AtSenders:
     """A group is made and regrouped at one site, which is a machine or one of a few workers.
 
     So a lost site costs only its own sources, and an output is read from one worker of each site.
@@ -116,12 +73,14 @@ class AtSenders(Grid):
         return group % self._sites * self.teams + team, self._sites * self.teams
 
 
-class AtReaders(Grid):
+class AtReaders:
     """Each team regroups its own pieces, so a lost machine needs a part of every source again.
 
     A few workers make a group, and each member of a team always asks the same makers. So it needs
     few links and keeps them: opening one costs as much as ten requests.
     """
+
+    places_outputs = True
 
     def __init__(self, sources: int, teams: int, workers: int) -> None:
         self.teams, size = teams, REGROUPED * teams
@@ -129,6 +88,10 @@ class AtReaders(Grid):
         self._turns = -(-sources // (size * rounds))
         self._parts = max(self._turns, workers * SOURCES_A_WORKER[0] // size)
         self._members = max(min(workers // teams, self._turns), 1)
+
+    def groups(self, sources: int) -> list[range]:
+        size = REGROUPED * self.teams
+        return [range(sources)[at : at + size] for at in range(0, sources, size)]
 
     def makers(self, group: int, groups: int) -> list[Team]:
         """With fewer groups than turns, a group takes several of its member's turns."""
@@ -139,3 +102,6 @@ class AtReaders(Grid):
     def regrouper(self, group: int, team: int) -> Team:
         member = group % self._turns % self._members
         return team * self._members + member, self.teams * self._members
+
+
+Grid = AtSenders | AtReaders
