@@ -10,12 +10,10 @@ from __future__ import annotations
 from collections import defaultdict
 from itertools import islice
 from statistics import median, median_high, median_low
-from typing import TYPE_CHECKING
+from typing import Protocol
 
-from slackwater.core.state.records import Group, Slowness, Worker
-
-if TYPE_CHECKING:
-    from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Group, Job, Slowness, Worker
+from slackwater.protocol.views import Totals
 
 SLOW_TASKS, SLOW_RATE = 2.5, 4.0  # times; healthy machines' rates differ more than their tasks do
 NOISE_SECONDS = 0.01  # of any task's time
@@ -25,6 +23,13 @@ MOST_SURPRISE = 16  # that any other task counts for, so that one straggler cond
 LAPSE_SECONDS_A_TIME, MOST_LAPSE_SECONDS = 4.0, 120.0  # the slower a rate, the later it is retried
 REVIEW_SECONDS = 0.5
 MOST_NAMED = 8  # machines, in a job's report
+
+
+class _Cluster(Protocol):
+    now: float
+    workers: dict[str, Worker]
+    jobs: dict[str, Job]
+    totals: Totals
 
 
 class _Rates:
@@ -53,7 +58,7 @@ class _Rates:
 class Speeds:
     """Keeps `Worker.slow`."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: _Cluster) -> None:
         self.slow: dict[Worker, None] = {}
         self._cluster = cluster
         self._disks, self._links = _Rates(), _Rates()
