@@ -103,3 +103,17 @@ def test_readers_stop_asking_a_holder_that_the_scheduler_has_given_up_on():
         assembling.handle(event)
     gather, stop = effects
     assert stop.holders is gather.holders
+
+
+def test_blocks_on_disk_are_served_though_their_indexes_do_not_fit_the_cache(small, monkeypatch):
+    monkeypatch.setattr(exchanges, "grid_for", lambda *_: None)
+    cuts = [Task(None, sparse_cut, source) for source in range(120)]
+    graph = declare("x", cuts, {at: (("x", at), join) for at in range(1, 9)}, 4_000)
+    before = small.ask("status")["totals"]["tasks_recomputed"]
+    for at, joined in enumerate(small.get(graph, [("x", at) for at in range(1, 9)]), 1):
+        assert is_right(joined, range(120), at, 5)
+    assert small.ask("status")["totals"]["tasks_recomputed"] == before
+
+
+def sparse_cut(source):
+    return chunks(range(9), [bytes(3 << 20), *(piece(source, at, 5) for at in range(1, 9))])

@@ -91,7 +91,9 @@ def makers_by_regrouper(tasks):
     return asked
 
 
-@pytest.mark.parametrize(("count", "cluster", "sites"), [(700, (4, 1), 4), (3_000, (200, 4), 4)])
+@pytest.mark.parametrize(
+    ("count", "cluster", "sites"), [(700, (4, 1), 4), (4_000, (8, 2), 8), (3_000, (200, 4), 4)]
+)
 def test_a_group_is_regrouped_where_it_was_made(count, cluster, sites):
     tasks = specs(*exchange("x", count, count), cluster=cluster)
     for (place, places), makers in makers_by_regrouper(tasks).items():

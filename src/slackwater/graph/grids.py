@@ -22,7 +22,7 @@ REGROUPED = 2  # sources' worth of bytes in a block of the second hop
 MOST_STRETCH = 6  # of the best number of teams, to give each machine one
 SOURCES_A_WORKER = range(5, 13)  # of one group: more saves requests, but takes memory
 LEAST_TEAMS = 4
-PIECES_A_SOURCE = 128  # in the second hop; fewer would need larger groups, and gain little
+PIECES_A_SOURCE = 64  # in the second hop; fewer would need larger groups, and gain little
 
 
 def grid_for(sources: int, outputs: int, survey: Survey, is_placed: bool) -> Grid | None:
@@ -46,7 +46,7 @@ def grid_for(sources: int, outputs: int, survey: Survey, is_placed: bool) -> Gri
 
 
 class AtSenders:
-    """A group is made and regrouped at one site, which is a machine or one of a few workers.
+    """A group is made and regrouped at one site, which is a worker, or a machine if they are many.
 
     So a lost site costs only its own sources, and an output is read from one worker of each site.
     """
@@ -54,7 +54,7 @@ class AtSenders:
     def __init__(self, sources: int, teams: int, workers: int, machines: int) -> None:
         self.teams, self.places_outputs = teams, workers > MOST_PEERS
         makers = -(-REGROUPED * teams // SOURCES_A_WORKER[-1])  # workers, for one group
-        self._sites = workers if makers == 1 and not self.places_outputs else machines
+        self._sites = machines if self.places_outputs else workers
         # A site's workers make a few groups at a time, and all get as many sources.
         each = -(-sources // (REGROUPED * teams * self._sites))
         rounds = -(-each // max(workers // (self._sites * makers), 1))

@@ -12,6 +12,7 @@ import mmap
 from collections import OrderedDict
 from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
@@ -34,8 +35,10 @@ from slackwater.system.ranges import read_ranges
 CAP_SHARE = 256
 BUFFERS = range(4, 17)  # so many reads of the disk can be under way
 BUFFER_BYTES = range(256 * KIB, MIB + 1)
+ADMITTED_ONE_IN = 16  # of the indexes that come to a full cache
 
 Section = tuple[Copy, int, int, int]  # a block, where the contents start and end, their checksum
+Visit = Callable[[Copy, Bytes], None]  # takes a block and its index
 Span = tuple[Section, int, int, int]  # a part of a piece: its start and end, and its buffer offset
 
 
@@ -76,7 +79,8 @@ class Sections:
                 memoryview(mmap.mmap(-1, self._buffer_bytes, mmap.MAP_PRIVATE))
             )
         self._indexes: OrderedDict[int, bytes] = OrderedDict()  # of spilled blocks, by digest
-        self._index_bytes = 0
+        self._index_bytes = self._latest_index_bytes = 0
+        self._admissions = cycle([True] + [False] * (ADMITTED_ONE_IN - 1))
 
     def before_write(self, copy: Copy) -> None:
         """Notes a block's index, so that it can be trusted later without reading the rest."""
@@ -90,9 +94,7 @@ class Sections:
     async def _measure(self, question: MeasureSections) -> None:
         sizes = blocks.Sizes()
         try:
-            for key, checksum in question.blocks:
-                copy = self._block(key, checksum)
-                sizes.add_block(self._index(copy) or await self._load_index(copy))
+            await self._visit_indexes(question.blocks, lambda _, index: sizes.add_block(index))
         except OSError:
             sizes = blocks.Sizes()
         self._report(SectionSizes(question.exchange, question.round, sizes.ends()))
@@ -118,15 +120,15 @@ class Sections:
 
     async def locate(self, section: int, wanted: Blocks) -> tuple[list[Section], int]:
         """The pieces that are not empty, and how long `read` will make them. Raises OSError."""
-        pieces, size = [], 0
-        for key, checksum in wanted:
-            copy = self._block(key, checksum)
-            index = self._index(copy) or await self._load_index(copy)
-            start, end, digest = blocks.find(index, section)
+        pieces: list[Section] = []
+
+        def add(copy: Copy, index: Bytes) -> None:
+            start, end, checksum = blocks.find(index, section)
             if end > start:
-                pieces.append((copy, start + FRAME.size, end, digest))
-                size += end - start
-        return pieces, size
+                pieces.append((copy, start + FRAME.size, end, checksum))
+
+        await self._visit_indexes(wanted, add)
+        return pieces, sum([FRAME.size + end - start for _, start, end, _ in pieces])
 
     async def read(self, pieces: list[Section]) -> AsyncGenerator[memoryview, None]:
         """Yields the pieces end to end, a buffer at a time. Raises OSError."""
@@ -197,6 +199,49 @@ class Sections:
                 await asyncio.wait([work])
         self._report(ReadBack(sum(reads[1::3])))
 
+    async def _visit_indexes(self, wanted: Blocks, visit: Visit) -> None:
+        """In any order. `visit` must not keep an index, which may be a view. Raises OSError."""
+        unknown = []
+        for key, checksum in wanted:
+            if index := self._index(copy := self._block(key, checksum)):
+                visit(copy, index)
+            else:
+                unknown.append(copy)
+        while unknown:
+            for each in await self._read_indexes(unknown, visit):
+                copy = self._block(each.key, each.checksum)
+                visit(copy, self._index(copy) or await self._load_index(copy))
+
+    async def _read_indexes(self, left: list[Copy], visit: Visit) -> list[Copy]:
+        """Takes a buffer's worth off `left`, and reads as much of each as the latest index had.
+
+        An exchange's blocks all have as many sections. Returns those that this did not serve for.
+        """
+        size = self._latest_index_bytes
+        step = whole_pages(size) + PAGE
+        if not size or step > self._buffer_bytes:
+            return [left.pop()]
+        copies = [left.pop() for _ in range(min(self._buffer_bytes // step, len(left)))]
+        buffer, others = await self._buffers.get(), []
+        try:
+            address, starts, reads = address_of(buffer), [], list[int]()
+            for at, copy in zip(range(0, len(buffer), step), copies, strict=False):
+                starts.append(at + (lead := copy.disk % PAGE))
+                reads += address + at, whole_pages(lead + size), copy.disk - lead
+            await self._read_disk(reads)
+            for start, copy in zip(starts, copies, strict=True):
+                index = buffer[start : start + size]
+                if (
+                    xxh3_64_intdigest(index := index[: blocks.index_size(index)])
+                    == copy.index_digest
+                ):
+                    visit(copy, self._remember(copy, bytes(index)))
+                else:
+                    others.append(copy)
+        finally:
+            self._buffers.put_nowait(buffer)
+        return others
+
     def _block(self, key: int, checksum: int) -> Copy:
         if (copy := self._find(key, checksum)) is None:
             raise Gone("a block is not here")
@@ -231,7 +276,10 @@ class Sections:
 
     def _remember(self, copy: Copy, index: bytes) -> bytes:
         copy.index_digest = xxh3_64_intdigest(index)
-        if copy.index_digest not in self._indexes:
+        self._latest_index_bytes = len(index)
+        # Blocks are read in turn, so each index would push out the one that is wanted next.
+        is_welcome = self._index_bytes + len(index) <= self._budget or next(self._admissions)
+        if is_welcome and copy.index_digest not in self._indexes:
             self._indexes[copy.index_digest] = index
             self._index_bytes += len(index)
         while self._index_bytes > self._budget:
