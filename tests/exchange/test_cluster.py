@@ -66,13 +66,13 @@ def test_pieces_larger_than_a_buffer(small):
 
 
 def lopsided(source):
-    return chunks(range(9), [bytes(6 << 20 if output == 4 else 999) for output in range(9)])
+    return chunks(range(9), [bytes(9 << 20 if output == 4 else 999) for output in range(9)])
 
 
 def test_an_output_that_fits_nowhere_is_called_skew(small):
     cuts = [Task(None, lopsided, source) for source in range(16)]
     graph = declare("x", cuts, {at: (("x", at), len) for at in range(9)}, 9)
-    with pytest.raises(TaskMemoryError, match=r"96 MiB.*skew"):
+    with pytest.raises(TaskMemoryError, match=r"144 MiB.*skew"):
         small.get(graph, [("x", at) for at in range(9)])
 
 

@@ -7,6 +7,7 @@ the buffers: the kinds of the columns, the layout, and the columns' own.
 from __future__ import annotations
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 from math import prod
 from typing import Any
 
@@ -90,19 +91,39 @@ def _narrowed(column: Column) -> Column:
     return Narrowed(column.values)
 
 
-def from_sections(sections: Any) -> list[Rows]:
-    """The rows of some sections in the order of their sources, in as few runs as can be."""
+@dataclass(slots=True)
+class Pieces:
+    """Where some pieces lie in a task's input, in the order of their sources."""
+
+    data: NDArray[np.uint8]
+    starts: Words
+
+    def rows(self) -> Words:
+        """How many each has."""
+        lengths = np.full(len(self.starts), _WORD)
+        return Spans(self.data, self.starts + _WORD, lengths).end_to_end().view(np.int64)
+
+    def runs(self) -> list[Rows]:
+        """Their rows, in as few runs as can be."""
+        starts, runs = self.starts, []
+        while len(starts):
+            alike = call("count_alike", len(starts), self.data, starts)
+            runs.append(_join(self.data, starts[:alike]))
+            starts = starts[alike:]
+        return runs
+
+
+def pieces_of(sections: Any) -> Pieces:
     data = np.frombuffer(sections, np.uint8)
     if (count := call("list_pieces", data, len(data), 0, 0)) < 0:
         raise ValueError("a section is cut short")
     starts, sources = np.empty((2, count), np.int64)
     call("list_pieces", data, len(data), starts, sources)
-    starts, runs = starts[np.argsort(sources, kind="stable")], []
-    while len(starts):
-        alike = call("count_alike", len(starts), data, starts)
-        runs.append(_join(data, starts[:alike]))
-        starts = starts[alike:]
-    return runs
+    return Pieces(data, starts[np.argsort(sources, kind="stable")])
+
+
+def from_sections(sections: Any) -> list[Rows]:
+    return pieces_of(sections).runs()
 
 
 def _join(data: NDArray[np.uint8], starts: Words) -> Rows:

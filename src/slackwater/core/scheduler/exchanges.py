@@ -25,7 +25,7 @@ from slackwater.protocol.exchanges import (
 )
 from slackwater.protocol.workers import Locate
 
-TIMES_IN_MEMORY = 2  # an output is there as gathered sections, and as what is made of them
+LARGEST_OUTPUT = 0.8  # of a cap. It is gathered whole, though a merge can then read it in slices
 SKEWED = 3  # times the median output
 # An exchange fails early once its blocks take FILLED of all capacity, and point to MARGIN times it.
 FILLED, MARGIN = 0.4, 1.5
@@ -151,7 +151,7 @@ class Exchanges:
             return
         sizes = [GATHERED_HEAD + by_section[section] for section in task.sections]
         cap = max(worker.memory_limit for worker in self._cluster.workers.values())
-        if TIMES_IN_MEMORY * max(sizes) > cap:
+        if max(sizes) > LARGEST_OUTPUT * cap:
             output = _describe(max(sizes), by_section)
             text = f"{output}, and fits no worker's cap of {cap // MIB:,} MiB"
             self._lifecycle.fail(task, Failure(Cause.MEMORY, text))
