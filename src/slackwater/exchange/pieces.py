@@ -71,18 +71,17 @@ def _cut(rows: Rows, sections: Numbers, count: int) -> list[Outgoing]:
     """The first source's empty pieces are sent, so that an empty output has its dtypes."""
     division, rows.columns = Division(sections, count), list(map(_narrowed, rows.columns))
     sent = np.flatnonzero(division.rows) if rows.source else np.arange(count)
-    pieces, kinds = Division(sent, count), bytes(_KINDS.index(type(each)) for each in rows.columns)
-    buffers = [
-        pieces.spans(np.frombuffer(each, np.uint8), 0 * sent, np.full(len(sent), len(each)))
-        for each in (kinds, rows.layout)
-    ]
-    buffers += (buffer for column in rows.columns for buffer in column.cut(division))
+    kinds = bytes(_KINDS.index(type(each)) for each in rows.columns)
+    buffers = [buffer for column in rows.columns for buffer in column.cut(division)]
     rows.columns.clear()
-    headers = np.empty((len(sent), _FIELDS + len(buffers)), np.int64)
-    headers[:, 0], headers[:, 1], headers[:, 2] = rows.source, division.rows[sent], len(buffers)
-    for place, buffer in enumerate(buffers, _FIELDS):
-        headers[:, place] = buffer.sizes[sent]
-    return [pieces.fixed(headers), *buffers]
+    header = words([rows.source, 0, 2 + len(buffers), len(kinds), len(rows.layout)])
+    alike = header.tobytes() + bytes(_WORD * len(buffers)) + kinds + rows.layout
+    heads = np.tile(np.frombuffer(alike, np.uint8), (len(sent), 1))
+    fields = heads[:, : _WORD * (len(header) + len(buffers))].view(np.int64)
+    fields[:, 1] = division.rows[sent]
+    for place, buffer in enumerate(buffers, len(header)):
+        fields[:, place] = buffer.sizes[sent]
+    return [Division(sent, count).fixed(heads), *buffers]
 
 
 def _narrowed(column: Column) -> Column:

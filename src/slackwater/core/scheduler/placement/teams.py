@@ -18,6 +18,8 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 from slackwater.exchange.blocks import MOST_PEERS
 
+RESTING_SECONDS = 2.0  # with no task of any team, after which workers are weighed again
+
 
 def has_team(task: Task) -> bool:
     return task.options is not None and task.options.team is not None
@@ -58,17 +60,28 @@ class Teams:
     """Team r of K is the r-th of K equal parts of all slots, laid out by machine and name.
 
     So a team may be part of one worker or span several, and it changes little when one worker
-    joins or leaves. A paused worker keeps its place.
+    joins or leaves. A paused worker keeps its place, and while teams are at work so does one that
+    turns out to be slow: every team would shift away from its blocks and its links.
     """
 
     def __init__(self, cluster: Cluster, backlogs: Backlogs) -> None:
         self._cluster = cluster
         self._backlogs = backlogs
         self._slots: list[Worker] = []
+        self._weights: dict[Worker, int] = {}
+        self._worked = 0.0  # when teams were last seen at work
         self._members: dict[tuple[int, int], deque[Worker]] = {}
 
     def reset(self) -> None:
         """The workers may have changed."""
+        now, sent = (
+            self._cluster.now,
+            (t for w in self._weights for t in islice(w.assigned.values(), 1)),
+        )
+        if self._slots or any(map(has_team, sent)):
+            self._worked = now
+        elif now - self._worked > RESTING_SECONDS:
+            self._weights = {}
         self._slots, self._members = [], {}
 
     def least_loaded(self, team: tuple[int, int]) -> Worker | None:
@@ -82,7 +95,8 @@ class Teams:
     def _find(self, index: int, count: int) -> deque[Worker]:
         if not self._slots:
             workers = sorted(self._cluster.workers.values(), key=lambda w: (w.host, w.name))
-            self._slots = [w for w in workers if not w.retiring for _ in range(_weight(w))]
+            self._weights = weights = {w: self._weights.get(w, _weight(w)) for w in workers}
+            self._slots = [w for w in workers if not w.retiring for _ in range(weights[w])]
             self._slots = self._slots or [w for w in workers if not w.retiring]
         start, stop = (len(self._slots) * each // count for each in (index, index + 1))
         slots = self._slots[start : max(stop, start + 1)]

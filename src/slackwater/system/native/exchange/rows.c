@@ -65,7 +65,11 @@ EXPORT void join_words(
     const number *rows
 ) {
     for (number at = 0; at < count; at++) {
-        if (!rows[at]) continue;
+        if (lengths[at] == WORD * rows[at]) {
+            memcpy(to, base + starts[at], lengths[at]);
+            to += rows[at];
+            continue;
+        }
         number width = lengths[at] / rows[at], unused = 8 * (WORD - width);
         // A number is the top of the word that ends with it. Its piece's header lies before it.
         const char *from = base + starts[at] + width - WORD;
