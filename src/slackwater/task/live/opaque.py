@@ -65,9 +65,10 @@ def prime(objects: list[Any]) -> None:
     """Builds the hash tables that pandas makes on a first look-up, or else each fork would."""
     pandas: Any = sys.modules.get("pandas")
     for each in objects if pandas else ():
-        if isinstance(each, pandas.Series | pandas.DataFrame):
+        index = each.index if isinstance(each, pandas.Series | pandas.DataFrame) else each
+        if isinstance(index, pandas.Index):
             with contextlib.suppress(Exception):  # a task that looks something up will see it too
-                each.index.get_indexer_for(each.index[-1:])
+                index.get_indexer_for(index[-1:])
 
 
 class _Digester(pickle.Pickler):

@@ -1,0 +1,8 @@
+"""For code in a task that chooses how to work by how much memory there is."""
+
+from slackwater.task import worker
+
+
+def memory_limit() -> float:
+    """The cap of the worker that runs this task. There is none anywhere else."""
+    return (worker.current and worker.current.memory_limit) or float("inf")

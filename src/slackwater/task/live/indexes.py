@@ -1,0 +1,50 @@
+"""Finds the pandas indexes whose hash tables make a value costly, though it loads in no time.
+
+pandas builds one on the first look-up, and keeps it in the index. See journal/skew.md.
+"""
+
+from __future__ import annotations
+
+import gc
+import sys
+import types
+from collections.abc import Iterator
+from typing import Any
+
+from slackwater.protocol.slots import Placed
+from slackwater.task.cap import memory_limit
+
+LEAST_LABELS = 16_384  # which take about 0.3 ms to hash
+BYTES_A_LABEL = 48  # in a hash table that has just doubled
+_NOT_THE_VALUES = (type, types.ModuleType, types.FunctionType)
+
+
+def is_lookup_table(value: Any, placed: Placed) -> bool:
+    """Whether tasks are likely to look labels up in it, and it fits with its hash tables.
+
+    A sorted index is as likely to be sliced, so it counts only if many tasks take the value.
+    """
+    if (pandas := sys.modules.get("pandas")) is None:
+        return False
+    indexes = [
+        index
+        for index in _instances(value, pandas.Index)
+        if len(index) >= LEAST_LABELS and not isinstance(index, pandas.RangeIndex)
+    ]
+    if placed.size + BYTES_A_LABEL * sum(map(len, indexes)) > memory_limit() / 2:
+        return False
+    return any(placed.hot or not index.is_monotonic_increasing for index in indexes)
+
+
+def _instances(value: Any, kind: type) -> Iterator[Any]:
+    """Runs none of the value's own code."""
+    seen: set[int] = set()
+    waiting = [value]
+    while waiting:
+        each = waiting.pop()
+        if issubclass(type(each), kind):
+            yield each
+        elif not issubclass(type(each), _NOT_THE_VALUES):
+            members = {id(member): member for member in gc.get_referents(each)}
+            waiting += (member for name, member in members.items() if name not in seen)
+            seen.update(members)
