@@ -14,7 +14,7 @@ from slackwater.protocol.base import as_checksum
 from slackwater.protocol.transfers import Follow, Piece
 from slackwater.runtime.following import Arrival, pass_on, pass_on_from_disk, watch
 
-DATA = random.Random(1).randbytes(7 * MIB + 123)
+DATA = random.Random(1).randbytes(4 * MIB + 123) + b"this part is compressed " * (MIB // 8)
 CHECKSUM = as_checksum(xxhash.xxh3_64_intdigest(DATA))
 
 
@@ -26,7 +26,7 @@ class Node:
         self.arrival = Arrival(self.copy, memoryview(self.bytes))
 
     async def serve(self, channel, start):
-        await pass_on(channel, self.arrival, memoryview(self.bytes), start)
+        await pass_on(channel, self.arrival, memoryview(self.bytes), start, packed=True)
 
     async def follow(self, serve):
         ours, theirs = [await wrap(each) for each in socket.socketpair()]
@@ -49,8 +49,9 @@ class Node:
 
 def breaks_after(size):
     async def serve(channel, start):
-        channel.send(Piece(start, size, len(DATA)))
-        await channel.send_bytes(memoryview(DATA)[start : start + size])
+        for at in range(start, size, MIB):
+            channel.send(Piece(at, len(piece := DATA[at : min(at + MIB, size)]), len(DATA)))
+            await channel.send_bytes(memoryview(piece))
 
     return serve
 

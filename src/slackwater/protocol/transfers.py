@@ -10,6 +10,7 @@ class Get(Message):
     """Answered, for each (key, checksum) in turn, by a Blob and then its bytes."""
 
     wanted: list[tuple[int, int]]
+    packed: bool = False  # a worker then answers each with Pieces, as it would a Follow
 
 
 class Blob(Message):
@@ -22,6 +23,7 @@ class Follow(Message):
     key: int
     checksum: int
     start: int  # the bytes that the asker has already
+    packed: bool = False  # pieces may be compressed
 
 
 class Piece(Message):
@@ -30,6 +32,7 @@ class Piece(Message):
     start: int  # 0 again if the sender found its bytes bad, and ABSENT if it has given up
     size: int
     arrived: int  # the bytes that the sender has
+    length: int = 0  # of the bytes that follow, if they are compressed
 
 
 class Put(Message):

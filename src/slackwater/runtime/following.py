@@ -17,6 +17,7 @@ from slackwater.net.blobs import is_coming
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.transfers import ABSENT, PIECE_BYTES, Follow, Get, Piece
+from slackwater.system.compression import pack, unpack
 
 NEAR_PIECE_BYTES = 2 * MIB  # within a machine, where a piece takes no time but costs a wake-up
 _PIECE = Decoder(Piece)
@@ -40,10 +41,13 @@ class Arrival:
         self._digest = xxhash.xxh3_64()
         self._waiters: dict[asyncio.Future[None], int] = {}
 
-    async def follow(self, channel: Channel) -> bool:
-        """Takes the rest from a peer. False if that gives up, or the checksum fails."""
+    async def follow(self, channel: Channel, packed: bool = False) -> bool:
+        channel.send(Follow(self.copy.key, self.copy.checksum, self.arrived, packed))
+        return await self.receive(channel)
+
+    async def receive(self, channel: Channel) -> bool:
+        """Takes the rest as Pieces. False if the peer gives up, or the checksum fails."""
         copy = self.copy
-        channel.send(Follow(copy.key, copy.checksum, self.arrived))
         while True:
             async with asyncio.timeout(STALL_SECONDS):
                 piece = await channel.receive(_PIECE, KIB)
@@ -51,12 +55,16 @@ class Arrival:
                 return False
             if piece.start == 0 < self.arrived:
                 self._begin_afresh()
-            if piece.start != self.arrived or not 0 <= piece.size <= copy.size - piece.start:
+            fits = 0 <= piece.length <= piece.size <= min(copy.size - piece.start, NEAR_PIECE_BYTES)
+            if piece.start != self.arrived or not fits:
                 raise ConnectionError(f"{channel.peer_host} sent a piece that was not asked for")
             self.theirs = piece.arrived
             self.lag.heard(piece.arrived)
             self.waited |= piece.arrived < copy.size
-            if piece.size and (intact := await self._take(channel, piece.size)) is not None:
+            if (
+                piece.size
+                and (intact := await self._take(channel, piece.size, piece.length)) is not None
+            ):
                 return intact
 
     async def get(self, channel: Channel) -> bool:
@@ -84,11 +92,13 @@ class Arrival:
                 timer.cancel()
                 del self._waiters[waiter]
 
-    async def _take(self, channel: Channel, size: int) -> bool | None:
+    async def _take(self, channel: Channel, size: int, length: int = 0) -> bool | None:
         """After the last piece, returns whether the whole is intact."""
         end = self.arrived + size
         with self._view[self.arrived : end] as piece:
-            await channel.receive_into(piece)
+            await channel.receive_into(piece[: length or size])
+            if length:
+                piece[:] = unpack(piece[:length], size)
             self._digest.update(piece)
         is_last = end == self.copy.size
         if is_last and as_checksum(self._digest.intdigest()) != self.copy.checksum:
@@ -106,7 +116,9 @@ class Arrival:
         self._digest.reset()
 
 
-async def pass_on(channel: Channel, arrival: Arrival, view: memoryview, start: int) -> None:
+async def pass_on(
+    channel: Channel, arrival: Arrival, view: memoryview, start: int, packed: bool = False
+) -> None:
     """Sends a copy that is in memory, or on its way there."""
     copy, known_round = arrival.copy, arrival.round
     most = PIECE_BYTES if channel.encrypted else NEAR_PIECE_BYTES
@@ -120,27 +132,32 @@ async def pass_on(channel: Channel, arrival: Arrival, view: memoryview, start: i
             start, known_round = 0, arrival.round
         arrived = copy.size if copy.ready else arrival.arrived
         size = max(min(arrived - start, most), 0)
-        channel.send(Piece(start, size, arrived))
-        await channel.send_bytes(view[start : start + size])
+        await _send(channel, start, view[start : start + size], arrived, packed)
         start += size
         if start < arrived:
             await asyncio.sleep(0)  # a fast follower must not keep the loop to itself
 
 
 async def pass_on_from_disk(
-    channel: Channel, size: int, pieces: AsyncIterator[memoryview], start: int
+    channel: Channel, size: int, pieces: AsyncIterator[memoryview], start: int, packed: bool = False
 ) -> None:
     """`pieces` are the whole copy's, since only that has a checksum."""
     read = 0
     while read < size:
         piece = await _showing_life(channel, Piece(max(start, read), 0, size), anext(pieces))
         for at in range(max(start - read, 0), len(piece), PIECE_BYTES):
-            part = piece[at : at + PIECE_BYTES]
-            channel.send(Piece(read + at, len(part), size))
-            await channel.send_bytes(part)
+            await _send(channel, read + at, piece[at : at + PIECE_BYTES], size, packed)
         read += len(piece)
         if read <= start:
             channel.send(Piece(start, 0, size))
+
+
+async def _send(
+    channel: Channel, start: int, plain: memoryview, arrived: int, packed: bool
+) -> None:
+    sent = pack(plain) if packed and plain else plain
+    channel.send(Piece(start, len(plain), arrived, 0 if sent is plain else len(sent)))
+    await channel.send_bytes(sent)
 
 
 async def _showing_life(channel: Channel, sign: Piece, work: Awaitable[memoryview]) -> memoryview:

@@ -61,8 +61,13 @@ class Peers:
         token: str,
         report: Callable[[Event], None],
         step: Callable[[], None],
+        packs: bool = False,
     ) -> None:
-        """`report` tells the machine of an event, and `step` has it act on those so far."""
+        """`report` tells the machine of an event, and `step` has it act on those so far.
+
+        If it `packs`, it asks other machines to compress what they send it.
+        """
+        self._packs = packs
         self._rates = {False: Rate(), True: Rate()}  # by whether the link leaves the machine
         self._arena = arena
         self._spill = spill
@@ -98,13 +103,15 @@ class Peers:
             if isinstance(request, GetSections):
                 await self._sections.serve(channel, request)
             elif isinstance(request, Follow):
-                send = partial(self._pass_on, channel, request.start)
+                send = partial(self._pass_on, channel, request.start, request.packed)
                 if not await self._lend(request.key, request.checksum, send, follows=True):
                     channel.send(Piece(ABSENT, 0, 0))
             else:
+                in_pieces = partial(self._pass_on, channel, 0, True)
+                send = in_pieces if request.packed else partial(self._send, channel)
                 for key, checksum in request.wanted:
-                    if not await self._lend(key, checksum, partial(self._send, channel)):
-                        channel.send(Blob(ABSENT))
+                    if not await self._lend(key, checksum, send):
+                        channel.send(Piece(ABSENT, 0, 0) if request.packed else Blob(ABSENT))
 
     def lent(self, send: Send) -> None:
         cast("asyncio.Future[Copy | None]", send.ticket).set_result(send.copy)
@@ -133,15 +140,16 @@ class Peers:
             self._step()
         return True
 
-    async def _pass_on(self, channel: Channel, start: int, copy: Copy) -> None:
-        if not 0 <= start < copy.size or copy.data is not None:
+    async def _pass_on(self, channel: Channel, start: int, packed: bool, copy: Copy) -> None:
+        if not 0 <= start < copy.size:
             raise ConnectionError(f"{channel.peer_host} asked for a piece that does not exist")
         if copy.ready or copy.disk < 0:
-            view = self._arena.view(copy.offset, copy.size)
-            await pass_on(channel, self._arrival_of(copy), view, start)
+            view = memoryview(copy.data or self._arena.view(copy.offset, copy.size))
+            arrival = Arrival(copy, view) if copy.ready else self._arrival_of(copy)
+            await pass_on(channel, arrival, view, start, packed)
         else:
             async with contextlib.aclosing(self._spill.stream(copy)) as pieces:
-                await pass_on_from_disk(channel, copy.size, pieces, start)
+                await pass_on_from_disk(channel, copy.size, pieces, start, packed)
 
     def _arrival_of(self, copy: Copy) -> Arrival:
         self._arrivals = {c: each for c, each in self._arrivals.items() if c.busy >= Busy.LOCATING}
@@ -174,7 +182,8 @@ class Peers:
         try:
             async with self._pool.channel(address or self._schedulers.leader, fresh=fresh) as link:
                 reused = link.reused
-                intact = await (arrival.follow(link) if address else arrival.get(link))
+                packed = self._packs and link.encrypted
+                intact = await (arrival.follow(link, packed) if address else arrival.get(link))
         except ConnectionError:
             if not reused:
                 raise
@@ -232,10 +241,14 @@ class Peers:
                 break
             batch.append(copy)
             size += copy.size
-        channel.send(Get([(copy.key, copy.checksum) for copy in batch]))
+        packed = self._packs and channel.encrypted and bool(address)
+        channel.send(Get([(copy.key, copy.checksum) for copy in batch], packed))
         for copy in batch:
             began, view = time.monotonic(), self._arena.view(copy.offset, copy.size)
-            intact = await receive_result(channel, view, copy.checksum)
+            if packed:
+                intact = await Arrival(copy, view).receive(channel)
+            else:
+                intact = await receive_result(channel, view, copy.checksum)
             if intact:
                 self._rates[channel.encrypted].add(copy.size, time.monotonic() - began)
             self._report(Received(queue.popleft(), address, intact))

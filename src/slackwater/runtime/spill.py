@@ -1,6 +1,7 @@
 """A worker's spill file. Direct I/O keeps spilled results out of the page cache.
 
-The file is raw bytes. A catalogue beside it says which results they are.
+The file is raw bytes, unless a result is packed (see `system.compression`), when it still has all
+its space. A catalogue beside it says which results they are.
 """
 
 from __future__ import annotations
@@ -29,6 +30,7 @@ from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.catalogue import Catalogue
 from slackwater.runtime.rates import Rate
+from slackwater.system import compression
 from slackwater.system.folders import is_in_memory
 
 PIECE_BYTES = 8 * MIB  # in one call; a read is checksummed piece by piece, while that is in cache
@@ -111,6 +113,7 @@ class SpillFile:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None
         self.rate = Rate()
         self._arena = arena
+        self._packs = self._has_packed = "spill" in settings.compressed
         threads = min(1 + settings.slots // SLOTS_A_THREAD, MOST_THREADS)
         self._writers = ThreadPoolExecutor(threads, "spill-writer")
         self._readers = ThreadPoolExecutor(threads + 1, "spill-reader")
@@ -140,6 +143,7 @@ class SpillFile:
                 os.ftruncate(self.descriptor, size := 0)
         except OSError as error:
             raise StartError(f"the spill file {self.path} can't be used: {error}") from None
+        self._has_packed |= bool(copies)
         return copies, size
 
     def write(self, copies: list[Copy]) -> Future[list[str]]:
@@ -165,14 +169,12 @@ class SpillFile:
 
     async def stream(self, copy: Copy) -> AsyncGenerator[memoryview, None]:
         """Yields a spilled copy piece by piece. Raises Damaged, at the latest before the last."""
-        buffer, digest = await self._stream_buffers.get(), xxhash.xxh3_64()
+        buffer, left = await self._stream_buffers.get(), copy.size
+        pieces = self._pieces(copy, copy.disk, buffer)
         try:
-            for start in range(0, copy.size, BUFFER_BYTES):
-                size = min(BUFFER_BYTES, copy.size - start)
-                reading = self._readers.submit(self._read_piece, buffer, copy.disk + start, size)
-                digest.update(piece := await asyncio.wrap_future(reading))
-                if start + size == copy.size and as_checksum(digest.intdigest()) != copy.checksum:
-                    raise Damaged("a spilled result failed its checksum")
+            while left:
+                piece = await asyncio.wrap_future(self._readers.submit(pieces.__next__))
+                left -= len(piece)
                 yield piece
         finally:
             self._stream_buffers.put_nowait(buffer)
@@ -198,12 +200,28 @@ class SpillFile:
             punching.result()
         view = self._arena.view
         if copies[0].size > MOST_PACKED:
-            return [self._write(view(c.offset, whole_pages(c.size)), c.disk) for c in copies]
+            return list(map(self._write_large, copies))
         buffer, start = self._buffer(), copies[0].disk
         for copy in copies:
             buffer[copy.disk - start :][: copy.size] = view(copy.offset, copy.size)
         size = whole_pages(copies[-1].disk + copies[-1].size - start)
         return [self._write(buffer[:size], start)] * len(copies)
+
+    def _write_large(self, copy: Copy) -> str:
+        """A block is never packed, since its sections are read where they lie."""
+
+        def write(pages: memoryview, start: int) -> None:
+            if error := self._write(pages, copy.disk + start):
+                raise OSError(error)
+
+        data = self._arena.view(copy.offset, copy.size)
+        packs = self._packs and copy.size >= compression.PIECE_BYTES and not copy.index_digest
+        try:
+            if packs and compression.write_packed(data, copy.checksum, self._buffer(), write):
+                return ""
+        except OSError as error:
+            return str(error)
+        return self._write(self._arena.view(copy.offset, whole_pages(copy.size)), copy.disk)
 
     def _write(self, data: memoryview, position: int) -> str:
         began, done = time.monotonic(), 0
@@ -241,6 +259,12 @@ class SpillFile:
         digest = xxhash.xxh3_64()
         self._arena.make_pages(copy.offset, copy.size)
         try:
+            if self._packed_length(copy, copy.disk, self._buffer()):
+                at = copy.offset
+                for piece in self._pieces(copy, copy.disk, self._buffer()):
+                    self._arena.view(at, len(piece))[:] = piece
+                    at += len(piece)
+                return True
             for start in range(0, copy.size, PIECE_BYTES):
                 size = min(PIECE_BYTES, copy.size - start)
                 target = self._arena.view(copy.offset + start, whole_pages(size))
@@ -250,17 +274,40 @@ class SpillFile:
         return as_checksum(digest.intdigest()) == copy.checksum
 
     def _check(self, check: Check) -> tuple[bool, bool]:
-        copy, digest = check.copy, xxhash.xxh3_64()
+        copy = check.copy
         in_memory = check.offset < 0 or _is_whole(self._arena.view(check.offset, copy.size), copy)
-        if check.disk < 0:
-            return in_memory, True
         try:
-            for start in range(0, copy.size, BUFFER_BYTES):
-                size = min(BUFFER_BYTES, copy.size - start)
-                digest.update(self._read_piece(self._buffer(), check.disk + start, size))
+            for _ in self._pieces(copy, check.disk, self._buffer()) if check.disk >= 0 else ():
+                pass
         except Damaged:
             return in_memory, False
-        return in_memory, as_checksum(digest.intdigest()) == copy.checksum
+        return in_memory, True
+
+    def _pieces(self, copy: Copy, position: int, buffer: memoryview) -> Iterator[memoryview]:
+        """Yields its plain bytes. Raises Damaged, at the latest before the last piece."""
+
+        def read(start: int, most: int) -> memoryview:
+            return self._read_piece(buffer, position + start, min(most, BUFFER_BYTES))
+
+        if length := self._packed_length(copy, position, buffer):
+            pieces = compression.read_packed(copy.size, length, read)
+        else:
+            pieces = (read(at, copy.size - at) for at in range(0, copy.size, BUFFER_BYTES))
+        digest, left = xxhash.xxh3_64(), copy.size
+        try:
+            for piece in pieces:
+                digest.update(piece)
+                left -= len(piece)
+                if not left and as_checksum(digest.intdigest()) != copy.checksum:
+                    raise Damaged("a spilled result failed its checksum")
+                yield piece
+        except compression.Garbled as error:
+            raise Damaged(str(error)) from None
+
+    def _packed_length(self, copy: Copy, position: int, buffer: memoryview) -> int:
+        if not self._has_packed or copy.size < compression.PIECE_BYTES:
+            return 0
+        return compression.packed_length(self._read_piece(buffer, position, PAGE), copy.checksum)
 
     def _read_piece(self, target: memoryview, position: int, size: int) -> memoryview:
         """Reads the whole pages around a range, and gives the range."""

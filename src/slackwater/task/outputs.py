@@ -6,7 +6,7 @@ import mmap
 import os
 import sys
 from collections.abc import Callable
-from typing import Any, NoReturn
+from typing import Any, BinaryIO, NoReturn
 
 from xxhash import xxh3_64_intdigest
 
@@ -14,6 +14,7 @@ from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.slots import DISK_FAILED_EXIT, Placed
 from slackwater.serialization import Serialized, deserialize
+from slackwater.system import compression
 
 _MAX_PARTS = 1024  # IOV_MAX
 _BOUNCE_BYTES = MIB
@@ -56,7 +57,7 @@ class SpillFile:
         """
         if placed.size <= _WINDOW_BYTES // 4:
             return deserialize(self._read_small(placed), copy=True)
-        with open(self._path, "rb", buffering=0) as file:
+        with self._open_plain(placed) as file:
             try:
                 mapped = mmap.mmap(
                     file.fileno(), placed.size, prot=mmap.PROT_READ, offset=placed.offset
@@ -74,6 +75,34 @@ class SpillFile:
             finally:
                 mapped.madvise(mmap.MADV_DONTNEED)
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def _open_plain(self, placed: Placed) -> BinaryIO:
+        """The spill file or, if it is packed there, a nameless one with it at the same offset."""
+        bounce = memoryview(self._bounce)
+        source = os.open(self._path, os.O_RDONLY | os.O_DIRECT)
+
+        def read(start: int, most: int) -> memoryview:
+            pages = bounce[: most + -most % PAGE]
+            if os.preadv(source, [pages], placed.offset + start) < min(most, len(pages)):
+                raise OSError("the spill file is truncated")
+            return pages[:most]
+
+        try:
+            if not (length := compression.packed_length(read(0, PAGE), placed.checksum)):
+                return open(self._path, "rb", buffering=0)
+            folder = os.path.dirname(os.path.realpath(self._path))
+            plain = open(os.open(folder, os.O_TMPFILE | os.O_RDWR | os.O_DIRECT, 0o600), "rb", 0)  # noqa: SIM115
+            pieces = compression.read_packed(placed.size, length, read)
+            with mmap.mmap(-1, compression.PIECE_BYTES, mmap.MAP_PRIVATE) as aligned:
+                for index, piece in enumerate(pieces):
+                    aligned[: len(piece)] = piece
+                    os.pwrite(plain.fileno(), aligned, placed.offset + index * len(aligned))
+            return plain
+        except OSError:
+            _leave_damage_to_the_worker()
+        finally:
+            os.close(source)
+            self._bounce.madvise(mmap.MADV_DONTNEED)
 
     def _read_small(self, placed: Placed) -> memoryview:
         """A task's small inputs are spilled side by side, so one read serves many of them."""
