@@ -34,8 +34,9 @@ time for the same work varied by a third with that load, so small differences me
 | Link processes | 5.6 to 6.8% | 36 to 49 | 38 to 48% |
 | An unchanged heartbeat wakes no one; the cluster's room is a running sum | 5.2% | | 30% |
 | Placement no longer sorts idle workers each cycle | 3.6 to 3.9% | | |
-| With tiles; 3.1 million tasks | | 21.0 | |
-| Gathering by the number of busy workers; policy cycles rest while no job runs | 3.0% | 20.0 | |
+| With tiles; 3.1 million tasks | 3.6% | 21.0 | 26% |
+| Gathering by the number of busy workers; policy cycles rest while no job runs | 3.0% | 20.0 | 30% |
+| The same; 6.2 million tasks, so wider tiles | 3.5% | 12.3 | 34% |
 
 The aim of 5 µs a task is missed here. With tiles, framing is about a sixth of what is left, heartbeats
 and timesheets a twentieth, and the rest is the state machine.
