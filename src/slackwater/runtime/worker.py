@@ -192,9 +192,10 @@ class Worker:
         self._send()
 
     async def _keep_time(self) -> None:
-        heard, silent_ticks = 0.0, 0
+        heard = silent_ticks = 0.0
         while True:
-            await asyncio.sleep(TICK_SECONDS)
+            calm = 0.0 if self._slots.must_watch else self._machine.calm_until - time.monotonic()
+            await asyncio.sleep(pause := max(calm, TICK_SECONDS))
             spill = self._spill
             self._report(events.Rates(spill.rate.value, self._peers.rate, spill.free_space))
             self._slots.tick()
@@ -202,7 +203,8 @@ class Worker:
             self._act_on(events.Tick())
             if (channel := self._channel) is not None:
                 # Any byte counts, since on a busy link one frame may take long.
-                silent_ticks = silent_ticks + 1 if channel.last_heard == heard else 0
+                is_silent = channel.last_heard == heard
+                silent_ticks = silent_ticks + pause / TICK_SECONDS if is_silent else 0
                 heard = channel.last_heard
                 if silent_ticks > SILENT_TICKS:
                     channel.abort()
