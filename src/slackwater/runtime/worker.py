@@ -99,7 +99,10 @@ class Worker:
         self._gathering = Gathering(
             settings.memory_limit, settings.slots, arena, sections, schedulers, token, self._act_on
         )
-        self._peers = Peers(arena, spill, sections, schedulers, token, self._report, self._step)
+        packs = "links" in settings.compressed
+        self._peers = Peers(
+            arena, spill, sections, schedulers, token, self._report, self._step, packs
+        )
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
