@@ -9,7 +9,8 @@ from __future__ import annotations
 
 import math
 from bisect import bisect_right
-from itertools import pairwise, product
+from collections.abc import Sequence
+from itertools import accumulate, pairwise, product, starmap
 from typing import Any
 
 import numpy as np
@@ -20,8 +21,10 @@ from slackwater.serialization import deserialize, serialize
 
 # Along one axis, each chunk of a step: its number, its start, and the chunks that it is made from.
 Step = tuple[tuple[int, ...], ...]
-History = tuple[tuple[int, ...], tuple[Step, ...]]  # the sources' numbers, and the steps
+History = tuple[Step, ...]
 Place = tuple[int, ...]
+Notes = dict[Place, bytes]
+Seam = tuple[arrays.Runs, ...]  # along one axis, the widths of an output's pieces in each exchange
 Survey = list[tuple[tuple[Step, ...], dict[Place, Any]]]  # each step's axes, and its empty blocks
 
 
@@ -31,18 +34,21 @@ def cut(block: Any, *spans: arrays.Span) -> Rows:
     return rows
 
 
-def survey(runs: list[Rows], *axes: History) -> Survey:
+def notes(runs: list[Rows], *sources: tuple[int, ...]) -> Notes:
+    return dict(zip(product(*sources), map(bytes, notes_of(runs)), strict=True))
+
+
+def survey(axes: tuple[History, ...], parts: list[Notes]) -> Survey:
     """Empty if every source has the same type. Otherwise Dask's steps are run on empty blocks."""
-    notes = list(map(bytes, notes_of(runs)))
-    if len(kinds := set(notes)) == 1:
+    noted = {place: note for part in parts for place, note in part.items()}
+    if len(kinds := set(noted.values())) == 1:
         return []
     from dask.array.core import concatenate_shaped
 
     opened = {note: deserialize(memoryview(note), copy=True) for note in kinds}
-    sources, histories = zip(*axes, strict=True)
-    blocks = dict(zip(product(*sources), map(opened.get, notes), strict=True))
+    blocks = {place: opened[note] for place, note in noted.items()}
     steps = []
-    for step in zip(*histories, strict=True):
+    for step in zip(*axes, strict=True):
         made = {}
         for chunks in product(*step):
             inputs = [chunk[2:] for chunk in chunks]
@@ -54,16 +60,32 @@ def survey(runs: list[Rows], *axes: History) -> Survey:
 
 
 def join(runs: list[Rows], steps: Survey, output: Place, *widths: arrays.Runs) -> Any:
-    """The output is cut into cells, each of which lies in one block of every step."""
     if not steps:
         return arrays.join(runs, *widths)
+    return _joined(arrays.pieces_of(runs, *widths), steps, output, widths)
+
+
+def sew(steps: Survey, output: Place, axes: tuple[Seam, ...], parts: list[list[Any]]) -> Any:
+    """Joins an output from the pieces that each of several exchanges has for it."""
+    counts = [[sum(count for _, count in runs) for runs in axis] for axis in axes]
+    edges = [list(pairwise(accumulate(axis, initial=0))) for axis in counts]
+    pieces: dict[Place, Any] = {}
+    for ends, part in zip(product(*edges), parts, strict=True):
+        pieces.update(zip(product(*starmap(range, ends)), part, strict=True))
+    widths = tuple(sum(axis, ()) for axis in axes)
+    return _joined([pieces[place] for place in sorted(pieces)], steps, output, widths)
+
+
+def _joined(pieces: list[Any], steps: Survey, output: Place, widths: Sequence[arrays.Runs]) -> Any:
+    """If types differ, the output is cut into cells that each lie in one block of every step."""
     from dask.array.core import concatenate_shaped
 
     slices = [arrays.slices_of(each) for each in widths]
+    counts = list(map(len, slices))
+    if not steps:
+        return concatenate_shaped(pieces, counts) if pieces[1:] else pieces[0]
     if not math.prod(shape := [axis[-1].stop for axis in slices]):
         return steps[-1][1][output].reshape(shape)
-    pieces = arrays.pieces_of(runs, *widths)
-    counts = list(map(len, slices))
     axes = [
         _cells(slices[axis], output[axis], [step[axis] for step, _ in steps])
         for axis in range(len(widths))

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from copy import deepcopy
 from typing import Any
 
-from slackwater.graph.expressions import layered_parts
+from slackwater.dask_compat.expansion.sizes import layered_parts
 
 
 def has_bag(expr: Any) -> bool:

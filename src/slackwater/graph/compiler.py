@@ -12,6 +12,7 @@ from dask.utils import ensure_dict
 from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_SESSION_TASKS
+from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
 from slackwater.graph import bags, hazards, tiles
@@ -27,14 +28,14 @@ from slackwater.graph.encoding import (
     unpicklable,
 )
 from slackwater.graph.exchanges import Layout, Plan, Survey, of_kind
-from slackwater.graph.expressions import Annotations, first_output, layered_parts, materialise
+from slackwater.graph.expressions import Annotations, first_output, materialise
 from slackwater.graph.fusion import fuse
 from slackwater.graph.gathering import Gathering
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, Sizes, order
-from slackwater.graph.sizes import chunk_bytes, node_bytes
+from slackwater.graph.sizes import node_bytes
 from slackwater.graph.topology import Topology
 from slackwater.program import CALL, CARRIED, Expression
 from slackwater.protocol.clients import Options

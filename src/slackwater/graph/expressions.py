@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Hashable, Sequence
 from itertools import chain
 from typing import Any
 
@@ -11,7 +11,7 @@ from dask.utils import ensure_dict
 
 from slackwater.dask_compat.exchanges import declaring
 from slackwater.dask_compat.expansion import culled, expanding
-from slackwater.dask_compat.private import Expr, HLGExpr
+from slackwater.dask_compat.expansion.sizes import layered_parts
 from slackwater.graph.columns import fuse_columns
 
 Annotations = dict[str, dict[Hashable, Any]]
@@ -40,15 +40,3 @@ def first_output(expr: Any) -> Hashable | None:
     """A key of the user's own, where Dask asks for that of a step that it has added."""
     outputs = (flatten(list(part.output_keys or ())) for part in layered_parts(expr))
     return next(chain.from_iterable(outputs), None)
-
-
-def layered_parts(expr: Any) -> Iterator[Any]:
-    stack, seen = [expr], set()
-    while stack:
-        part = stack.pop()
-        if isinstance(part, Expr) and id(part) not in seen:
-            seen.add(id(part))
-            if isinstance(part, HLGExpr):
-                yield part
-            else:
-                stack += part.operands

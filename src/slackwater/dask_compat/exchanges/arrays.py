@@ -2,12 +2,16 @@
 
 Along each axis, the new chunks that start in one old chunk form a band. A part is one band of each
 axis, so a rechunk that only mixes neighbours never waits for the whole array.
+
+Where old chunks are cut into many, a band keeps to its own old chunk, and parts share nothing. The
+few new chunks that lie on a *seam* between bands are sewn together from their pieces afterwards.
 """
 
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial, reduce
 from itertools import accumulate, groupby, pairwise, product
@@ -21,21 +25,37 @@ from dask.tokenize import tokenize
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.layers import ExchangeLayer
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.expansion.sizes import SizedTasks
+from slackwater.dask_compat.private import List
 from slackwater.dask_compat.twins import stands_for
 from slackwater.exchange import arrays, casts
 from slackwater.exchange.declaring import declare
 
 # A piece is a task of its own unless there are this many for each task that exchanges would take.
 LEAST_PIECES = 1.5
+MOST_SEWN = 1 / 3  # of the new chunks along an axis, since their bytes are copied once more
 
 Chunks = tuple[tuple[int, ...], ...]
-Crossed = list[list[tuple[int, slice]]]  # each new chunk's old chunks, with their slices
+Pieces = list[tuple[int, slice]]  # a new chunk's old chunks, with their slices
+Crossed = list[Pieces]  # by new chunk
 
 
 @dataclass(slots=True)
 class _Band:
     sources: list[tuple[int, arrays.Span]]  # by old chunk
-    outputs: list[tuple[int, arrays.Runs]]  # by new chunk, with its pieces' widths
+    outputs: dict[int, arrays.Runs]  # by new chunk, with the widths of its pieces in this band
+
+    @property
+    def width(self) -> int:
+        return sum(width * count for runs in self.outputs.values() for width, count in runs)
+
+
+@dataclass(slots=True)
+class _Region:
+    """New chunks whose values and types come from the same bands."""
+
+    outputs: list[int]
+    bands: list[int]
     history: casts.History  # of the outputs, through Dask's steps
 
 
@@ -73,61 +93,126 @@ def _exchanged(x: Any, steps: list[Chunks], token: str, old_to_new: Any) -> Any:
     chunks = steps[-1]
     crossed = old_to_new(x.chunks, chunks)
     by_step = [old_to_new(*pair) for pair in pairwise([x.chunks, *steps])]
-    axes = list(map(_bands, x.chunks, crossed, zip(*by_step, strict=True)))
+    bands, regions = zip(*map(_axis, x.chunks, crossed, zip(*by_step, strict=True)), strict=True)
     pieces = math.prod(sum(map(len, axis)) for axis in crossed)
-    cuts = math.prod(sum(len(band.sources) for band in axis) for axis in axes)
+    cuts = math.prod(sum(len(band.sources) for band in axis) for axis in bands)
     if pieces <= LEAST_PIECES * (cuts + math.prod(map(len, chunks))):
         return None
-    name = f"rechunk-merge-{token}"
-    layer: dict[Any, Any] = {}
-    for number, part in enumerate(product(*axes)):
-        layer |= _part(f"rechunk-{token}-{number}", x.name, name, part, len(steps) > 1)
-    graph = HighLevelGraph.from_collections(name, ExchangeLayer(layer), dependencies=[x])
-    return type(x)(graph, name, chunks, meta=x)
+    layer = _Layer(x, token, bands, is_surveyed=len(steps) > 1)
+    for region in product(*regions):
+        layer.add(region)
+    graph = HighLevelGraph.from_collections(layer.name, layer.finish(), dependencies=[x])
+    return type(x)(graph, layer.name, chunks, meta=x)
 
 
-def _part(label: str, old: str, new: str, part: Sequence[_Band], surveyed: bool) -> dict[Any, Any]:
-    """Where it stands for several of Dask's steps, its sources' types are `surveyed`."""
-    sources = (zip(*each, strict=True) for each in product(*(band.sources for band in part)))
-    outputs = (zip(*each, strict=True) for each in product(*(band.outputs for band in part)))
-    joins: list[tuple[Any, ...]]
-    if surveyed:
-        cut, survey = casts.cut, TaskRef((f"survey-{label}", 0))
-        joins = [((new, *at), casts.join, survey, at, *widths) for at, widths in outputs]
-        joins.append((survey.key, casts.survey, *(band.history for band in part)))
-    else:
-        cut, joins = arrays.cut, [((new, *at), arrays.join, *widths) for at, widths in outputs]
-    tasks = [Task(None, cut, TaskRef((old, *at)), *spans) for at, spans in sources]
-    return declare(label, tasks, dict(enumerate(joins)), len(joins))
+class _Layer:
+    """Where it stands for several of Dask's steps, its sources' types are surveyed."""
+
+    def __init__(self, x: Any, token: str, bands: Sequence[list[_Band]], is_surveyed: bool) -> None:
+        self.name = f"rechunk-merge-{token}"
+        self._source, self._bands, self._is_surveyed = x.name, bands, is_surveyed
+        self._token, self._itemsize, self._tasks = token, x.dtype.itemsize, SizedTasks()
+        self._pieces, self._notes = f"rechunk-seam-{token}", f"notes-rechunk-{token}"
+        self._tasks.chunk_bytes = {self._pieces: 0.0, self._notes: 0.0}  # too few to tie parts
+        self._joins: defaultdict[casts.Place, dict[casts.Place, Any]] = defaultdict(dict)
+
+    def add(self, region: Sequence[_Region]) -> None:
+        parts = list(product(*(axis.bands for axis in region)))
+        survey: Any = ()
+        if self._is_surveyed:
+            survey = TaskRef(
+                key := (f"survey-rechunk-{self._token}", *(a.outputs[0] for a in region))
+            )
+            notes = List(*(TaskRef((self._notes, *part)) for part in parts))
+            self._tasks[key] = Task(key, casts.survey, tuple(a.history for a in region), notes)
+        for at in product(*(axis.outputs for axis in region)):
+            if len(parts) > 1:
+                self._sew(at, region, survey)
+                continue
+            join = (casts.join, survey, at) if self._is_surveyed else (arrays.join,)
+            self._joins[parts[0]][at] = (self.name, *at), *join, *self._widths(parts[0], at)
+
+    def finish(self) -> ExchangeLayer:
+        cut = casts.cut if self._is_surveyed else arrays.cut
+        for number, (part, by_output) in enumerate(self._joins.items()):
+            bands = [axis[index] for axis, index in zip(self._bands, part, strict=True)]
+            joins = [by_output[at] for at in sorted(by_output)]
+            if self._is_surveyed:
+                numbers = (tuple(source for source, _ in band.sources) for band in bands)
+                joins.append(((self._notes, *part), casts.notes, *numbers))
+            sources = (zip(*each, strict=True) for each in product(*(b.sources for b in bands)))
+            tasks = [Task(None, cut, TaskRef((self._source, *at)), *spans) for at, spans in sources]
+            label = f"rechunk-{self._token}-{number}"
+            self._tasks |= declare(label, tasks, dict(enumerate(joins)), len(joins))
+            size = self._itemsize * math.prod(band.width for band in bands) / len(tasks)
+            self._tasks.chunk_bytes[f"divide-{label}"] = size
+        return ExchangeLayer(self._tasks)
+
+    def _sew(self, at: casts.Place, region: Sequence[_Region], survey: Any) -> None:
+        axes = [
+            {each: bands[each].outputs[new] for each in axis.bands if new in bands[each].outputs}
+            for bands, axis, new in zip(self._bands, region, at, strict=True)
+        ]
+        pieces = []
+        for part in product(*axes):
+            pieces.append(TaskRef(key := (self._pieces, *at, *part)))
+            self._joins[part][at] = key, arrays.pieces_of, *self._widths(part, at)
+        key, seams = (self.name, *at), tuple(tuple(axis.values()) for axis in axes)
+        # In a list they stay tasks of their own, so no exchange is kept until the next is ready.
+        self._tasks[key] = Task(key, casts.sew, survey, at, seams, List(*pieces))
+
+    def _widths(self, part: casts.Place, at: casts.Place) -> Iterator[arrays.Runs]:
+        places = zip(self._bands, part, at, strict=True)
+        return (axis[band].outputs[new] for axis, band, new in places)
 
 
-def _bands(old: tuple[int, ...], crossed: Crossed, steps: Sequence[Crossed]) -> list[_Band]:
+def _axis(
+    old: tuple[int, ...], crossed: Crossed, steps: Sequence[Crossed]
+) -> tuple[list[_Band], list[_Region]]:
     """`crossed` takes one step to the new chunks, where Dask takes `steps`."""
     starts = [list(accumulate(map(_width, step), initial=0)) for step in steps]
-    bands = []
-    for _, group in groupby(enumerate(crossed), lambda each: each[1][0][0]):
-        members = list(group)
-        cuts: dict[int, tuple[int, list[slice]]] = {}
-        for place, (_, pieces) in enumerate(members):
-            for source, piece in pieces:
-                cuts.setdefault(source, (place, []))[1].append(piece)
-        needed: list[int] = [new for new, _ in members]
-        history: list[casts.Step] = []
+
+    def trace(outputs: list[int]) -> tuple[list[int], casts.History]:
+        """The old chunks that give these their values or only their type, and the way between."""
+        needed, history = outputs, list[casts.Step]()
         for step, start in zip(steps[::-1], starts[::-1], strict=True):
             made = tuple((at, start[at], *(each for each, _ in step[at])) for at in needed)
             needed = sorted({each for chunk in made for each in chunk[2:]})
             history.insert(0, made)
-        sources = []
-        for source in (needed := sorted({*needed, *cuts})):
-            first, slices = cuts.get(source, (0, []))  # it may only pass on its type
-            start_at = int(slices[0].start) if slices else 0
-            sources.append((source, (old[source], start_at, _runs(slices), first, len(members))))
-        outputs = [(new, _runs(piece for _, piece in pieces)) for new, pieces in members]
-        bands.append(_Band(sources, outputs, (tuple(needed), tuple(history))))
-    return bands
+        return sorted({*needed, *(n for new in outputs for n, _ in crossed[new])}), tuple(history)
+
+    news = range(len(crossed))
+    if len(news) > len(old) and all(old) and all(map(_width, crossed)):
+        groups = [list(group) for _, group in groupby(news, lambda new: trace([new])[0])]
+        regions = [_Region(group, *trace(group)) for group in groups]
+        if sum(len(each.outputs) for each in regions if each.bands[1:]) <= MOST_SEWN * len(news):
+            taken: list[dict[int, Pieces]] = [{} for _ in old]
+            for new, pieces in enumerate(crossed):
+                for piece in pieces:
+                    taken[piece[0]][new] = [piece]
+            return [_band(old, [source], each) for source, each in enumerate(taken)], regions
+    bands, regions = list[_Band](), []
+    for _, group in groupby(news, lambda new: crossed[new][0][0]):
+        sources, history = trace(outputs := list(group))
+        regions.append(_Region(outputs, [len(bands)], history))
+        bands.append(_band(old, sources, {new: crossed[new] for new in outputs}))
+    return bands, regions
 
 
-def _width(pieces: list[tuple[int, slice]]) -> int:
+def _band(old: tuple[int, ...], sources: list[int], outputs: dict[int, Pieces]) -> _Band:
+    cuts: dict[int, tuple[int, list[slice]]] = {}
+    for place, pieces in enumerate(outputs.values()):
+        for source, piece in pieces:
+            cuts.setdefault(source, (place, []))[1].append(piece)
+    spans = []
+    for source in sources:
+        first, slices = cuts.get(source, (0, []))  # it may only pass on its type
+        start = int(slices[0].start) if slices else 0
+        spans.append((source, (old[source], start, _runs(slices), first, len(outputs))))
+    return _Band(spans, {new: _runs(each for _, each in pieces) for new, pieces in outputs.items()})
+
+
+def _width(pieces: Pieces) -> int:
     return sum(int(piece.stop - piece.start) for _, piece in pieces)
 
 

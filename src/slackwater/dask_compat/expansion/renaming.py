@@ -7,6 +7,7 @@ from typing import Any
 from dask._task_spec import convert_legacy_graph
 from dask.task_spec import GraphNode, Task, TaskRef
 
+from slackwater.dask_compat.expansion.sizes import SizedTasks, chunk_bytes
 from slackwater.dask_compat.expansion.templates import Graph, make_task
 from slackwater.exchange.declaring import Meeting, Section
 
@@ -28,7 +29,8 @@ def renamed(expr: Any) -> Graph:
             return TaskRef(keys.get(old.key, old.key))
         return old.substitute(keys) if isinstance(old, _NODES) else old
 
-    made = {}
+    made, sizes = SizedTasks(), chunk_bytes(expr.expr)
+    made.chunk_bytes = {expr._modify_keys(name): size for name, size in sizes.items()}
     for key, node in zip(keys.values(), graph.values(), strict=True):
         if type(node) is Task and not node.kwargs:
             needs = map(keys.get, node.dependencies, node.dependencies)

@@ -1,0 +1,52 @@
+"""What Dask's layers tell of the sizes of their results, before anything runs."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from math import prod
+from typing import Any
+
+from dask.layers import ArrayOverlapLayer
+
+from slackwater.dask_compat.expansion.reductions import Reduction
+from slackwater.dask_compat.private import Expr, HLGExpr
+
+
+class SizedTasks(dict[Any, Any]):
+    """Tasks whose layers are gone, with what `chunk_bytes` found there."""
+
+    chunk_bytes: dict[str, float]
+
+
+def layered_parts(expr: Any) -> Iterator[Any]:
+    stack, seen = [expr], set()
+    while stack:
+        part = stack.pop()
+        if isinstance(part, Expr) and id(part) not in seen:
+            seen.add(id(part))
+            if isinstance(part, HLGExpr):
+                yield part
+            else:
+                stack += part.operands
+
+
+def chunk_bytes(expr: Any) -> dict[str, float]:
+    """The bytes in the largest chunk of each array in an expression, by the array's name."""
+    found: dict[str, float] = {}
+    reduced: dict[str, float] = {}
+    for part in layered_parts(expr):
+        for name, layer in part.hlg.layers.items():
+            notes = layer.collection_annotations or {}
+            if isinstance(tasks := vars(layer).get("mapping"), SizedTasks):
+                found |= tasks.chunk_bytes
+            if "chunksize" not in notes or notes["dtype"].hasobject:
+                continue
+            shape = notes["chunksize"]
+            found[name] = size = float(prod(shape) * notes["dtype"].itemsize)
+            if isinstance(layer, ArrayOverlapLayer):
+                depths = {at: max(d) if type(d) is tuple else d for at, d in layer.axes.items()}
+                widest = max((d / shape[at] for at, d in depths.items() if shape[at]), default=0)
+                found[f"getitem-{layer.token}"] = size * widest
+            elif isinstance(layer, Reduction):  # Dask notes its source's chunks before they shrink
+                reduced[layer.source] = size
+    return found | reduced
