@@ -15,7 +15,7 @@ from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
-from slackwater.graph import bags, hazards, tiles
+from slackwater.graph import bags, deals, hazards, tiles
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
@@ -31,6 +31,7 @@ from slackwater.graph.exchanges import Layout, Plan, Survey, of_kind
 from slackwater.graph.expressions import Annotations, first_output, materialise
 from slackwater.graph.fusion import fuse
 from slackwater.graph.gathering import Gathering
+from slackwater.graph.grids import Team
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
 from slackwater.graph.nodes import name_of
@@ -62,8 +63,8 @@ def compile_graph(
 
     `annotations` apply to every task. `known` has the handles for keys that the graph uses but
     lacks. With `gather`, the outputs may be a collection's parts, whose values
-    `Compiled.gathering` joins. `survey` is called only if a large exchange must be planned, and
-    `room` only if there are tasks enough for tiles. Raises GraphError.
+    `Compiled.gathering` joins. `survey` and `room` are called only if a large exchange, tiles or
+    parts must be planned. Raises GraphError.
     """
     with collector_paused():
         if isinstance(graph, HighLevelGraph):
@@ -100,6 +101,7 @@ def compile_graph(
             sizes,
             is_layered,
             is_bag,
+            survey,
             room,
         )
 
@@ -120,6 +122,7 @@ class Compiled:
         sizes: Sizes | None,
         is_layered: bool,
         is_bag: bool,
+        survey: Survey,
         room: tiles.Room,
     ) -> None:
         self.steps = int(topology.live.sum())
@@ -152,6 +155,11 @@ class Compiled:
             sequence, heads = _in_order(chains.edges, outputs, sizes, tiling)
         except Cycle as cycle:
             raise self._cycle_error(chains.last[cycle.members].tolist(), chains.previous) from None
+        self._homes: dict[int, Team] = {}  # by node
+        if tiling is None and sizes is not None:
+            is_section = np.isin(chains.last, exchanges.sections)
+            sequence, homes = deals.arrange(chains.edges, sequence, sizes, is_section, survey, room)
+            self._homes = {int(chains.last[chain]): team for chain, team in homes.items()}
         self._heads = compact(heads)  # for each place, that of its tile's first member
         last_nodes = exchanges.reorder(chains.last[sequence])
         self._last_nodes = compact(last_nodes)
@@ -250,9 +258,10 @@ class Compiled:
         scope = Scope(resolve)
         steps = self._steps(place, members, encoder, scope)
         options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
-        if self._teams and (
-            team := next(filter(None, map(self._teams.get, [*scope.positions, first + place])), 0)
-        ):
+        team = self._homes.get(members[-1])
+        if self._teams and not team:
+            team = next(filter(None, map(self._teams.get, [*scope.positions, first + place])), None)
+        if team:
             options = replace(options or Options(), team=team)
         encoder.add_task(first + place, group, steps, scope, self._uses[place], options)
         if place in self._outputs:  # so that `explain` knows it by its future's key

@@ -1,0 +1,78 @@
+"""Deals a graph's parts to teams of workers, a round at a time: see journal/parts.md.
+
+A team is the fewest workers that a part fits in, and each strand goes to one of them. That places
+the roots. Other tasks follow their inputs as ever, but their team keeps them from being stolen.
+"""
+
+from __future__ import annotations
+
+import numpy as np
+
+from slackwater.graph.edges import Edges, Numbers
+from slackwater.graph.grids import Survey, Team
+from slackwater.graph.ordering import Sizes
+from slackwater.graph.parts import Flags, Parts, find, part_by_part
+from slackwater.graph.tiles import Room
+
+FITTING = 0.6  # of a worker's memory; tasks need the rest
+NOTICEABLE = 1 / 8  # of it; a part that needs less, and has no exchange, fits in a lane's run
+MOST_MACHINES = 2  # of a team; in a larger one, nearly as many bytes would cross links
+
+
+def arrange(
+    edges: Edges, order: Numbers, sizes: Sizes, is_section: Flags, survey: Survey, room: Room
+) -> tuple[Numbers, dict[int, Team]]:
+    """The running order, and where tasks should run. Without parts, `order` and nothing."""
+    place = np.argsort(order).astype(np.int32)
+    edges = Edges(edges.size, place[edges.owners], place[edges.needed])
+    if (parts := find(edges, sizes[order], is_section[order])) is None:
+        return order, {}
+    (workers, machines), (slots, memory) = survey(), room()
+    teams = deal(parts, workers, machines, memory * slots / workers) if slots and workers else {}
+    if not teams:
+        return order, {}
+    homes, latest = {}, dict[int, Team]()
+    for node, (chain, strand) in enumerate(zip(order.tolist(), parts.strand.tolist(), strict=True)):
+        if team := teams.get(node) or latest.get(strand):
+            homes[chain] = latest[strand] = team
+    return order[part_by_part(edges, parts.part)], homes
+
+
+def deal(parts: Parts, workers: int, machines: int, memory: float) -> dict[int, Team]:
+    """Where each root should run, or nothing if that would not pay. `memory` is one worker's."""
+    count, need = len(parts.needs), float(np.median(parts.needs))
+    if workers < 2 or (need < NOTICEABLE * memory and (parts.feeder[parts.roots] < 0).all()):
+        return {}
+    together = workers // machines
+    least = min(max(need / (FITTING * memory), workers / count), workers)
+    widths = (w for w in range(1, workers + 1) if together % w == 0 or w % together == 0)
+    width = next((w for w in widths if w >= least), workers)
+    if width > MOST_MACHINES * together:
+        return {}
+    at_once, teams = workers // width, {}
+    roots = parts.roots[np.argsort(parts.part[parts.roots], kind="stable")]
+    starts = np.searchsorted(parts.part[roots], np.arange(1, count))
+    for part, own in enumerate(np.split(roots, starts)):
+        turn, team = divmod(part, at_once)
+        sharing = min(at_once, count - turn * at_once)  # the last few get larger teams
+        if turn % 2:  # so a round's last part and its neighbour, whose halo it needs, share a team
+            team = sharing - 1 - team
+        members = workers // sharing
+        for root, member in zip(own.tolist(), _members(parts, own, members), strict=True):
+            teams[root] = team * members + member, sharing * members
+    return teams
+
+
+def _members(parts: Parts, roots: Numbers, count: int) -> list[int]:
+    """Gives each member a run of the strands before an exchange, and of those after it.
+
+    A strand that is more than a member's share is dealt root by root.
+    """
+    _, strand, sizes = np.unique(parts.strand[roots], return_inverse=True, return_counts=True)
+    units = np.where(sizes[strand] * count <= len(roots), parts.strand[roots], roots)
+    _, firsts, unit = np.unique(units, return_index=True, return_inverse=True)
+    members, feeders = np.empty(len(firsts), np.intp), parts.feeder[roots[firsts]]
+    for feeder in np.unique(feeders):
+        alike = np.flatnonzero(feeders == feeder)
+        members[alike] = np.arange(len(alike)) * count // len(alike)
+    return list(members[unit].tolist())

@@ -1,0 +1,132 @@
+"""Cuts a graph into parts, between which few bytes cross: the bands of an array, say.
+
+Results that are *light* are cheap to send anywhere: halos, partial sums, a table that many tasks
+read. The other edges join tasks into *parts*. Without its exchanges, a part falls into *strands*,
+and a strand's *roots* are its tasks that take nothing from it. graph/deals.py places those.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from slackwater.config.limits import MIB
+from slackwater.graph.edges import Edges, Numbers, compact, follow
+from slackwater.graph.fusion import WIDELY_SHARED
+from slackwater.graph.ordering import Sizes
+
+LEAST_BYTES = MIB  # of the usual result; a smaller one costs less to copy than to wait for
+LIGHT_SIZE = 1 / 4  # of the usual result, at most
+LIGHT_TOTAL = 1 / 16  # of all bytes, for all that are light by their size
+SPREAD = 4  # times its size is made from a table, where a split makes no more than it takes
+MOST_CROSSING = 1 / 8  # of all bytes; with more, as in a matrix product, there are no parts
+FEWEST_ROOTS = 8  # of a part; fewer are neighbours in the order, and run together anyway
+
+Flags = NDArray[np.bool_]
+
+
+@dataclass(slots=True)
+class Parts:
+    """Of a graph whose nodes are numbered in running order. Parts are numbered likewise."""
+
+    part: Numbers  # by node, or -1
+    strand: Numbers  # by node: the strand's first
+    roots: Numbers
+    feeder: Numbers  # by node: an exchange that it takes a section of, or -1
+    needs: Sizes  # by part: the most bytes that it keeps at once
+
+
+def find(edges: Edges, sizes: Sizes, is_section: Flags) -> Parts | None:
+    """None unless there are several. `sizes` has NaN for those that aren't known."""
+    if edges.size < 2 * FEWEST_ROOTS or not (sizes >= LEAST_BYTES).any():
+        return None
+    sizes, wholes = _estimate(edges, sizes)
+    if (is_heavy := _heavy(edges, sizes, wholes)) is None:
+        return None
+    heavy = edges.where(is_heavy[edges.needed])
+    is_exchange = is_section.copy()
+    is_exchange[edges.needed[is_section[edges.owners]]] = True
+    inner = heavy.where(~(is_exchange[heavy.needed] | is_exchange[heavy.owners]))
+    is_root = (inner.reversed().uses() == 0) & ~is_exchange
+    is_root &= is_heavy | (heavy.reversed().uses() > 0)
+    first, roots = _components(heavy), np.flatnonzero(is_root).astype(np.int32)
+    counts = np.bincount(first[roots], minlength=edges.size)
+    chosen = np.flatnonzero(counts >= FEWEST_ROOTS)
+    if len(chosen) < 2 or _crossing(edges, first, sizes) > MOST_CROSSING * sizes.sum():
+        return None
+    middle = np.bincount(first[roots], roots, edges.size)[chosen] / counts[chosen]
+    number = np.full(edges.size, -1, np.int32)
+    number[chosen[np.argsort(middle, kind="stable")]] = np.arange(len(chosen))
+    part, feeder = number[first], np.full(edges.size, -1, np.int32)
+    for fed in (is_section[edges.owners], is_section[edges.needed]):  # sections, then their users
+        owners, needed = edges.owners[fed], edges.needed[fed]
+        feeder[owners] = np.where(is_section[owners], needed, feeder[needed])
+    needs = _needs(edges, np.where(is_section, 0, sizes), part, len(chosen))
+    return Parts(part, _components(inner), roots[part[roots] >= 0], feeder, needs)
+
+
+def part_by_part(edges: Edges, part: Numbers) -> NDArray[np.intp]:
+    """A new order, in which a node waits for its part's turn, and for those of its inputs."""
+    latest = np.maximum.accumulate(np.where(part >= 0, np.arange(edges.size), 0))
+    turns, (starts, needed) = compact(part[latest]), edges.by_owner()
+    for node in range(edges.size):
+        for other in needed[starts[node] : starts[node + 1]]:
+            turns[node] = max(turns[node], turns[other])
+    return np.argsort(turns, kind="stable")
+
+
+def _estimate(edges: Edges, known: Sizes) -> tuple[Sizes, Sizes]:
+    """Each result's size, and that of the whole that it is a piece of.
+
+    A task of unknown size is taken to pass on its share of each input, as a rechunk's steps do.
+    """
+    sizes, (starts, needed) = np.nan_to_num(known).tolist(), edges.by_owner()
+    wholes, uses = sizes.copy(), compact(edges.uses())
+    for node in np.flatnonzero(np.isnan(known)).tolist():
+        for other in needed[starts[node] : starts[node + 1]]:
+            sizes[node] += sizes[other] / uses[other]
+            wholes[node] = max(wholes[node], wholes[other])
+    return np.array(sizes), np.array(wholes)
+
+
+def _heavy(edges: Edges, sizes: Sizes, wholes: Sizes) -> Flags | None:
+    """None if the usual result is too small to matter."""
+    classes, of_node = np.unique(wholes, return_inverse=True)
+    up_to = np.cumsum(np.bincount(of_node, sizes))
+    if (usual := classes[up_to.searchsorted(up_to[-1] / 2)]) < LEAST_BYTES:
+        return None
+    is_light = (classes <= LIGHT_SIZE * usual) & (up_to <= LIGHT_TOTAL * up_to[-1])
+    made = np.bincount(edges.needed, sizes[edges.owners], edges.size)
+    is_table = (edges.uses() >= WIDELY_SHARED) & (made >= SPREAD * sizes)
+    return np.where(is_table, False, ~is_light[of_node])
+
+
+def _components(edges: Edges) -> Numbers:
+    """For each node, the first of those that it is connected to."""
+    first = np.arange(edges.size, dtype=np.int32)
+    while len((edges := edges.where(first[edges.owners] != first[edges.needed])).owners):
+        ends = first[edges.owners], first[edges.needed]
+        np.minimum.at(first, np.maximum(*ends), np.minimum(*ends))
+        first, _ = follow(first)
+    return first
+
+
+def _crossing(edges: Edges, first: Numbers, sizes: Sizes) -> float:
+    """The bytes that components take from others."""
+    between = edges.where(first[edges.owners] != first[edges.needed])
+    taken = Edges(edges.size, first[between.owners], between.needed).distinct()
+    return float(sizes[taken.needed].sum())
+
+
+def _needs(edges: Edges, sizes: Sizes, part: Numbers, count: int) -> Sizes:
+    """What each part would keep if it ran alone. What is kept to the end is no reason to spread."""
+    edges = edges.where(part[edges.owners] == part[edges.needed])
+    last_use = np.arange(edges.size)
+    np.maximum.at(last_use, edges.needed, edges.owners)
+    growth = sizes - np.bincount(last_use, sizes, edges.size)
+    members = np.argsort(part, kind="stable")[np.count_nonzero(part < 0) :]
+    needs = np.zeros(count)
+    np.maximum.at(needs, part[members], np.cumsum(growth[members]))  # each part's sum is 0
+    return needs
