@@ -12,6 +12,7 @@ from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
+from slackwater.core.scheduler.placement.teams import has_team
 from slackwater.core.scheduler.placement.tuning import (
     LANE_INPUT,
     LEAST_WAITING,
@@ -116,7 +117,14 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         return all(ending(cluster, head, w, len(w.assigned) + part) >= here for w in rivals)
 
     def take_earlier_step(self, own: Task, share: Share, worker: Worker) -> bool:
-        """Takes a task of tiny inputs that precedes a worker's own. [prefix-scan]"""
+        """Takes a task of tiny inputs that precedes a worker's own. [prefix-scan]
+
+        A team's backlog lasts as long as its job, so any earlier task goes before that. [bands]
+        """
+        choice = self.choose(share, worker) if has_team(own) and share in self else None
+        if choice is not None and rank(choice[1]) < rank(own):
+            self.take_run(choice[0], worker)
+            return True
         if (lane := self.get(share, {}).get(())) is None or (task := lane.first()) is None:
             return False
         if rank(task) > rank(own) or all(dep.hot for dep in task.deps):
