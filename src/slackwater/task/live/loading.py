@@ -8,12 +8,13 @@ import weakref
 from typing import Any
 
 from slackwater.config.limits import MIB
-from slackwater.protocol.live import COSTLY_BYTES
+from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE
 from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, is_plain_data, pickle_bytes, tables
 from slackwater.system import pages
 from slackwater.system.linux import checked, libc
 from slackwater.task.live import heap, native
+from slackwater.task.live.indexes import is_lookup_table
 
 LEAST_LAID_OUT = 4 * MIB  # as stored: a smaller value would not fill the special heap's chunks
 MOST_MAPPED = 64  # a value that is this many times more mapped than copied is better not kept
@@ -28,14 +29,18 @@ def load_if_costly(placed: Placed, file: int, stored: memoryview) -> Any:
         return CHEAP
     if placed.size < LEAST_LAID_OUT:
         is_costly = pickle_bytes(stored) >= max(COSTLY_BYTES, placed.size // MOST_MAPPED)
-        return deserialize(stored, copy=True) if is_costly else CHEAP
+        if not is_costly and placed.size < LARGE_VALUE:
+            return CHEAP
+        value = deserialize(stored, copy=True)
+        return value if is_costly or is_lookup_table(value, placed) else CHEAP
     # Only loading shows which buffers a value copies, as a forest does, and which it points at.
     mapping = _Mapping(file, placed)
     tables.insert = native.library().table_insert
     with heap.laid_out_for_forks():
         value = deserialize(mapping.bytes, copy=mapping.lend)
     copied = placed.size - sum(map(len, mapping.lent.values()))
-    if copied < placed.size // MOST_MAPPED and not placed.on_disk:
+    is_mapped = copied < placed.size // MOST_MAPPED and not placed.on_disk
+    if is_mapped and not is_lookup_table(value, placed):
         return CHEAP
     mapping.detach()
     return value
