@@ -1,10 +1,11 @@
 """A hot result is passed on as it arrives, so it reaches everyone in about one link's time."""
 
 import pytest
-from scenarios.stage import GB, SPARSE, Stage, make, on
+from scenarios.stage import GB, SPARSE, Stage, make, on, read
 
+from simulator.workloads import persist
 from slackwater.config.limits import MIB
-from slackwater.core.replicas.tuning import RECEIVERS
+from slackwater.core.replicas.tuning import MOST_FOLLOWED, RECEIVERS
 from slackwater.protocol.transfers import PIECE_BYTES
 
 LINK = 250 * MIB
@@ -136,3 +137,36 @@ def test_partial_copies_do_not_keep_each_other_waiting_when_the_only_holder_dies
         assert table.runs == 2
 
     stage.play(program)
+
+
+def test_a_receiver_does_not_go_back_and_forth_between_holders_that_are_all_slow():
+    stage = cluster_of(4)
+
+    def program(client):
+        table = yield from make(client, "w0", SIZE)
+        yield from read(client, table, ["w1", "w2"])
+        for name in ("m0", "m1", "m2"):
+            stage.hosts[name].outward.slowdowns.append(3)
+        sources, store = [], stage.workers["w3"].machine.store
+        store.source = lambda each, real=store.source: (sources.append(each), real(each))
+        yield from read(client, table, ["w3"] * 3)
+        assert 1 < len(sources) <= 4
+
+    stage.play(program)
+
+
+def test_a_worker_that_wants_many_shared_results_follows_only_a_few_at_once():
+    stage = cluster_of(4)
+
+    def program(client):
+        parts = [client.task("part", size=8 * MIB, options=on("w0")) for _ in range(40)]
+        yield from persist(client, parts)
+        tasks = [client.task("sum", parts, options=on(name)) for name in stage.names[1:]]
+        client.submit(tasks, tasks)
+        yield from client.sleep(0.2)
+        copies = stage.workers["w1"].machine.store.copies.values()
+        assert len(copies) == 40 and 0 < sum(bool(each.source) for each in copies) <= MOST_FOLLOWED
+        yield from client.collect(tasks)
+
+    stage.play(program)
+    assert not stage.scheduler.machine.engine.transfers._followed

@@ -99,17 +99,24 @@ class Relays:
             default=None,
         )
 
+    def has_better(self, receiver: Worker, sender: Worker) -> bool:
+        """A move is not free: a copy on disk is read from its start."""
+        other = self.choose(receiver, (), sender)
+        return other is not None and _end_of_link(other, receiver) not in self._suspects
+
     def culprits(self, receiver: Worker, sender: Worker | None, silent: bool) -> list[Worker]:
         """Who goes to the end of the line for a link that fails. Either end may be the cause.
 
         Slowness is put down to the receiver, and silence to the sender, until it happens again
-        with another partner.
+        with another partner. A receiver that is last already tries each holder once.
         """
         if sender is None:
             return []
         near, far = _end_of_link(receiver, sender), _end_of_link(sender, receiver)
         found = {}
-        if silent or far in self._suspects or self._accusers.setdefault(far, near) != near:
+        is_last = near in self._suspects and not self._serving[near]
+        is_accused = far in self._suspects or self._accusers.setdefault(far, near) != near
+        if silent or is_accused or (is_last and self._key in sender.held):
             found[far] = sender
         if not found or (silent and receiver in self._unserved):
             found[near] = receiver

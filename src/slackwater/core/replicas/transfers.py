@@ -7,11 +7,13 @@ of the line, and those behind it go on from where they were. See journal/broadca
 
 from __future__ import annotations
 
+from collections import Counter
 from itertools import count, islice
 
 from slackwater.core.replicas.relays import Relays
 from slackwater.core.replicas.tuning import (
     HOP_SECONDS,
+    MOST_FOLLOWED,
     RECEIVERS,
     SENDERS_COMPARED,
     TREE_BYTES,
@@ -33,6 +35,7 @@ class Transfers:
         self._trees: dict[int, Relays] = {}
         self._tried: dict[tuple[Worker, int], set[str]] = {}
         self._turns = count(1)
+        self._followed: Counter[Worker] = Counter()  # broadcasts that each is receiving
 
     def locate(self, worker: Worker, key: int, checksum: int, failed: str | None) -> None:
         result = self._cluster.result(key)
@@ -43,10 +46,11 @@ class Transfers:
         if failed is not None:
             tried = self._tried.get((worker, key), set())
             self._tried[worker, key] = set() if failed == SCHEDULER else tried | {failed}
-        if (tree := self._tree_of(result)) is None:
+        if (tree := self._tree_for(result, worker)) is None:
             self._start(result, worker, self._any_holder(result, worker))
             return
         turn, sender = tree.turns.get(worker), worker.incoming.get(key)
+        self._followed[worker] += turn is None
         if turn and sender and sender.address == failed:
             self._blame(result, tree, worker, silent=True)
         if tree.turns.get(worker) == turn:
@@ -67,6 +71,7 @@ class Transfers:
         result = self._cluster.result(key)
         assert result is not None, "a tree ends with its result"
         tree.detach(worker)
+        self._unfollow(worker)
         if key not in worker.held:
             tree.remove(worker)
             for follower in tree.followers(worker):
@@ -88,6 +93,7 @@ class Transfers:
         key = result.key
         if tree := self._trees.pop(key, None):
             for worker in tree.turns:
+                self._unfollow(worker)
                 if worker.incoming[key] in tree.turns:
                     self._cluster.tell(worker, Source(key, None))
 
@@ -95,8 +101,16 @@ class Transfers:
         for key in list(worker.incoming):
             self.end(worker, key)
 
-    def _tree_of(self, result: Result) -> Relays | None:
+    def _unfollow(self, worker: Worker) -> None:
+        self._followed[worker] -= 1
+        if not self._followed[worker]:
+            del self._followed[worker]
+
+    def _tree_for(self, result: Result, worker: Worker) -> Relays | None:
+        """None for an ordinary fetch, which waits for its turn on a link that others share."""
         tree, cluster = self._trees.get(result.key), self._cluster
+        if self._followed[worker] >= MOST_FOLLOWED and not (tree and worker in tree.turns):
+            return None
         if tree is None and result.size >= TREE_BYTES and (result.hot or result.refs > RECEIVERS):
             # A chain takes one copy's time and all its hops; a tree takes two copies' time.
             hop = HOP_SECONDS + PIECE_BYTES / cluster.network_rate
@@ -124,7 +138,8 @@ class Transfers:
     def _blame(self, result: Result, tree: Relays, receiver: Worker, silent: bool) -> None:
         for culprit in tree.culprits(receiver, receiver.incoming[result.key], silent):
             if culprit not in tree.turns:  # a holder, whose other followers may be well served
-                self._place(result, tree, receiver, avoid=culprit)
+                if silent or tree.has_better(receiver, culprit):
+                    self._place(result, tree, receiver, avoid=culprit)
                 continue
             tree.release(culprit)  # its first follower takes its place
             for follower in tree.followers(culprit):

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
-WINDOW_SECONDS = 0.3  # doubled by each silence, so that a dead link ends in a failed fetch
+# Doubled by each silence, so that a dead link ends in a failed fetch, and by each move that a
+# complaint brings, so that moving never keeps a fetch from ending.
+WINDOW_SECONDS = 0.3
 ALIVE_SECONDS = 0.1  # between the signs of life of a sender that has nothing to send
 SHARE = 0.7  # of the sender's pace, below which a receiver lags
 LEAST_BEHIND_SECONDS = 0.1  # of a link's bytes; any less may just be on its way
@@ -15,11 +17,13 @@ class Lag:
         self.window = WINDOW_SECONDS
         self._size = size
         self._ours = 0
+        self._has_lagged = False
         self._theirs: int | None = None
 
     def begin(self, ours: int) -> None:
         """It has a new sender."""
-        self._ours, self._theirs = ours, None
+        self.window *= 1 + self._has_lagged
+        self._ours, self._theirs, self._has_lagged = ours, None, False
 
     def heard(self, theirs: int) -> None:
         if self._theirs is None:
@@ -34,6 +38,7 @@ class Lag:
             is_behind = theirs - ours > rate * LEAST_BEHIND_SECONDS
             lags = is_behind and ours - self._ours < SHARE * expected
         self._ours, self._theirs = ours, theirs
+        self._has_lagged |= lags and theirs is not None
         if theirs is None:
             self.window *= 2
         return lags
