@@ -26,11 +26,10 @@ plan. With 28 workers of 4 slots and 3 GiB, and 64 MiB partitions:
 | `transpose`, 112 GiB | 35.8, 73, 105 | 48.8, 114, 106 |
 
 Overlap was expected to win, and did not: making takes a fifth of the time, and two hops lose as
-much again afterwards, when the links are idle. So one hop is used until its pieces pass 4.5
-million or a reader would need more than 64 links. On one machine its 50 KiB pieces are read at
-about the disk's sequential rate.
+much again afterwards, when the links are idle. So one hop is used until its pieces are too many, or
+a reader would need more than 64 links. [Moving bytes](moving-bytes.md) has the later designs.
 
-The price of two hops is recovery. First-hop blocks are let go once they are regrouped, so a lost
+The price of regrouping at the readers is recovery. First-hop blocks are let go once they are regrouped, so a lost
 machine means that every source is made again, though only its share is sent. Keeping them would
 write everything twice, and 220 GiB of input twice did not fit these machines' disks.
 
@@ -94,9 +93,11 @@ since pandas infers its type from its values, and keeps a range while it is even
 has a label of each kind, and an outline of up to 64 runs of rows for one output. A source with more
 runs is taken to break any range that it joins before the last stage.
 
-A rechunk still takes one step where Dask plans several. That shows only if blocks differ in dtype
-and a middle step's is the narrower, as in one of 400 random rechunks, of which three fifths had
-mixed blocks. A survey would make each part of an array wait for all the others.
+A rechunk takes one step where Dask plans several, each of which casts a piece to the type of its
+block's first. That shows if blocks differ in dtype. Following Dask's steps would move every such
+array two or three times. So each part of the array has a survey, of just the sources that Dask's
+steps would tie to it, and outputs repeat the casts if the types differ. Without that, 20 of 63
+random rechunks of mixed blocks were wrong.
 
 `tests/exchange/test_differential.py` compares random types, shapes and operations with Dask.
 The first exchanges fail 19 of its first 100 seeds for dataframes.
@@ -109,9 +110,6 @@ The first exchanges fail 19 of its first 100 seeds for dataframes.
 - **Fewer teams.** With 28 or 42 in place of 70, `transpose` took 43.2 and 35.7 s against 34.2.
 - **Stealing a team's short tasks from another machine.** Serving them over TLS costs the slow
   machine more than running them.
-- **Regrouping inside the sender's machine first** was only estimated. It needs a seventh of the
-  handshakes and recovers better, but twice the encrypted requests, and it sends persisted inputs
-  twice. It is the next design to try.
 
 ## What still stops 1,000 nodes
 

@@ -1,4 +1,4 @@
-"""Calls system/native/exchange, where a piece costs next to nothing: see journal/exchange.md."""
+"""Calls system/native/exchange, to spare each piece Python: see journal/moving-bytes.md."""
 
 from __future__ import annotations
 

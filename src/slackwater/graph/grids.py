@@ -1,4 +1,4 @@
-"""Whether an exchange takes two hops, and where their tasks run: see journal/exchange.md.
+"""Whether an exchange takes two hops, and where their tasks run: see journal/moving-bytes.md.
 
 Sources form groups. Each is cut for a few teams, and a task for each group and team regroups its
 pieces by output. That task runs near the group's sources, or else near the team's outputs.

@@ -1,4 +1,4 @@
-"""Reads many ranges of a file at once, without the GIL: see journal/exchange.md."""
+"""Reads many ranges of a file at once, without the GIL: see journal/moving-bytes.md."""
 
 from __future__ import annotations
 
