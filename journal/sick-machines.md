@@ -12,21 +12,39 @@ Workers already report their tasks' times, and the rates of their writes and fet
 compared with the median, so nobody is slow in a cluster that is slow everywhere. The verdict enters
 the one estimate, and a slow worker passes on any task that a healthy one would end sooner.
 
-Simulated seconds from `benchmarks/placement.py`, as means of two seeds:
+Simulated seconds from `benchmarks/placement.py`, as means of two seeds. A faster broadcast took
+about 0.5 s off the first three after "Before" was measured.
 
 | Scenario | Fault | Clean | Before | After |
 |---|---|---|---|---|
-| `slow-tasks` | One of 14 has a fifth of its CPU | 11.4 | 13.4 | 12.3 |
-| `slow-disk` | Its disk does 30 MB/s | 11.4 | 20.1 | 11.7 |
-| `disk-slows` | The same, once it has spilled 400 MiB | 11.4 | 30.4 | 12.8 |
-| `shared-disk` | Two of 12 share 3 MB/s | 19.3 | 77.0 | 22.0 |
-| `shared-disk-slows` | Two share 10 MB/s, from 6 s on | 19.3 | 63.8 | 23.5 |
-| `slow-link` | One of 8 has a tenth of its link, in four shuffles | 8.6 | 32.8 | 14.8 |
+| `slow-tasks` | One of 14 has a fifth of its CPU | 10.8 | 13.4 | 11.7 |
+| `slow-disk` | Its disk does 30 MB/s | 10.8 | 20.1 | 11.2 |
+| `disk-slows` | The same, once it has spilled 400 MiB | 10.8 | 30.4 | 12.5 |
+| `shared-disk` | Two of 12 share 3 MB/s | 19.1 | 77.0 | 21.3 |
+| `shared-disk-slows` | Two share 10 MB/s, from 6 s on | 19.1 | 63.8 | 20.2 |
+| `slow-link` | One of 8 has a tenth of its link, in four shuffles | 8.5 | 32.8 | 14.8 |
 | `stuck-worker` | One of 4 takes 100 times as long | 12.0 on three | 20.0 | 12.0 |
 
-A simulated fleet of 300 with six sick machines ran its night in 6,089 s, against 5,972 clean.
+A simulated fleet of 300 with six sick machines ran its night in 6,089 s, against 5,972 clean,
+with the first thresholds.
+
+## False verdicts on real machines
+
+The first thresholds were guesses: 2.5 times for tasks, and 4 for rates. The simulator's rates have
+no noise, so it could not fault them. On 1,000 healthy nodes, 71 to a machine of 8 cores, five
+machines were called slow: tasks by 3 times, a disk by 4, links by 4 and 5, and in a join a disk by
+9. The nightly job took 77 s against 53 with no verdicts, and copied 158 GiB against 101. We take the
+cause to be that a slow worker passed on tasks with their kept inputs, without booking the links.
+
+- The thresholds are now 3.5, 12 and 8, and a machine is judged by its workers' upper quartile.
+- A worker's own rate falls with the number that write beside it. So a disk is slow only if the
+  machine also moves few bytes in all.
+- A task whose inputs are on a slow worker leaves only by stealing, unless tasks take ten times as
+  long there.
 
 ## What each part gains
+
+These were measured with the first thresholds.
 
 | Part | Scenario | With | Without |
 |---|---|---|---|
@@ -48,13 +66,11 @@ over a slow link, changed nothing and were deleted.
   them. The throttle was not built.
 - **One task is evidence only if it is unheard of**: ten times its longest sibling. Otherwise a group
   with one long task in a hundred would condemn each worker in turn. Other times enter a geometric
-  mean, in which it takes two stragglers in a row to pass 2.5.
+  mean, in which it takes three stragglers in a row to pass 3.5.
 - **Verdicts lapse**, since a worker that gets no work is not measured. A task's lasts twice its
   time, so a first task that loads a model costs its worker little. A rate's lasts 4 s for each time
   that it is slower, and at most 120 s.
-- **A rate must be four times slower.** Workers that share a disk or link measure each other too.
-  That margin is a guess: the simulator's rates have no noise.
-- **A second run repeats side effects**, so it needs a disk that is eight times slower, at least 5 s
+- **A second run repeats side effects**, so it needs a disk that is 16 times slower, at least 5 s
   of reading there, and at most 16 plain tasks that take less time than the read. The first copy
   stays on record until the second is there, and is the result if they differ.
 
@@ -63,4 +79,5 @@ over a slow link, changed nothing and were deleted.
 - A link is measured only by plain fetches. A gather's many short requests share it, so their rates
   can't be compared with those. A job that only exchanges therefore finds no slow link.
 - Blocks that were made behind a slow link stay there. That is most of what `slow-link` still loses.
+- A disk that is under 12 times slower, or a link under 8, is treated as healthy.
 - A write is measured when it ends. Where 72 workers share a very slow disk, that is late.

@@ -43,14 +43,14 @@ def test_a_worker_whose_task_took_100_times_as_long_gets_no_other_and_is_named()
 
 def test_a_worker_that_recovers_gets_its_share_back():
     stage = warmed(4)
-    stage.cause.slow_tasks("w3", 5, seconds=3.0)
+    stage.cause.slow_tasks("w3", 5, seconds=6.0)
     stage.add_client(lambda client: shapes.flat(client, 400, 0.1))
-    stage.run_for(2.9)
+    stage.run_for(5.9)
     assert slow_names(stage) == {"w3"}
     stage.run_for(2.0)
     assert not slow_names(stage)
     stage.run()
-    assert stage.clock.now < 1.1 + 10.0 + 0.6 + 0.3
+    assert stage.clock.now < 1.1 + 10.0 + 1.2 + 0.3
 
 
 def test_a_cluster_that_is_slow_everywhere_shuns_nobody():
@@ -117,3 +117,35 @@ def test_a_machine_with_a_slow_link_is_left_out_of_exchanges():
     (_, clean), (stage, sick) = shuffled(1), shuffled(10)
     assert sick < 1.4 * clean
     assert slow_names(stage) == {"w3"}
+
+
+def test_machines_that_differ_as_busy_ones_do_are_not_called_slow():
+    stage = warmed(8, disk_rate=1e9)
+    stage.cause.slow_tasks("w1", 3)
+    stage.cause.slow_disk("w2", 6)
+    stage.cause.slow_link("w3", 6)
+    stage.add_client(lambda client: shapes.nightly(client, 300, step=0.02))
+    assert not stage.run_until(lambda: slow_names(stage), within=12.0)
+    assert stage.totals.bytes_spilled
+
+
+def test_a_verdict_on_a_link_moves_no_kept_part_over_it():
+    def copied(factor):
+        stage = warmed(8, cap=GIB)
+        stage.cause.slow_link("w3", factor)
+        seconds_of(stage, lambda client: shapes.nightly(client, 300))
+        return stage, stage.totals.bytes_copied
+
+    (_, clean), (stage, sick) = copied(1), copied(10)
+    assert slow_names(stage) == {"w3"} and sick < 1.15 * clean
+
+
+def test_a_disk_whose_writes_are_slow_only_because_it_is_busy_is_not_called_slow():
+    stage = warmed(4, disk_rate=1e9)
+    for worker, writers in zip(stage.workers.values(), (5, 5, 5, 100), strict=True):
+        worker._measured = lambda disk=0.0, network=0.0, n=writers, tell=worker._measured: tell(
+            disk / n, network
+        )
+    stage.add_client(lambda client: shapes.nightly(client, 300, step=0.02))
+    assert not stage.run_until(lambda: slow_names(stage), within=7.0)
+    assert stage.workers["w3"].machine.store.spilled

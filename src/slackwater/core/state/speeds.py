@@ -7,7 +7,8 @@ journal/sick-machines.md has the reasons for these numbers.
 
 from __future__ import annotations
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Iterable
 from itertools import islice
 from statistics import median, median_high, median_low
 from typing import Protocol
@@ -15,11 +16,14 @@ from typing import Protocol
 from slackwater.core.state.records import Group, Job, Slowness, Worker
 from slackwater.protocol.views import Totals
 
-SLOW_TASKS, SLOW_RATE = 2.5, 4.0  # times; healthy machines' rates differ more than their tasks do
+# Times the median. Healthy machines that are short of CPU were seen to differ 3, 9 and 5 times.
+SLOW_TASKS, SLOW_DISK, SLOW_LINK = 3.5, 12.0, 8.0
+# A disk that moves this share of what most have managed is only busy, however long a write takes.
+DELIVERING, DELIVERY_SECONDS = 1 / 4, 1.0
 NOISE_SECONDS = 0.01  # of any task's time
 LEAST_SIBLINGS = 8  # that have finished, before a task is compared with them
 UNHEARD_OF = 10  # times the longest of its siblings, at which one task is evidence enough
-MOST_SURPRISE = 16  # that any other task counts for, so that one straggler condemns no worker
+MOST_SURPRISE = 8  # that any other task counts for, so that two stragglers condemn no worker
 LAPSE_SECONDS_A_TIME, MOST_LAPSE_SECONDS = 4.0, 120.0  # the slower a rate, the later it is retried
 REVIEW_SECONDS = 0.5
 MOST_NAMED = 8  # machines, in a job's report
@@ -35,24 +39,49 @@ class _Cluster(Protocol):
 class _Rates:
     """One kind of rate, which the workers of a machine share."""
 
-    def __init__(self) -> None:
-        self._changed: dict[str, tuple[float, float]] = {}  # by machine: to what, and when
+    def __init__(self, slow: float) -> None:
+        self.typical = 0.0
+        self._slow = slow
+        self._measured: dict[str, tuple[float, float]] = {}  # by machine: as what, and when
 
     def slow_machines(self, rates: list[tuple[str, float]], now: float) -> dict[str, float]:
+        """A machine is judged by one of its better workers: a sick one leaves none of them fast."""
         by_machine = defaultdict(list)
-        for host, rate in rates:
+        for host, rate in sorted(rates):
             by_machine[host].append(rate)
-        earlier, self._changed = self._changed, {}
-        for host, rate in zip(by_machine, map(median, by_machine.values()), strict=True):
-            is_same = host in earlier and earlier[host][0] == rate
-            self._changed[host] = earlier[host] if is_same else (rate, now)
-        typical = median_high([rate for rate, _ in self._changed.values()] or [0.0])
-        return {
-            host: times
-            for host, (rate, when) in self._changed.items()
-            if (times := typical / rate) >= SLOW_RATE
-            and now - when < min(LAPSE_SECONDS_A_TIME * times, MOST_LAPSE_SECONDS)
-        }
+        self.typical = median_high([median(each) for each in by_machine.values()] or [0.0])
+        measured, self._measured, slow = self._measured, {}, {}
+        for host, each in by_machine.items():
+            rate = each[len(each) * 3 // 4]
+            earlier, when = measured.get(host, (0.0, now))
+            self._measured[host] = rate, (when := when if rate == earlier else now)
+            times = self.typical / rate
+            if times >= self._slow and now - when < min(
+                LAPSE_SECONDS_A_TIME * times, MOST_LAPSE_SECONDS
+            ):
+                slow[host] = times
+        return slow
+
+
+class _Deliveries:
+    """The bytes a second that each machine's disk has lately written and read, and at best."""
+
+    def __init__(self) -> None:
+        self.poor: set[str] = set()
+        self._counted_at, self._moved = 0.0, Counter[str]()
+        self._best: dict[str, float] = {}
+
+    def count(self, workers: Iterable[Worker], now: float, least: float) -> None:
+        """`least` is poor in any case, even if the others have had little to write."""
+        if (seconds := now - self._counted_at) < DELIVERY_SECONDS:
+            return
+        earlier, self._counted_at, self._moved = self._moved, now, Counter()
+        for worker in workers:
+            self._moved[worker.host] += worker.health.spilled + worker.health.read_back
+        lately = {host: (n - earlier.get(host, n)) / seconds for host, n in self._moved.items()}
+        self._best = {host: max(n, self._best.get(host, 0.0)) for host, n in lately.items()}
+        typical = median_high([n for n in self._best.values() if n] or [0.0])
+        self.poor = {host for host, n in lately.items() if n < max(DELIVERING * typical, least)}
 
 
 class Speeds:
@@ -61,7 +90,8 @@ class Speeds:
     def __init__(self, cluster: _Cluster) -> None:
         self.slow: dict[Worker, None] = {}
         self._cluster = cluster
-        self._disks, self._links = _Rates(), _Rates()
+        self._disks, self._links = _Rates(SLOW_DISK), _Rates(SLOW_LINK)
+        self._deliveries = _Deliveries()
         self._typical = 1.0  # of workers' paces
         self._reviewed = 0.0, 0  # when, and after how many tasks
 
@@ -92,6 +122,8 @@ class Speeds:
         written = [(w.host, w.health.disk_rate) for w in workers if w.health.disk_rate]
         fetched = [(w.host, r) for w in workers if w.fetched_far and (r := w.health.network_rate)]
         disks = self._disks.slow_machines(written, now)
+        self._deliveries.count(workers, now, self._disks.typical / SLOW_DISK)
+        disks = {host: times for host, times in disks.items() if host in self._deliveries.poor}
         links = self._links.slow_machines(fetched, now)
         self.slow = {}
         for worker in workers:

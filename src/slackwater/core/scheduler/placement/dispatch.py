@@ -17,7 +17,12 @@ from slackwater.core.scheduler.placement.queues import priority
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
 from slackwater.core.scheduler.placement.teams import Teams
-from slackwater.core.scheduler.placement.tuning import FILLING, MOST_URGENT_SECONDS, SAMPLE
+from slackwater.core.scheduler.placement.tuning import (
+    FILLING,
+    MOST_URGENT_SECONDS,
+    SAMPLE,
+    STUCK_TIMES,
+)
 from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.scheduler.placement.windows import window
 from slackwater.core.state.cluster import Cluster
@@ -296,6 +301,10 @@ class Placement:
 
     def _relief(self, task: Task, share: Share, slow: Worker, last: Worker | None) -> Worker | None:
         """A worker to take a slow one's task, and its neighbours while that pays. [slow-tasks]"""
+        # Kept bytes leave only by stealing, which books the links, unless it is all but stopped.
+        is_stopped = slow.slow is not None and slow.slow.tasks >= STUCK_TIMES
+        if not is_stopped and locality.home(task, self._backlogs) is slow:
+            return None
         backlogs, waiting = self._backlogs, sum(map(len, self._lanes.get(share, {}).values()))
         same = last and backlogs.sooner_than(slow, task, waiting, [last])
         return same or backlogs.sooner_than(slow, task, waiting, backlogs.sample())

@@ -82,7 +82,7 @@ ROUND_SECONDS_A_WORKER = 1e-4
 
 HOPELESS_SECONDS = 1e6  # stands for "only if no other worker will do"
 # Tasks run twice only to avoid a disk that is this many times slower, and that long to read.
-SICK_DISK, LEAST_STRANDED_SECONDS = 8, 5.0
+SICK_DISK, LEAST_STRANDED_SECONDS = 16, 5.0
 MOST_REMADE = 16  # tasks, for one result
 # A worker that has finished nothing for so many times its task's longest sibling is stuck on it.
 STUCK_TIMES, LEAST_STUCK_SECONDS = 10, 1.0
