@@ -35,7 +35,7 @@ from slackwater.graph.grids import Team
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
 from slackwater.graph.nodes import name_of
-from slackwater.graph.ordering import Cycle, Sizes, order
+from slackwater.graph.ordering import Cycle, Sizes, just_in_time, order
 from slackwater.graph.sizes import node_bytes
 from slackwater.graph.topology import Topology
 from slackwater.program import CALL, CARRIED, Expression
@@ -156,10 +156,12 @@ class Compiled:
         except Cycle as cycle:
             raise self._cycle_error(chains.last[cycle.members].tolist(), chains.previous) from None
         self._homes: dict[int, Team] = {}  # by node
+        is_section = np.isin(chains.last, exchanges.sections)
         if tiling is None and sizes is not None:
-            is_section = np.isin(chains.last, exchanges.sections)
             sequence, homes = deals.arrange(chains.edges, sequence, sizes, is_section, survey, room)
             self._homes = {int(chains.last[chain]): team for chain, team in homes.items()}
+        if exchanges.meetings:  # blocks are taken to be done with once the last section is used
+            sequence = just_in_time(chains.edges, sequence, is_section)
         self._heads = compact(heads)  # for each place, that of its tile's first member
         last_nodes = exchanges.reorder(chains.last[sequence])
         self._last_nodes = compact(last_nodes)

@@ -14,7 +14,7 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from slackwater.graph.edges import Edges, compact
+from slackwater.graph.edges import Edges, Numbers, compact
 from slackwater.graph.fusion import WIDELY_SHARED
 
 DETOUR_TASKS = 12  # the most that is brought forward so that one result can be let go
@@ -102,6 +102,15 @@ def order(edges: Edges, outputs: Iterable[int], sizes: Sizes | None = None) -> a
                         if state[user] == _NEW:
                             take(detour(user)[::-1])
     return result
+
+
+def just_in_time(edges: Edges, sequence: Numbers, chosen: NDArray[np.bool_]) -> Numbers:
+    """Moves each chosen node to just before its first user."""
+    place, edges = 2 * np.argsort(sequence), edges.where(chosen[edges.needed])
+    users = place[edges.owners]
+    place[edges.needed] = 2 * edges.size
+    np.minimum.at(place, edges.needed, users - 1)
+    return sequence[np.argsort(place[sequence], kind="stable")]
 
 
 def _reducing(edges: Edges, inputs: NDArray[np.intp], sizes: Sizes) -> NDArray[np.bool_]:
