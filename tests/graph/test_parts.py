@@ -83,6 +83,23 @@ def test_a_table_and_a_mean_over_everything_join_no_parts():
     assert readers(compiled(build)) == [{(worker, 4)} for worker in range(4)]
 
 
+def test_a_large_block_is_split_where_it_is_made():
+    files = da.random.default_rng(0).random((8 * 6400, 1024), chunks=(6400, -1))
+    tasks = compiled(lambda: files.rechunk((100, -1)).map_blocks(np.sqrt).sum(), memory=16 * GIB)
+    made = {task.key: task.options.team for task in tasks if not task.deps}
+    pieces = [task for task in tasks if task.deps and task.deps[0] in made]
+    assert len(pieces) == 8 * 64 and len(set(made.values())) == 4
+    assert all(task.options.team == made[task.deps[0]] for task in pieces)
+
+
+def test_an_exchanges_last_section_is_the_last_to_be_used():
+    tasks = compiled(lambda: field(2).rechunk((-1, 4, -1), threshold=1).sum(), workers=1)
+    user = {dep: task.key for task in tasks for dep in task.deps}
+    for exchange in (task for task in tasks if task.sections):
+        users = [user[exchange.key + at] for at in range(len(exchange.sections))]
+        assert users == sorted(users)
+
+
 @pytest.mark.filterwarnings("ignore:Increasing number of chunks")
 @pytest.mark.parametrize(
     "build",

@@ -15,7 +15,7 @@ from slackwater.graph.parts import Flags, Parts, find, part_by_part
 from slackwater.graph.tiles import Room
 
 FITTING = 0.6  # of a worker's memory; tasks need the rest
-NOTICEABLE = 1 / 8  # of it; a part that needs less, and has no exchange, fits in a lane's run
+NOTICEABLE = 1 / 8  # of it; a part that needs less, with no exchange or split, fits in a lane's run
 MOST_MACHINES = 2  # of a team; in a larger one, nearly as many bytes would cross links
 
 

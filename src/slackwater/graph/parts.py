@@ -2,7 +2,8 @@
 
 Results that are *light* are cheap to send anywhere: halos, partial sums, a table that many tasks
 read. The other edges join tasks into *parts*. Without its exchanges, a part falls into *strands*,
-and a strand's *roots* are its tasks that take nothing from it. graph/deals.py places those.
+and a strand's *roots* are the tasks that could start anywhere: those with no heavy input, and those
+that take a piece of an exchange or of a split. graph/deals.py places them.
 """
 
 from __future__ import annotations
@@ -17,10 +18,10 @@ from slackwater.graph.edges import Edges, Numbers, compact, follow
 from slackwater.graph.fusion import WIDELY_SHARED
 from slackwater.graph.ordering import Sizes
 
-LEAST_BYTES = MIB  # of the usual result; a smaller one costs less to copy than to wait for
+LEAST_BYTES = 256 * MIB  # of all results; fewer cost less to copy than to plan for
 LIGHT_SIZE = 1 / 4  # of the usual result, at most
 LIGHT_TOTAL = 1 / 16  # of all bytes, for all that are light by their size
-SPREAD = 4  # times its size is made from a table, where a split makes no more than it takes
+SPREAD = 4  # times a table's size, at least, is made from it or read beside it
 MOST_CROSSING = 1 / 8  # of all bytes; with more, as in a matrix product, there are no parts
 FEWEST_ROOTS = 8  # of a part; fewer are neighbours in the order, and run together anyway
 
@@ -34,23 +35,27 @@ class Parts:
     part: Numbers  # by node, or -1
     strand: Numbers  # by node: the strand's first
     roots: Numbers
-    feeder: Numbers  # by node: an exchange that it takes a section of, or -1
+    feeder: Numbers  # by node: the exchange or split that it takes a piece of, or -1
     needs: Sizes  # by part: the most bytes that it keeps at once
 
 
 def find(edges: Edges, sizes: Sizes, is_section: Flags) -> Parts | None:
     """None unless there are several. `sizes` has NaN for those that aren't known."""
-    if edges.size < 2 * FEWEST_ROOTS or not (sizes >= LEAST_BYTES).any():
+    if edges.size < 2 * FEWEST_ROOTS or np.nansum(sizes) < LEAST_BYTES:
         return None
     sizes, wholes = _estimate(edges, sizes)
-    if (is_heavy := _heavy(edges, sizes, wholes)) is None:
-        return None
+    is_heavy = _heavy(edges, sizes, wholes)
     heavy = edges.where(is_heavy[edges.needed])
     is_exchange = is_section.copy()
     is_exchange[edges.needed[is_section[edges.owners]]] = True
     inner = heavy.where(~(is_exchange[heavy.needed] | is_exchange[heavy.owners]))
-    is_root = (inner.reversed().uses() == 0) & ~is_exchange
-    is_root &= is_heavy | (heavy.reversed().uses() > 0)
+    feeder = np.full(edges.size, -1, np.int32)
+    fed = heavy.where(heavy.uses()[heavy.needed] >= WIDELY_SHARED)
+    for each in (fed, edges.where(is_section[edges.owners])):
+        feeder[each.owners] = each.needed
+    fed = edges.where(is_section[edges.needed])
+    feeder[fed.owners] = feeder[fed.needed]
+    is_root = (((inner.reversed().uses() == 0) & is_heavy) | (feeder >= 0)) & ~is_exchange
     first, roots = _components(heavy), np.flatnonzero(is_root).astype(np.int32)
     counts = np.bincount(first[roots], minlength=edges.size)
     chosen = np.flatnonzero(counts >= FEWEST_ROOTS)
@@ -59,10 +64,7 @@ def find(edges: Edges, sizes: Sizes, is_section: Flags) -> Parts | None:
     middle = np.bincount(first[roots], roots, edges.size)[chosen] / counts[chosen]
     number = np.full(edges.size, -1, np.int32)
     number[chosen[np.argsort(middle, kind="stable")]] = np.arange(len(chosen))
-    part, feeder = number[first], np.full(edges.size, -1, np.int32)
-    for fed in (is_section[edges.owners], is_section[edges.needed]):  # sections, then their users
-        owners, needed = edges.owners[fed], edges.needed[fed]
-        feeder[owners] = np.where(is_section[owners], needed, feeder[needed])
+    part = number[first]
     needs = _needs(edges, np.where(is_section, 0, sizes), part, len(chosen))
     return Parts(part, _components(inner), roots[part[roots] >= 0], feeder, needs)
 
@@ -91,16 +93,17 @@ def _estimate(edges: Edges, known: Sizes) -> tuple[Sizes, Sizes]:
     return np.array(sizes), np.array(wholes)
 
 
-def _heavy(edges: Edges, sizes: Sizes, wholes: Sizes) -> Flags | None:
-    """None if the usual result is too small to matter."""
+def _heavy(edges: Edges, sizes: Sizes, wholes: Sizes) -> Flags:
     classes, of_node = np.unique(wholes, return_inverse=True)
     up_to = np.cumsum(np.bincount(of_node, sizes))
-    if (usual := classes[up_to.searchsorted(up_to[-1] / 2)]) < LEAST_BYTES:
-        return None
-    is_light = (classes <= LIGHT_SIZE * usual) & (up_to <= LIGHT_TOTAL * up_to[-1])
-    made = np.bincount(edges.needed, sizes[edges.owners], edges.size)
-    is_table = (edges.uses() >= WIDELY_SHARED) & (made >= SPREAD * sizes)
-    return np.where(is_table, False, ~is_light[of_node])
+    usual = classes[up_to.searchsorted(up_to[-1] / 2)]
+    is_large = ((classes > LIGHT_SIZE * usual) | (up_to > LIGHT_TOTAL * up_to[-1]))[of_node]
+    # Unlike a split's, a table's users make much more of it, or take other large inputs.
+    large = edges.where(is_large[edges.needed])
+    taken = np.bincount(large.owners, sizes[large.needed], edges.size)
+    others = taken[large.owners] - sizes[large.needed]
+    spread = np.bincount(large.needed, sizes[large.owners] + others, edges.size)
+    return np.where((edges.uses() >= WIDELY_SHARED) & (spread >= SPREAD * sizes), False, is_large)
 
 
 def _components(edges: Edges) -> Numbers:
