@@ -165,7 +165,8 @@ class Transfers:
         if is_asking or sender is not receiver.incoming[result.key]:
             tree.turns[receiver] = turn = next(self._turns)
             rate = self._cluster.network_rate
-            expected = rate / tree.fanout if result.size > WATCHED_SECONDS * rate else 0.0
+            share = max(tree.fanout, len(receiver.incoming))  # of either end's link
+            expected = rate / share if result.size > WATCHED_SECONDS * rate else 0.0
             self._start(result, receiver, sender, turn, expected)
 
     def _start(
