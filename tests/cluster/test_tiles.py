@@ -1,5 +1,6 @@
 """Tiles on real workers: errors, retries, crashes and waits still go by the user's task."""
 
+import gc
 import os
 import signal
 import time
@@ -152,3 +153,15 @@ def test_random_graphs_give_one_answer_whatever_the_width(client, tiled, seed):
     for width in (2, 8, 64):
         tiled(width)
         assert client.get(graph, keys) == expected
+
+
+def test_a_fan_in_keeps_no_bundle_open_beside_its_values(client, tiled):
+    def look(values):
+        return values, sum(type(each).__name__ == "Packed" for each in gc.get_objects())
+
+    tiled(8)
+    graph = {("part", index): (bytes, 1100 + index) for index in range(80)}
+    order = sorted(graph, key=lambda key: key[1] % 7)
+    values, still_open = client.get(graph | {"all": (look, order)}, "all")
+    assert values == [bytes(1100 + index) for _, index in order]
+    assert still_open < 8

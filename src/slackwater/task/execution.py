@@ -188,13 +188,22 @@ class Execution:
         def load(position: int) -> Any:
             return kit.inputs.load(placed[position], step.only_reads, given)
 
+        def bundle(position: int) -> Any:
+            if position not in self._bundles:
+                if is_last:  # each is then used once, and all of them may not fit beside the values
+                    self._bundles.clear()
+                self._bundles[position] = kit.inputs.load(placed[position], True, [])
+            return self._bundles[position]
+
         values = {}
-        for at in step.inputs:
-            if tile is None:
-                values[at] = load(at)
-            else:
+        if tile is None:
+            values = {at: load(at) for at in step.inputs}
+        else:
+            for at in sorted(step.inputs, key=tile.sources.__getitem__):
                 with draws.Noting(given, tile.sources[at]):
-                    values[at] = tile.value(at, load, self._bundle)
+                    values[at] = tile.value(at, load, bundle)
+        if is_last:
+            self._bundles.clear()
         self._doing = ""
         if is_last and not kit.inputs.arena.is_referred_to and _pinned(placed) >= WORTH_FREEING:
             kit.inputs.arena.restore()
@@ -206,12 +215,6 @@ class Execution:
         if given:
             self._given |= dict.fromkeys(given, step.name)
         return result
-
-    def _bundle(self, position: int) -> Any:
-        if (bundle := self._bundles.get(position)) is None:
-            bundle = self._kit.inputs.load(self._placed[position], True, [])
-            self._bundles[position] = bundle
-        return bundle
 
     def _lacks(self, position: int) -> bool:
         placed = self._placed[position]
