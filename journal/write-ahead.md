@@ -45,6 +45,25 @@ delays trimming the spill file, so the two are not separated.
 - With 100 MiB/s disks it gained nothing (185.0 s, against 184.8 with policies off), since the disk
   is busy throughout either way.
 
+## Too much, on large workers
+
+With 280 GiB kept on 14 workers of 16 GiB, `nightly` wrote 179 GiB where about 90 must go. There
+were two causes. A result that had been written ahead counted as both in memory and spilled, so the
+forecast grew as it was obeyed. And a fifth of all room was left for the next phase's tasks, which
+suits a worker of 256 MiB; now it is two results and 32 MiB a slot, up to that fifth.
+
+Simulated, MiB written a worker. No job's time moved by more than 0.6 s.
+
+| Cap, kept, part | Before | Counted once | And room by slots | Read back |
+|---|---|---|---|---|
+| 16 GiB, 20 GiB, 16 MiB | 10,832 | 9,040 | 6,736 | 6,576 |
+| 16 GiB, 24 GiB, 16 MiB | 14,928 | 13,104 | 10,832 | 10,672 |
+| 2 GiB, 3 GiB, 8 MiB | 1,888 | 1,696 | 1,560 | 1,488 |
+| 256 MiB, 300 MiB, 1 MiB | 187 | 167 | 167 | 159 |
+
+Two real workers of 4 GiB that kept 5 each wrote 4,032 MiB in all, against 5,345. Two of 8 GiB that
+kept 10 wrote 3,840 each, where about 3,490 did not fit.
+
 ## A wrong guess
 
 We expected nothing from it, since parts are written ahead at the same rate as they would be

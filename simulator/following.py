@@ -87,7 +87,8 @@ class Arrival:
 
     def _watch(self, stream: Stream, rate: float) -> None:
         if self.transfer is stream:
-            theirs = stream.theirs if stream.is_heard else None
+            theirs = stream.theirs if stream.is_heard else stream.said
+            stream.said = theirs if stream.is_heard else None
             if self.lag.lags(self.arrived, theirs, rate):
                 self.worker.report(events.Lagging(self.copy, silent=theirs is None))
             self.worker.after(self.lag.window, self._watch, stream, rate)
@@ -99,6 +100,7 @@ class Stream(Transfer):
     into: Arrival
     sent_to: int
     sender: Worker | None = None
+    said: int | None = None  # at the last look, if it was still being heard then
     _polled = False
 
     @property
