@@ -92,12 +92,12 @@ def _is_like(frame: Any, meta: Any, with_index: bool) -> bool:
         return False
     if frame.columns.dtype != meta.columns.dtype:
         return False
-    if not all(map(_same_dtype, frame.dtypes, meta.dtypes)):
+    if not all(map(same_dtype, frame.dtypes, meta.dtypes)):
         return False
     return not with_index or (
         not is_inferred(frame.index)
         and frame.index.names == meta.index.names
-        and _same_dtype(frame.index.dtype, meta.index.dtype)
+        and same_dtype(frame.index.dtype, meta.index.dtype)
     )
 
 
@@ -115,11 +115,11 @@ def _read_form(layout: bytes, meta: Any, with_index: bool) -> tuple[Any, Any]:
     return pickle.loads(layout) if layout else _form(meta, with_index)
 
 
-def _same_dtype(one: Any, other: Any) -> bool:
+def same_dtype(one: Any, other: Any) -> bool:
     if type(one) is not type(other):
         return False
     if isinstance(one, pd.CategoricalDtype):  # `==` would ignore the order of the categories
-        alike = _same_dtype(one.categories.dtype, other.categories.dtype)
+        alike = same_dtype(one.categories.dtype, other.categories.dtype)
         alike &= one.ordered == other.ordered and one.categories.identical(other.categories)
         if alike and one.categories.dtype == object:  # 1, 1.0 and True are equal
             return list(map(repr, one.categories)) == list(map(repr, other.categories))

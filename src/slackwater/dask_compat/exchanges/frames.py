@@ -60,6 +60,7 @@ def _graph(original: Any, top: Any) -> Any:
     if not is_on():
         return original(top)
     from slackwater.dask_compat.exchanges.indexes import with_unused_index
+    from slackwater.dask_compat.exchanges.merges import Merges
 
     exprs = list(top.walk())
     shuffles = {expr._name: expr for expr in exprs if type(expr).__name__ in _SHUFFLES}
@@ -67,19 +68,38 @@ def _graph(original: Any, top: Any) -> Any:
     bare = with_unused_index(
         exprs, {name for name, expr in shuffles.items() if _is_direct(expr, is_bare=True)}
     )
+    plain = {name for name in bare & shuffles.keys() if not _repeats_outputs(shuffles[name])}
+    merges = Merges(exprs, plain)
     graph: Layer = {}
     for expr in exprs:
         name, kind = expr._name, type(expr).__name__
-        if name in shuffles:
+        if name in merges.sides:
+            graph.update(_unopened(expr))
+        elif name in shuffles:
             is_direct = _is_direct(expr, name in bare)
             graph.update(_direct(expr, name in bare) if is_direct else _staged(expr))
         elif kind in _REPARTITIONS:
             graph.update(_with_splits_exchanged(expr._layer()))
         elif bare and any(each._name in bare for each in expr.dependencies()):
-            graph.update(_on_bare(key, task, bare) for key, task in expr._layer().items())
+            graph.update(_on_bare(key, task, bare) for key, task in merges.layer(expr).items())
         elif kind != "_ExprSequence":  # whose layer is its operands' again
-            graph.update(expr._layer())
+            graph.update(merges.layer(expr))
     return graph
+
+
+def _repeats_outputs(shuffle: Any) -> bool:
+    return len(set(shuffle._partitions)) < len(shuffle._partitions)
+
+
+def _unopened(shuffle: Any) -> Layer:
+    from slackwater.dask_compat.exchanges.merges import SIDE
+    from slackwater.exchange.slices import Side
+
+    layer = _direct(shuffle, is_bare=True)
+    for name, place in shuffle.__dask_keys__():
+        _, *arguments = layer.pop((_NO_INDEX + name, place)).args
+        layer[SIDE + name, place] = Task((SIDE + name, place), Side, *arguments)
+    return layer
 
 
 def _with_splits_exchanged(layer: Layer) -> Layer:

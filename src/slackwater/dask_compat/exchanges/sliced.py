@@ -1,0 +1,193 @@
+"""Runs a merge, in slices if one side is too large for the worker. Stored tasks name it.
+
+The operations that can follow the merge do so on each slice. What they give is put together, and
+the rest of the task runs on that.
+"""
+
+from __future__ import annotations
+
+import contextlib
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import pandas as pd
+from dask._task_spec import _execute_subgraph, cull
+
+from slackwater.exchange.slices import CannotSliceError, Side, Slicing, are_alike, frame_of
+from slackwater.task.cap import memory_limit
+
+MOST_WHOLE = 0.6  # of the cap, for a merge that is not sliced
+SLICE = 1 / 24  # of the cap
+LEAST_SLICES = 4
+WORKING_BYTES = 48  # that pandas takes for each row while it merges
+
+# How slices' results are put together: one of these, or a reduction's own function and options.
+ROWS, GROUPS, SORTED_GROUPS = "rows", "groups", "sorted groups"
+Gather = str | tuple[Callable[..., Any], dict[str, Any]]
+
+
+@dataclass(slots=True, eq=False)
+class Recipe:
+    """The function of a merge's tasks. Its keys are those of the first partition."""
+
+    how: str
+    on: tuple[list[Any], list[Any]]
+    shuffles: list[Any]  # the keys of its first two arguments,
+    scalars: list[Any]  # and of the rest
+    tasks: dict[Any, Any]  # each side's projection, and then the steps
+    steps: dict[Any, Gather]  # the merge, and then what follows it
+
+    def __call__(self, left: Any, right: Any, *scalars: Any) -> Any:
+        given = dict(zip(self.scalars, scalars, strict=True))
+        last = next(reversed(self.steps))
+        if type(left) is type(right) is Side and (rows := _rows_in_a_slice(left, right)):
+            with contextlib.suppress(CannotSliceError):
+                given = _Run(self, (left, right), given, rows).results()
+                if last in given:
+                    return given[last]
+                rest = cull({k: task for k, task in self.tasks.items() if k not in given}, [last])
+                return _execute_subgraph(rest, last, tuple(given), *given.values())
+        keys = *self.shuffles, *self.scalars
+        return _execute_subgraph(self.tasks, last, keys, frame_of(left), frame_of(right), *scalars)
+
+
+def _rows_in_a_slice(left: Side, right: Side) -> int:
+    """0 if the merge fits whole, or if slices would not help."""
+    small, large = sorted((left, right), key=lambda side: side.rows)
+    frame = max(large.stored_size, 8 * large.rows * large.columns)
+    need = large.stored_size + 2 * frame + large.rows * (WORKING_BYTES + 8 * small.columns)
+    if need < MOST_WHOLE * (cap := memory_limit()) or not large.is_uniform:
+        return 0
+    rows = max(int(large.rows * SLICE * cap / need), small.rows, 1)  # each hashes the small side
+    return rows if large.rows >= LEAST_SLICES * rows else 0
+
+
+class _UnlikeError(Exception):
+    """A step's types vary from slice to slice, so the run must start again."""
+
+
+class _Run:
+    def __init__(self, recipe: Recipe, sides: Sequence[Side], given: dict[Any, Any], rows: int):
+        self._tasks, self._steps, self._given = recipe.tasks, dict(recipe.steps), given
+        *self._taken, self._merge = list(recipe.tasks)[:3]
+        self._last = next(reversed(recipe.steps))
+        self._widest: Any = None  # a merged row, with the types of all the slices so far
+        large = int(sides[1].rows > sides[0].rows)
+
+        def projected(side: int, frame: Any) -> Any:
+            return self._tasks[self._taken[side]]({recipe.shuffles[side]: frame})
+
+        def slices() -> Iterator[Any]:
+            return (projected(large, each) for each in sides[large].slices(rows))
+
+        other = projected(1 - large, sides[1 - large].whole())
+        self._slicing = Slicing(recipe.how, recipe.on, large, slices, other, rows)
+
+    def results(self) -> dict[Any, Any]:
+        """All that the rest of the task takes."""
+        while True:
+            self._drop_stranded()
+            rest = (task for key, task in self._tasks.items() if key not in self._steps)
+            taken = {self._last}.union(*(task.dependencies for task in rest))
+            try:
+                return self._given | self._gather([key for key in self._steps if key in taken])
+            except _UnlikeError:
+                continue
+
+    def _drop_stranded(self) -> None:
+        """Those steps that take something which is now made only after the slices."""
+        for key in list(self._steps)[1:]:
+            if self._tasks[key].dependencies - self._steps.keys() - self._given.keys():
+                del self._steps[key]
+
+    def _gather(self, wanted: list[Any]) -> dict[Any, Any]:
+        parts: dict[Any, list[Any]] = defaultdict(list)
+        blanks: dict[Any, Any] = {}  # from a slice that left a step no rows
+        samples: dict[Any, Any] = {}
+        count = 0
+        for merged in self._merged():
+            values = self._given | {self._merge: merged}
+            merged.index = pd.RangeIndex(count, count := count + len(merged))
+            for key, gather in self._steps.items():
+                task = self._tasks[key]
+                value = values[key] = merged if key == self._merge else task(values)
+                rows = (values[each] for each in task.dependencies if each in self._steps)
+                if not (len(value) if gather == ROWS else max(map(len, rows))):
+                    blanks[key] = value
+                    continue
+                if key not in samples:
+                    samples[key] = _first_row(value)
+                if key != self._merge and not are_alike(value, samples[key]):
+                    del self._steps[key]
+                    raise _UnlikeError
+                if key in wanted:
+                    parts[key].append(_taken_apart(value) if gather == ROWS else value)
+        return {
+            key: _together(self._steps[key], parts[key], samples[key], count)
+            if key in parts
+            else blanks[key]
+            for key in wanted
+        }
+
+    def _merged(self) -> Iterator[Any]:
+        """One row that matches nothing can turn a whole column of integers into floats."""
+        for pair in self._slicing.pairs():
+            merged = self._tasks[self._merge](dict(zip(self._taken, pair, strict=True)))
+            if len(merged) and self._widest is None:
+                self._widest = _first_row(merged)
+            elif self._widest is not None and not are_alike(merged, self._widest):
+                widest = pd.concat([self._widest, merged.iloc[:1]]) if len(merged) else self._widest
+                if not are_alike(widest, self._widest):
+                    self._widest = _first_row(widest)
+                    raise _UnlikeError
+                merged = merged.astype(widest.dtypes)
+            yield merged
+
+
+def _first_row(value: Any) -> Any:
+    return value.iloc[:1].copy() if isinstance(value, pd.DataFrame | pd.Series) else value
+
+
+def _taken_apart(value: Any) -> list[Any]:
+    """Its index and then its columns, each of which can be freed alone."""
+    if isinstance(value, pd.Index):
+        return [value]
+    columns = [value] if value.ndim == 1 else (column for _, column in value.items())
+    return [value.index, *(each.reset_index(drop=True).copy() for each in columns)]
+
+
+def _together(gather: Gather, parts: list[Any], sample: Any, count: int) -> Any:
+    if not isinstance(gather, str):
+        return gather[0](parts, **gather[1])
+    if gather == ROWS:
+        return _end_to_end(parts, sample, count)
+    whole = pd.concat(parts)  # a group may be there many times, as the next step expects
+    if gather == GROUPS:
+        return whole
+    groups = whole.groupby(level=list(range(whole.index.nlevels)), dropna=False, observed=True)
+    return whole.iloc[np.argsort(groups.ngroup().to_numpy(), kind="stable")]
+
+
+def _end_to_end(parts: list[list[Any]], sample: Any, count: int) -> Any:
+    """A column at a time, so that the rows are never there twice."""
+    columns = [pd.concat([part.pop() for part in parts], ignore_index=True) for _ in parts[0][1:]][
+        ::-1
+    ]
+    index = _labels((part[0] for part in parts), count)
+    if isinstance(sample, pd.Index):
+        return index
+    if sample.ndim == 1:
+        return columns[0].set_axis(index)
+    whole = pd.concat(columns, axis=1) if columns else pd.DataFrame(index=index)
+    return whole.set_axis(index).set_axis(sample.columns, axis=1)
+
+
+def _labels(indexes: Iterable[Any], count: int) -> Any:
+    """Of the merged rows that filters have left: a range, if pandas would have kept one."""
+    is_left = np.zeros(count, bool)
+    for each in indexes:
+        is_left[each] = True
+    return pd.RangeIndex(count) if is_left.all() else pd.RangeIndex(count)[is_left]

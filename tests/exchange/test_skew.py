@@ -1,0 +1,106 @@
+"""A merge's output that is too large for its worker is joined in slices, with Dask's result."""
+
+import os
+import random
+
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+
+from slackwater import Client, LocalCluster
+from slackwater.dask_compat.exchanges import sliced
+
+from . import kinds
+from .test_differential import check, describe_frame
+
+SEEDS = range(int(os.environ.get("SKEW_SEEDS", 20)))
+KEYS = {
+    "integers": lambda n: n,
+    "floats": lambda n: np.where(n == 0, np.nan, n / 2),
+    "text": lambda n: pd.array(np.where(n == 0, None, n.astype(str)), "string[pyarrow]"),
+    "categories": lambda n: pd.Categorical(n, range(300)),
+}
+USES = {
+    "all": lambda f: f,
+    "filtered": lambda f: f[f.a > 90][["k", "b", "y"]],
+    "none left": lambda f: f[f.a > 1000],
+    "assigned": lambda f: f.assign(c=f.a * f.b.fillna(1).astype(int), d=f.a > 5),
+    "types that vary": lambda f: f.a.where(f.a != 7).fillna(3) * 2,
+    "with a scalar": lambda f: f.a - f.a.max(),
+    "by partition": lambda f: f.map_partitions(lambda part: part.a.cumsum()),
+    "totals": lambda f: f[["a", "b"]].sum(),
+    "least": lambda f: f[f.a > 97].b.min().to_series(),
+    "length": lambda f: dd.dask_expr.new_collection(dd.dask_expr._reductions.Len(f.expr)),
+    "groups": lambda f: f.groupby("b", dropna=False).a.sum(),
+    "firsts": lambda f: f.groupby(["a", "k"], observed=True).b.first(),
+    "several": lambda f: f.groupby("a").b.agg(["mean", "last", "count"]),
+    "among": lambda f: f[f.a.isin([1, 2, 50]) | f.b.isna()].dropna(subset=["k"]),
+    "means": lambda f: f.groupby(f.a % 7).b.mean(split_out=2),
+}
+
+
+def table(pick, key, names, rows, share):
+    """`share` of its rows have one of two keys. Floats are whole, so that no sum is rounded."""
+    rng, kind, frames = np.random.default_rng(pick.getrandbits(32)), pick.choice(ALIKE), []
+    heavy = [pick.choice([0, 1, 299]), pick.randint(0, 9)]
+    for _ in range(pick.choice([7, 9, 9, 9, 34])):
+        n = rng.integers(0, pick.choice([20, 200]), rows * (pick.random() < 0.9))
+        n = np.where(rng.random(len(n)) < share, rng.choice(heavy, len(n), p=[0.8, 0.2]), n)
+        values = rng.integers(0, 100, len(n)), kinds.column(kind, rng.integers(0, 60, len(n)))
+        frames.append(
+            pd.DataFrame({"k": key(n), "j": n % 2} | dict(zip(names, values, strict=True)))
+        )
+    label, meta = f"table-{pick.getrandbits(64)}", frames[0][:0]
+    return dd.from_map(lambda at: frames[at].copy(), range(len(frames)), meta=meta, label=label)
+
+
+ALIKE = [each for each in kinds.KINDS if each not in ("unknown", "interval")]
+
+
+def describe(part):
+    return describe_frame(part) if isinstance(part, pd.Series | pd.DataFrame) else repr(part)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_slices_give_what_dask_gives(monkeypatch, seed):
+    pick = random.Random(seed)
+    key = KEYS[pick.choice(list(KEYS))]
+    sides = [table(pick, key, "ax", 200, 0.7), table(pick, key, "by", 6, 0)]
+    left, right = sides[:: pick.choice([1, -1])]
+    how = pick.choice(["left", "right", "inner", "outer"])
+    on, use = pick.choice(["k", ["k", "j"]]), pick.choice([*USES, "all", "all"])
+    print(how, on, use)
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 100_000)
+    if seed % 3:  # as when it is computed, and not persisted
+        monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
+    merged = left.merge(right, how, on=on, broadcast=False)
+    check(lambda: USES[use](merged), describe, all_hops=[1 + seed % 2])
+
+
+def orders(at):
+    rng = np.random.default_rng(at)
+    keys = np.where(rng.random(50_000) < 0.7, 7, rng.integers(0, 20_000, 50_000))
+    return pd.DataFrame({"k": keys, **{f"v{n}": np.full(len(keys), n + 0.5) for n in range(8)}})
+
+
+def customers(at):
+    keys = np.arange(at, 10_000, 10)
+    return pd.DataFrame({"k": keys, "group": keys % 5})
+
+
+@pytest.fixture(scope="module")
+def client():
+    cluster = LocalCluster(n_workers=1, threads_per_worker=1, memory_limit="400MiB")
+    with cluster, Client(cluster, set_as_default=False) as client:
+        yield client
+
+
+@pytest.mark.parametrize("is_large_first", [True, False])
+def test_one_key_may_have_a_third_of_the_cap(client, is_large_first):
+    sides = [dd.from_map(orders, range(60)), dd.from_map(customers, range(10))]
+    left, right = sides if is_large_first else sides[::-1]
+    totals = left.merge(right, "left", on="k", broadcast=False).groupby("group").sum()
+    keys = np.concatenate([orders(at).k for at in range(60)])
+    counts = np.bincount(keys[keys < 10_000] % 5)
+    assert list(client.compute(totals).result().sort_index().v7) == list(7.5 * counts)
