@@ -35,6 +35,20 @@ at every descriptor 110 more. For 70 nodes at 250 looks a second, wake-ups alone
 | Fewer looks while tasks queue for cores | 330 looks a node in a run of 24 nodes on 4 cores, against 1,430 on 6 nodes with cores to spare. The runs lasted 4.1 and 5.4 s |
 | All that, and the root's first descriptors looked at only five times a second | By `perf`, 1.8% of all CPU time on 4 nodes, and 2.6% on 35 nodes that share 4 cores |
 
+A trace of `nightly`, on 16 nodes that shared 2 cores, showed that most system calls listed a task's
+descriptors and its threads' children. The first are now listed only when their number is not that
+of the process's own, and the second are read with fewer calls. Old and new ran side by side, twice.
+
+| Per cent of a core, for each node | Before | After |
+|---|---|---|
+| The guard, while other programs keep starting processes | 0.73, 0.76 | 0.65, 0.68 |
+| The guard, while none do | 0.57, 0.62 | 0.47, 0.52 |
+| An idle worker, which now ticks only for its heartbeat while nothing waits | 0.74, 0.59 | 0.20, 0.23 |
+
+Much of what is left is the wake-up itself. Waking with the kernel's own tick gained nothing that we
+could measure. Sleeping for longer while a task has room was not built: it would let many threads
+pass their grant by more than they can now. A busy worker still measures itself every 0.1 s.
+
 ## What it holds
 
 Each task ran three times on a 256 MiB worker that was full of results, measured from outside every 5 ms.
@@ -65,9 +79,12 @@ An unknown library now costs sharing, where it used to cost a hang.
 
 `benchmarks/soak.py` found that forks stayed charged for about 10 MiB each that they still shared:
 page faults had brought the estimate of what was shared to zero, and no survey could raise it from
-there. At rest the ledger was 13 to 14% of the cap above what was held, at 8 slots. It is now 2 to 11%,
-and the soak's limit is 10%: 18 minutes with seed 2 passed, and 4 minutes with seed 3 did not.
-Its mix starts few tasks again even in version 0.2 (2 of 4,321), so it is weak evidence on that count.
+there. At rest the ledger was 13 to 14% of the cap above what was held, at 8 slots. That fix left 11%,
+and the soak's limit is 10%. Templates and holders kept the credit and the grant that they had when
+they last forked, 10 to 20 MiB each, and kept it after their end for as long as a fork lived. Shrinking
+them after 10 s missed those that had ended. Now an image rests after each fork, and is recounted.
+
+The soak's mix starts few tasks again even in version 0.2 (2 of 4,321), so it is weak evidence on that count.
 
 ## What is left
 
@@ -75,5 +92,5 @@ Its mix starts few tasks again even in version 0.2 (2 of 4,321), so it is weak e
 - Two tasks that attach one segment are each charged for it. Charging one would leave it uncharged
   between that task's end and the other's next grant.
 - Huge pages and many threads can fill more than the slack between two looks.
-- An idle template or holder stays charged 10 to 20 MiB more than it holds, for the credit and the
-  grant that it had when it last forked. It neither rests after a fork nor is asked to shrink.
+- An idle image stays charged about 1.5 MiB for each fork in its latest burst, for pages that it
+  rewrote while that fork may have kept the old ones.

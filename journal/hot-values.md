@@ -65,7 +65,9 @@ pickles, so its attributes are put back before each task, as a new load would.
 | LightGBM | 19.7 | 17.7 |
 
 The dicts take the same path in both, so their differences show the noise. Without the heap of the
-next section they took 3.9 and 14.3 s, which is too close to that noise to remove it on.
+next section they took 3.9 and 14.3 s, which is too close to that noise to tell. The `scoring`
+benchmark does tell. In two runs each, side by side, it took 42 and 62 s and 1,329 MiB with that heap,
+and 65 and 119 s and 1,991 MiB without.
 
 ## Random numbers
 
@@ -138,5 +140,8 @@ beside Dask's 22 to 25, which never pickles the dict. What is left is pickling (
   Only a fork that is still growing is replaced.
 - Three tables of which two fit were loaded for nearly every task, and gave no answer in 100 s.
   Their tasks now take turns: 40 s.
+- A value under 4 MiB as stored was thought too small to matter, so the worker never learnt of it.
+  But a table of 3 MiB takes 40 when loaded, in each process. Six users' tables on 8 slots and 512 MiB
+  were loaded for nearly every task: batches took 22 to over 60 s. From 512 KiB, they take 8 or 9 s.
 - A frame's first look-up builds a hash table, which each fork did for itself: 33 s. The holder now
   builds it.

@@ -44,10 +44,24 @@ and 15 s. It is skipped if the end of the tasks that may end soon would not be e
 | Everyone, as before | Every value is loaded again |
 | Skip calls that only read | Nothing shows that exactly: reading free memory imports a module and fills a cache |
 | Repeat it in each holder | Its side effects happen again |
-| Other users keep any process that has cached something | Whether they see an operator's set-up would depend on what they had imported |
-| Other users keep only processes with their large values, for tasks on those values | Those tasks miss the call |
+| Other users keep only processes with their large values, for tasks on those values | Those tasks miss the call, and a model in an `lru_cache` is still lost |
+| They also keep a process in which their tasks have left 4 MiB, until it is idle for 10 s | Whether a user at work sees another's call depends on what was cached. A smaller cache is still lost |
 
 The last was built. Plugins still reach those tasks, since a process sets up any that it lacks.
+
+## Rules that were switched off
+
+To find any that the tree, the one restart or the guard had made idle, 25 of the worker's rules were
+switched off. Ten, each by itself, failed a test of the state machine. Five more, together, failed nine
+tests with real processes. Three have gains in other entries, or only save requests.
+
+| Of the other seven | Without it |
+|---|---|
+| Planning for what a value will take in each process | Tasks on a value that can't be shared took 54 s against 19. It now has a test |
+| Clearing a process for a task that can't start again; ending a thread that outlived its task; keeping a slot for a task whose inputs were pushed out | No test fails, but each prevents a false failure or a stall |
+| Making way for tasks that are not first; measuring long tasks' wear; not importing twice for a first holder | No test fails. They are a few lines each, and were not timed |
+
+None was deleted.
 
 ## Libraries go through the base
 

@@ -2,6 +2,7 @@
 
 import random
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -106,6 +107,24 @@ def test_a_value_that_is_small_only_as_stored_is_loaded_once():
     node = Forking(4, size=30)
     table = node.acquire(MIB)
     assert all(node.start(table).holder for _ in range(4)) and len(node.loads) == 1
+
+
+def test_only_as_many_load_a_value_that_cannot_be_shared_as_fit():
+    node = Forking(4, size=300)
+    node.unforkable = mock.MagicMock(**{"__contains__.return_value": True})
+    table = node.acquire(5 * MIB)
+    for _ in range(4):
+        node.start(table)
+    assert len(node.running) == 2
+
+
+def test_a_worker_wants_frequent_ticks_only_while_a_task_waits():
+    node = Busy(2)
+    node.run(1, scratch=600)
+    node.wait(0.5)
+    assert node.machine.calm_until > node.now
+    node.run(2, scratch=600)
+    assert node.running == [1] and node.machine.calm_until < node.now
 
 
 def test_an_image_gives_back_what_forking_took():

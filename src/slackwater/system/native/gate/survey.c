@@ -59,18 +59,21 @@ static struct history history_of(int pid) {
 }
 
 void list_family(int root, struct family *family) {
-    char path[320];
+    char path[320], text[8 * MOST_MEMBERS + 1]; /* a pid has at most 7 digits */
     family->count = root > 0, family->pids[0] = root, family->parents[0] = 0;
     for (int at = 0, child; at < family->count; at++) {
         sprintf(path, "/proc/%d/task", family->pids[at]);
         DIR *threads = opendir(path);
         for (struct dirent *thread; threads && (thread = readdir(threads));) {
-            sprintf(path, "/proc/%d/task/%s/children", family->pids[at], thread->d_name);
-            FILE *children = thread->d_name[0] == '.' ? NULL : fopen(path, "re");
-            while (children && family->count < MOST_MEMBERS && fscanf(children, "%d", &child) == 1)
+            if (thread->d_name[0] == '.') continue;
+            strcpy(stpcpy(path, thread->d_name), "/children");
+            int file = openat(dirfd(threads), path, O_RDONLY | O_CLOEXEC), size = 0, more;
+            while ((more = read(file, text + size, sizeof text - 1 - size)) > 0) size += more;
+            close(file);
+            text[size] = 0;
+            for (char *next = text; family->count < MOST_MEMBERS && (child = strtol(next, &next, 10));)
                 family->parents[family->count] = family->pids[at],
                 family->pids[family->count++] = child;
-            if (children) fclose(children);
         }
         if (threads) closedir(threads);
     }
