@@ -43,7 +43,7 @@ def find(edges: Edges, sizes: Sizes, is_section: Flags) -> Parts | None:
     """None unless there are several. `sizes` has NaN for those that aren't known."""
     if edges.size < 2 * FEWEST_ROOTS or np.nansum(sizes) < LEAST_BYTES:
         return None
-    sizes, wholes = _estimate(edges, sizes)
+    sizes, wholes = estimate(edges, sizes)
     is_heavy = _heavy(edges, sizes, wholes)
     heavy = edges.where(is_heavy[edges.needed])
     is_exchange = is_section.copy()
@@ -79,7 +79,7 @@ def part_by_part(edges: Edges, part: Numbers) -> NDArray[np.intp]:
     return np.argsort(turns, kind="stable")
 
 
-def _estimate(edges: Edges, known: Sizes) -> tuple[Sizes, Sizes]:
+def estimate(edges: Edges, known: Sizes) -> tuple[Sizes, Sizes]:
     """Each result's size, and that of the whole that it is a piece of.
 
     A task of unknown size is taken to pass on its share of each input, as a rechunk's steps do.

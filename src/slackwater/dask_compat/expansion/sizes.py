@@ -31,7 +31,7 @@ def layered_parts(expr: Any) -> Iterator[Any]:
 
 
 def chunk_bytes(expr: Any) -> dict[str, float]:
-    """The bytes in the largest chunk of each array in an expression, by the array's name."""
+    """The bytes in the mean chunk of each array in an expression, by the array's name."""
     found: dict[str, float] = {}
     reduced: dict[str, float] = {}
     for part in layered_parts(expr):
@@ -39,9 +39,9 @@ def chunk_bytes(expr: Any) -> dict[str, float]:
             notes = layer.collection_annotations or {}
             if isinstance(tasks := vars(layer).get("mapping"), SizedTasks):
                 found |= tasks.chunk_bytes
-            if "chunksize" not in notes or notes["dtype"].hasobject:
+            if "chunks" not in notes or notes["dtype"].hasobject:
                 continue
-            shape = notes["chunksize"]
+            shape = [sum(axis) / len(axis) for axis in notes["chunks"]]
             found[name] = size = float(prod(shape) * notes["dtype"].itemsize)
             if isinstance(layer, ArrayOverlapLayer):
                 depths = {at: max(d) if type(d) is tuple else d for at, d in layer.axes.items()}
