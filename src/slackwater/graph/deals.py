@@ -16,7 +16,7 @@ from slackwater.graph.tiles import Room
 
 FITTING = 0.6  # of a worker's memory; tasks need the rest
 NOTICEABLE = 1 / 8  # of it; a part that needs less, with no exchange or split, fits in a lane's run
-MOST_MACHINES = 2  # of a team; in a larger one, nearly as many bytes would cross links
+MOST_MACHINES = 2  # that a part needs; a larger one is as well off on the whole cluster
 
 
 def arrange(
@@ -44,11 +44,12 @@ def deal(parts: Parts, workers: int, machines: int, memory: float) -> dict[int, 
     if workers < 2 or (need < NOTICEABLE * memory and (parts.feeder[parts.roots] < 0).all()):
         return {}
     together = workers // machines
-    least = min(max(need / (FITTING * memory), workers / count), workers)
+    fitting, to_use_all = min(need / (FITTING * memory), workers), workers / count
+    if max(fitting, to_use_all) > MOST_MACHINES * together:
+        return {}
+    least = max(min(fitting, together), to_use_all)  # a machine's disk is faster than its link
     widths = (w for w in range(1, workers + 1) if together % w == 0 or w % together == 0)
     width = next((w for w in widths if w >= least), workers)
-    if width > MOST_MACHINES * together:
-        return {}
     at_once, teams = workers // width, {}
     roots = parts.roots[np.argsort(parts.part[parts.roots], kind="stable")]
     starts = np.searchsorted(parts.part[roots], np.arange(1, count))

@@ -30,14 +30,15 @@ def mark_much_used(cluster: Cluster, results: Iterable[Result]) -> None:
     for result in (each for each in results if not each.hot):
         # Uses that are still to come may be spread over many rounds, as for a fit's partitions.
         least = max(HOT_USES, HOT_USES_A_SIBLING * (1 if result.literal else result.group.live))
-        if max(result.uses, result.refs) >= least or len(result.holders or ()) > HOT_HOLDERS:
+        is_much_used = max(result.uses, result.refs) >= least and not _is_split(result)
+        if is_much_used or len(result.holders or ()) > HOT_HOLDERS:
             cluster.mark_hot(result)
 
 
 def mark_wanted_at_once(cluster: Cluster, ready: list[Task]) -> None:
     if len(ready) >= HOT_USES:
         for result, count in Counter(chain.from_iterable([task.deps for task in ready])).items():
-            if count >= HOT_USES and not result.hot:
+            if count >= HOT_USES and not (result.hot or _is_split(result)):
                 cluster.mark_hot(result)
 
 
@@ -69,6 +70,13 @@ def emptier(cluster: Cluster, task: Task, filling: Worker, backlogs: Backlogs) -
     cluster.note("place", task, emptiest, f"{filling.name} is filling up")
     del backlogs.idle[emptiest]
     return emptiest
+
+
+def _is_split(result: Result) -> bool:
+    """Whether its users are all meant to run where it is made, as a large block's pieces are."""
+    if (options := result.task.options) is None or options.team is None:
+        return False
+    return all(each.options and each.options.team == options.team for each in result.dependents)
 
 
 def _is_crossing(task: Task, largest: Result) -> bool:

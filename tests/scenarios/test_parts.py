@@ -1,0 +1,38 @@
+"""Jobs whose tasks name teams, as the parts of an array do."""
+
+from scenarios.stage import Stage
+
+from slackwater.config.limits import MIB
+from slackwater.protocol.clients import Options
+
+
+def test_a_root_with_no_team_does_not_wait_for_the_teams_backlogs():
+    def program(client):
+        edge = client.task("edge")
+        blocks = [client.task("block", options=Options(team=(n % 2, 2))) for n in range(200)]
+        client.submit([edge, *blocks], [edge, *blocks])
+        yield from client.wait([edge])
+        assert sum(block.finishes for block in blocks) < 20
+
+    Stage(2).play(program)
+
+
+def test_a_block_that_its_own_team_splits_is_never_copied():
+    def program(client):
+        tasks = []
+        for team in range(4):
+            options = Options(team=(team, 4))
+            tasks.append(block := client.task("read", size=64 * MIB, seconds=1, options=options))
+            tasks += [
+                client.task("piece", [block], seconds=0.05, options=options) for _ in range(64)
+            ]
+        pieces = [task for task in tasks if task.deps]
+        client.submit(tasks, pieces)
+        yield from client.wait(pieces)
+
+    stage = Stage(0)
+    for name in "abcd":
+        stage.add_worker(name, host=name)
+    stage.run_for(1.1)
+    stage.play(program)
+    assert stage.totals.bytes_copied == 0
