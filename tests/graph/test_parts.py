@@ -100,6 +100,21 @@ def test_an_exchanges_last_section_is_the_last_to_be_used():
         assert users == sorted(users)
 
 
+def one_after_another():
+    total = 0
+    for step in range(12):
+        block = da.full((TIMES, BAND, 10240), step, float, chunks=(1, -1, -1))
+        total = (block + total).rechunk((-1, 4, -1)).sum()
+    return total
+
+
+def one_large_and_many_small():
+    return (
+        da.ones((TIMES, 16 * BAND, 10240), chunks=(1, BAND, -1)).rechunk((-1, -1, 128)).sum()
+        + series(4).sum()
+    )
+
+
 @pytest.mark.filterwarnings("ignore:Increasing number of chunks")
 @pytest.mark.parametrize(
     "build",
@@ -107,6 +122,8 @@ def test_an_exchanges_last_section_is_the_last_to_be_used():
         lambda: field(4).rechunk((-1, -1, 128)).sum(axis=0),  # every block meets every other
         lambda: (x := da.ones((20_480, 20_480), chunks=1024)) @ (x + 1),
         lambda: field(4).map_overlap(np.negative, depth=1, boundary="reflect").sum(),
+        one_after_another,
+        one_large_and_many_small,
         lambda: da.ones((TIMES, 8 * BAND), chunks=(1, BAND)).rechunk((-1, 4)),  # tiny
     ],
 )

@@ -16,6 +16,7 @@ from slackwater.graph.tiles import Room
 
 FITTING = 0.6  # of a worker's memory; tasks need the rest
 NOTICEABLE = 1 / 8  # of it; a part that needs less, with no exchange or split, fits in a lane's run
+STAGES = 8  # times that a path may enter parts that run side by side, through halos or a model
 MOST_MACHINES = 2  # that a part needs; a larger one is as well off on the whole cluster
 
 
@@ -51,6 +52,8 @@ def deal(parts: Parts, workers: int, machines: int, memory: float) -> dict[int, 
     widths = (w for w in range(1, workers + 1) if together % w == 0 or w % together == 0)
     width = next((w for w in widths if w >= least), workers)
     at_once, teams = workers // width, {}
+    if parts.depth > max(2 * count / at_once, STAGES):  # they would wait for one another in turn
+        return {}
     roots = parts.roots[np.argsort(parts.part[parts.roots], kind="stable")]
     starts = np.searchsorted(parts.part[roots], np.arange(1, count))
     for part, own in enumerate(np.split(roots, starts)):

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slackwater.config.limits import MIB
+from slackwater.graph import native
 from slackwater.graph.edges import Edges, Numbers, compact, follow
 from slackwater.graph.fusion import WIDELY_SHARED
 from slackwater.graph.ordering import Sizes
@@ -24,6 +25,7 @@ LIGHT_TOTAL = 1 / 16  # of all bytes, for all that are light by their size
 SPREAD = 4  # times a table's size, at least, is made from it or read beside it
 MOST_CROSSING = 1 / 8  # of all bytes; with more, as in a matrix product, there are no parts
 FEWEST_ROOTS = 8  # of a part; fewer are neighbours in the order, and run together anyway
+SMALLEST, LARGEST = 1 / 8, 2.5  # times the usual part's bytes; teams are equal, so parts must be
 
 Flags = NDArray[np.bool_]
 
@@ -37,6 +39,7 @@ class Parts:
     roots: Numbers
     feeder: Numbers  # by node: the exchange or split that it takes a piece of, or -1
     needs: Sizes  # by part: the most bytes that it keeps at once
+    depth: int  # the most times that any path enters a part
 
 
 def find(edges: Edges, sizes: Sizes, is_section: Flags) -> Parts | None:
@@ -49,24 +52,25 @@ def find(edges: Edges, sizes: Sizes, is_section: Flags) -> Parts | None:
     is_exchange = is_section.copy()
     is_exchange[edges.needed[is_section[edges.owners]]] = True
     inner = heavy.where(~(is_exchange[heavy.needed] | is_exchange[heavy.owners]))
-    feeder = np.full(edges.size, -1, np.int32)
-    fed = heavy.where(heavy.uses()[heavy.needed] >= WIDELY_SHARED)
-    for each in (fed, edges.where(is_section[edges.owners])):
-        feeder[each.owners] = each.needed
-    fed = edges.where(is_section[edges.needed])
-    feeder[fed.owners] = feeder[fed.needed]
+    feeder = _feeders(edges, heavy, is_section)
     is_root = (((inner.reversed().uses() == 0) & is_heavy) | (feeder >= 0)) & ~is_exchange
     first, roots = _components(heavy), np.flatnonzero(is_root).astype(np.int32)
     counts = np.bincount(first[roots], minlength=edges.size)
     chosen = np.flatnonzero(counts >= FEWEST_ROOTS)
     if len(chosen) < 2 or _crossing(edges, first, sizes) > MOST_CROSSING * sizes.sum():
         return None
+    volumes = np.bincount(first, sizes)[chosen]
+    usual = _usual(volumes, volumes)
+    chosen = chosen[(SMALLEST * usual <= volumes) & (volumes <= LARGEST * usual)]
+    if len(chosen) < 2:
+        return None
     middle = np.bincount(first[roots], roots, edges.size)[chosen] / counts[chosen]
     number = np.full(edges.size, -1, np.int32)
     number[chosen[np.argsort(middle, kind="stable")]] = np.arange(len(chosen))
     part = number[first]
     needs = _needs(edges, np.where(is_section, 0, sizes), part, len(chosen))
-    return Parts(part, _components(inner), roots[part[roots] >= 0], feeder, needs)
+    roots = roots[part[roots] >= 0]
+    return Parts(part, _components(inner), roots, feeder, needs, _depth(edges, part))
 
 
 def part_by_part(edges: Edges, part: Numbers) -> NDArray[np.intp]:
@@ -96,7 +100,7 @@ def estimate(edges: Edges, known: Sizes) -> tuple[Sizes, Sizes]:
 def _heavy(edges: Edges, sizes: Sizes, wholes: Sizes) -> Flags:
     classes, of_node = np.unique(wholes, return_inverse=True)
     up_to = np.cumsum(np.bincount(of_node, sizes))
-    usual = classes[up_to.searchsorted(up_to[-1] / 2)]
+    usual = _usual(wholes, sizes)
     is_large = ((classes > LIGHT_SIZE * usual) | (up_to > LIGHT_TOTAL * up_to[-1]))[of_node]
     # Unlike a split's, a table's users make much more of it, or take other large inputs.
     large = edges.where(is_large[edges.needed])
@@ -104,6 +108,30 @@ def _heavy(edges: Edges, sizes: Sizes, wholes: Sizes) -> Flags:
     others = taken[large.owners] - sizes[large.needed]
     spread = np.bincount(large.needed, sizes[large.owners] + others, edges.size)
     return np.where((edges.uses() >= WIDELY_SHARED) & (spread >= SPREAD * sizes), False, is_large)
+
+
+def _usual(values: NDArray[np.number], weights: NDArray[np.number]) -> float:
+    rising = np.argsort(values)
+    up_to = np.cumsum(weights[rising])
+    return float(values[rising[up_to.searchsorted(up_to[-1] / 2)]])
+
+
+def _feeders(edges: Edges, heavy: Edges, is_section: Flags) -> Numbers:
+    feeder = np.full(edges.size, -1, np.int32)
+    splits = heavy.where(heavy.uses()[heavy.needed] >= WIDELY_SHARED)
+    for fed in (splits, edges.where(is_section[edges.owners])):
+        feeder[fed.owners] = fed.needed
+    fed = edges.where(is_section[edges.needed])
+    feeder[fed.owners] = feeder[fed.needed]
+    return feeder
+
+
+def _depth(edges: Edges, part: Numbers) -> int:
+    (edges, starts), order = edges.sorted(), np.arange(edges.size, dtype=np.int32)
+    enters = (part[edges.owners] >= 0) & (part[edges.owners] != part[edges.needed])
+    level = np.empty(edges.size, np.int32)
+    native.call("find_levels", edges.size, order, starts, edges.needed, enters, level)
+    return int(level.max())
 
 
 def _components(edges: Edges) -> Numbers:
