@@ -76,7 +76,8 @@ def _is_split(result: Result) -> bool:
     """Whether its users are all meant to run where it is made, as a large block's pieces are."""
     if (options := result.task.options) is None or options.team is None:
         return False
-    return all(each.options and each.options.team == options.team for each in result.dependents)
+    users = result.dependents or ()
+    return all(each.options and each.options.team == options.team for each in users)
 
 
 def _is_crossing(task: Task, largest: Result) -> bool:
