@@ -43,7 +43,8 @@ code), and 7 to 8 s when the host was overloaded or its pages were new.
 Everyone behind a slow link is slow, so a rate says nothing. Each piece says how much its sender
 has, and a receiver complains only if it falls behind its own sender, or hears nothing for 0.3 s.
 Either end may be the cause. The receiver goes to the end of the line first; if the next one
-complains too, the sender does. Bytes that have come are kept, so a wrong guess costs one connection.
+complains too, or the receiver is last already, the sender does. One that lags behind two senders is
+itself the cause. Bytes that have come are kept, so a wrong guess costs one connection.
 
 ## What failed
 
@@ -53,6 +54,8 @@ complains too, the sender does. Bytes that have come are kept, so a wrong guess 
 - **Preferring a healthy far sender to a suspect near one.** Three workers each fetched over one
   slow link, and others were put behind them: 1.60 against 1.05.
 - **Moving all of a slow holder's followers** sent its own machine's workers to the end of the chain.
+- **Needing two accusers.** A slow relay with only the last machine behind it was never moved: 1.80
+  against 1.09. Trying each fault at every place in the chain found it.
 - **Moving at every complaint.** A random seed had a receiver go back and forth for ever between two
   copies on disk, each of which is read from its start. Now each holder is tried once, and every
   move doubles the time until the next complaint.
@@ -60,5 +63,5 @@ complains too, the sender does. Bytes that have come are kept, so a wrong guess 
 ## What is left
 
 One process on each machine both decrypts and encrypts, which took about 4 s of CPU a GiB in the
-namespaces: a whole core at 250 MiB/s. Sending on from a second worker would halve that. A fault of
-the last relay but one is put down to its only follower, which then waits for a free holder.
+namespaces: a whole core at 250 MiB/s. Sending on from a second worker would halve that. A holder that
+is slow and the only one sets everybody's pace.

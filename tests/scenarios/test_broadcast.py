@@ -109,6 +109,10 @@ def test_a_machine_with_a_slow_link_holds_no_other_up(fault, each):
     assert broadcast(cluster_of(14, each), [fault], spared=each) < 1.25 * ONE_LINK
 
 
+def test_the_last_in_line_changes_places_with_a_slow_relay():
+    assert broadcast(cluster_of(3), [sends_slowly]) < 1.25 * ONE_LINK
+
+
 def test_a_small_result_goes_down_a_tree_since_a_long_chain_would_take_longer():
     assert broadcast(cluster_of(500), size=8 * MIB) < 500 * PIECE_BYTES / LINK
 

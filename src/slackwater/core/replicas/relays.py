@@ -31,6 +31,7 @@ class Relays:
         self._followers: dict[str, dict[Worker, None]] = {}
         self._suspects: set[End] = set()
         self._accusers: dict[End, End] = {}  # the first that each was too slow for
+        self._lagged: defaultdict[End, set[End]] = defaultdict(set)  # whom each lagged behind
         self._unserved: set[Worker] = set()  # receivers that have heard nothing from a sender
 
     def add(self, worker: Worker) -> None:
@@ -107,16 +108,15 @@ class Relays:
     def culprits(self, receiver: Worker, sender: Worker | None, silent: bool) -> list[Worker]:
         """Who goes to the end of the line for a link that fails. Either end may be the cause.
 
-        Slowness is put down to the receiver, and silence to the sender, until it happens again
-        with another partner. A receiver that is last already tries each holder once.
+        Silence is put down to the sender. Slowness is put down to the receiver, and then to the
+        sender if moving that has not helped. One that lags behind two senders is itself slow, and
+        only tries each holder once.
         """
         if sender is None:
             return []
         near, far = _end_of_link(receiver, sender), _end_of_link(sender, receiver)
         found = {}
-        is_last = near in self._suspects and not self._serving[near]
-        is_accused = far in self._suspects or self._accusers.setdefault(far, near) != near
-        if silent or is_accused or (is_last and self._key in sender.held):
+        if silent or self._is_slow(near, far, self._key in sender.held):
             found[far] = sender
         if not found or (silent and receiver in self._unserved):
             found[near] = receiver
@@ -124,6 +124,15 @@ class Relays:
             self._unserved.add(receiver)
         self._suspects.update(found)
         return list(found.values())
+
+    def _is_slow(self, near: End, far: End, is_holder: bool) -> bool:
+        """Notes that `near` lags behind `far`, and says whether to blame `far`."""
+        is_last = near in self._suspects and not self._serving[near]
+        is_accused = self._accusers.setdefault(far, near) != near or far in self._suspects
+        self._lagged[near].add(far)
+        if len(self._lagged[near]) > 1:
+            return is_last and is_holder
+        return is_last or is_accused
 
     def _exports(self, worker: Worker) -> bool:
         """Only the one that brings it in does, so that moving it moves the machine."""
