@@ -2,6 +2,7 @@
 
 import os
 import random
+from unittest.mock import Mock
 
 import dask.dataframe as dd
 import numpy as np
@@ -10,11 +11,17 @@ import pytest
 
 from slackwater import Client, LocalCluster
 from slackwater.dask_compat.exchanges import sliced
+from slackwater.exchange.columns import is_flat
 
 from . import kinds
 from .test_differential import check, describe_frame
 
 SEEDS = range(int(os.environ.get("SKEW_SEEDS", 20)))
+FLAT = [
+    kind
+    for kind in kinds.KINDS
+    if kind != "unknown" and is_flat(pd.DataFrame({"x": kinds.column(kind, np.arange(3))}), False)
+]
 KEYS = {
     "integers": lambda n: n,
     "floats": lambda n: np.where(n == 0, np.nan, n / 2),
@@ -23,14 +30,14 @@ KEYS = {
 }
 USES = {
     "all": lambda f: f,
-    "filtered": lambda f: f[f.a > 90][["k", "b", "y"]],
-    "none left": lambda f: f[f.a > 1000],
+    "filtered": lambda f: f[f.a + f.b > 150][["k", "b", "y"]],
+    "none left": lambda f: f[f.a + f.b > 1000],
     "assigned": lambda f: f.assign(c=f.a * f.b.fillna(1).astype(int), d=f.a > 5),
     "types that vary": lambda f: f.a.where(f.a != 7).fillna(3) * 2,
     "with a scalar": lambda f: f.a - f.a.max(),
     "by partition": lambda f: f.map_partitions(lambda part: part.a.cumsum()),
     "totals": lambda f: f[["a", "b"]].sum(),
-    "least": lambda f: f[f.a > 97].b.min().to_series(),
+    "least": lambda f: f[f.a + f.b > 170].b.min().to_series(),
     "length": lambda f: dd.dask_expr.new_collection(dd.dask_expr._reductions.Len(f.expr)),
     "groups": lambda f: f.groupby("b", dropna=False).a.sum(),
     "firsts": lambda f: f.groupby(["a", "k"], observed=True).b.first(),
@@ -42,7 +49,7 @@ USES = {
 
 def table(pick, key, names, rows, share):
     """`share` of its rows have one of two keys. Floats are whole, so that no sum is rounded."""
-    rng, kind, frames = np.random.default_rng(pick.getrandbits(32)), pick.choice(ALIKE), []
+    rng, kind, frames = np.random.default_rng(pick.getrandbits(32)), pick.choice(FLAT), []
     heavy = [pick.choice([0, 1, 299]), pick.randint(0, 9)]
     for _ in range(pick.choice([7, 9, 9, 9, 34])):
         n = rng.integers(0, pick.choice([20, 200]), rows * (pick.random() < 0.9))
@@ -55,9 +62,6 @@ def table(pick, key, names, rows, share):
     return dd.from_map(lambda at: frames[at].copy(), range(len(frames)), meta=meta, label=label)
 
 
-ALIKE = [each for each in kinds.KINDS if each not in ("unknown", "interval")]
-
-
 def describe(part):
     return describe_frame(part) if isinstance(part, pd.Series | pd.DataFrame) else repr(part)
 
@@ -66,16 +70,18 @@ def describe(part):
 def test_slices_give_what_dask_gives(monkeypatch, seed):
     pick = random.Random(seed)
     key = KEYS[pick.choice(list(KEYS))]
-    sides = [table(pick, key, "ax", 200, 0.7), table(pick, key, "by", 6, 0)]
+    sides = [table(pick, key, "ax", 300, 0.7), table(pick, key, "by", 4, 0)]
     left, right = sides[:: pick.choice([1, -1])]
     how = pick.choice(["left", "right", "inner", "outer"])
     on, use = pick.choice(["k", ["k", "j"]]), pick.choice([*USES, "all", "all"])
     print(how, on, use)
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 100_000)
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
     if seed % 3:  # as when it is computed, and not persisted
         monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
     merged = left.merge(right, how, on=on, broadcast=False)
+    monkeypatch.setattr(sliced, "Slicing", slicing := Mock(wraps=sliced.Slicing))
     check(lambda: USES[use](merged), describe, all_hops=[1 + seed % 2])
+    assert slicing.called
 
 
 def orders(at):

@@ -33,6 +33,7 @@ class Side:
         self._pieces = pieces_of(section)
         self._arguments = by, meta, index, output, survey
         self._counts = self._pieces.rows()
+        self._whole: Any = None
         self.is_uniform = survey is None
         self.stored_size, self.rows = len(section), int(self._counts.sum())
         self.columns = len(meta.columns)
@@ -41,7 +42,11 @@ class Side:
         return frame_of, (self.whole(),)
 
     def whole(self) -> Any:
-        return frames.join(self._pieces.runs(), *self._arguments)
+        """Lets go of the section, so there can be no slices afterwards."""
+        if self._whole is None:
+            self._whole = frames.join(self._pieces.runs(), *self._arguments)
+            del self._pieces
+        return self._whole
 
     def slices(self, rows: int) -> Iterator[Any]:
         """Of about this many rows. A piece is never cut."""
