@@ -27,8 +27,9 @@ Simulated, 2 GB on links of 250 MiB/s, in copies' time (7.63 s). Faults strike a
 | 2,000 and 1 | 12.01 | 1.35 | 1.44 with the same two, 1.40 if one loses power |
 
 32 MiB reaches 72 workers on each of 14 machines in 0.6 s, against 1.2. With real processes in six
-network namespaces limited to 250 MiB/s, 1 GiB took 4.6 s at best against 9.9 (one run of the old
-code), and 7 to 8 s when the host was overloaded or its pages were new.
+network namespaces limited to 250 MiB/s, 1 GiB took 4.6 s against 9.9 (one run of the old code).
+In five namespaces most runs took 4.8 to 6.2 s, and the worst 13.9, on a host that was overloaded
+and slow to give new pages.
 
 ## What keeps it safe
 

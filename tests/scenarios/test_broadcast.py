@@ -113,6 +113,13 @@ def test_the_last_in_line_changes_places_with_a_slow_relay():
     assert broadcast(cluster_of(3), [sends_slowly]) < 1.25 * ONE_LINK
 
 
+def test_a_slow_worker_beside_the_holder_does_not_fetch_from_another_machine():
+    stage = cluster_of(3, each=2)
+    stage.hosts["m0"].loopback.slowdowns.append(40)
+    broadcast(stage)
+    assert [each.source for each in stage.attempts if each.worker.name == "w1"] == ["m0:9000"]
+
+
 def test_a_small_result_goes_down_a_tree_since_a_long_chain_would_take_longer():
     assert broadcast(cluster_of(500), size=8 * MIB) < 500 * PIECE_BYTES / LINK
 

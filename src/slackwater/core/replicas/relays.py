@@ -101,9 +101,11 @@ class Relays:
         )
 
     def has_better(self, receiver: Worker, sender: Worker) -> bool:
-        """A move is not free: a copy on disk is read from its start."""
+        """A move is not free: a copy on disk is read from its start, and a far one takes a link."""
         other = self.choose(receiver, (), sender)
-        return other is not None and _end_of_link(other, receiver) not in self._suspects
+        if other is None or sender.host == receiver.host != other.host:
+            return False
+        return _end_of_link(other, receiver) not in self._suspects
 
     def culprits(self, receiver: Worker, sender: Worker | None, silent: bool) -> list[Worker]:
         """Who goes to the end of the line for a link that fails. Either end may be the cause.
