@@ -166,10 +166,9 @@ def take_two_hops() -> None:
     def grid_for(sources: int, outputs: int, survey: grids.Survey, _: bool) -> grids.Grid | None:
         if min(sources, outputs) <= 2:
             return None
-        (workers, machines), teams = survey(), math.isqrt(outputs)
-        workers, machines = max(workers, 1), max(machines, 1)
+        workers, teams = max(survey()[0], 1), math.isqrt(outputs)
         if next(turns):
-            return grids.AtSenders(sources, teams, workers, machines)
+            return grids.AtSenders(teams, workers)
         return grids.AtReaders(sources, teams, workers)
 
     vars(exchanges)["grid_for"] = grid_for

@@ -29,6 +29,7 @@ Python was 36% of a worker's CPU, the kernel 37% (a third of that switching thre
 | Rows are scattered straight into the block, and pieces joined, in C. The bytes are the same | Cutting 64 MiB for 1,792 outputs: 108 ms to 29, and for 10: 42 to 21. Joining: 21 to 10. A frame of 300 rows costs 0.5 ms more |
 | Both of those, on real machines | `join` 59.3 s to 41.7, with the links busy from the last source on. `sessions` 58.9 to 44.4 |
 | A column of 64-bit integers travels in as many bytes as its source's values need | A 6 GiB `sessions` writes 7.7 GiB for 10.3, and reads back 8.5 for 14.0. It needs no further copy, unlike compression |
+| With it, and others' changes meanwhile, on real machines | `sessions` 28.8 s, and 98 GiB written for 143 |
 | Two hops from 320,000 pieces a machine, where it was 4.5 million in all | With the first two, the rechunk in 6 KiB pieces takes 11 s |
 | Indexes of spilled blocks that miss the cache are read together, and few displace others | Not measured alone. Blocks are read in turn, so a full LRU cache never hit, and each miss read 512 KiB |
 
@@ -40,11 +41,23 @@ and 72 in 8,000. The last two are about 30 ms of CPU a partition, most of it pan
 
 ## Regrouping at the senders
 
-The first hop stays inside a worker, or inside a machine if there are more than 64 workers. A lost
-machine then costs its own sources: a quarter of them with four machines, in the simulator. An
-output is read from one worker of each machine, so 1,000 nodes need 14,000 encrypted links where
-they needed 154,000. It can't serve thousands of machines, or inputs that are already spread over
-them, so those are still regrouped at the readers.
+One worker makes a group of sources and regroups it. A lost machine then costs its own sources: a
+quarter of them with four machines, in the simulator. An output is read from every worker, so this
+serves up to 64 of them, and not inputs that are already spread over several machines.
+
+`b25bde1` did the same with more workers, inside each machine, so that 1,000 nodes needed 14,000
+encrypted links in place of 154,000. It recovered as cheaply, but was no faster, and was deleted for
+its rules. So a wide exchange still makes every source again when it loses a machine.
+
+| 53 GiB `join` on 1,000 nodes | Seconds |
+|---|---|
+| At the readers, with no machine called slow | 97.8 |
+| At the senders | Over 110, twice |
+| The same, with teams that stay put and outputs that can be stolen | 103.4 |
+
+Either way machines get equal shares, and the slowest sets the time while others idle. Importing
+and the client's graph take the first 25 s. Binding each group to a machine only when one is free
+is the next thing to try.
 
 ## Moving some sources early lost
 

@@ -3,12 +3,10 @@
 from math import inf
 
 from slackwater.core.scheduler.placement.teams import (
-    NEW_LINKS_SECONDS,
     RESTING_SECONDS,
     Teams,
     leaving_seconds,
 )
-from slackwater.core.state import records
 from slackwater.core.state.records import Slowness
 
 from .test_placement import Scene
@@ -35,13 +33,3 @@ def test_a_short_task_stays_in_its_team_if_moving_it_would_open_many_links():
         scene = Scene(workers)
         task = scene.task(seconds=0.1, team=(0, workers))
         assert leaving_seconds(scene.cluster, task, *scene.workers[:2]) == cost
-
-
-def test_an_output_may_be_stolen_if_its_blocks_lie_on_every_machine():
-    for step, cost in (1, inf), (20, NEW_LINKS_SECONDS):
-        scene = Scene(workers=80, machines=4)
-        blocks = [scene.result(worker, 1 << 20) for worker in scene.workers[::step][:4]]
-        exchange = scene.task(*blocks, group="exchange", team=(0, 8))
-        exchange.exchange = records.Exchange([0], [exchange.result])
-        task = scene.task(exchange.result, seconds=0.1, team=(0, 8))
-        assert leaving_seconds(scene.cluster, task, scene.workers[0], scene.workers[-1]) == cost

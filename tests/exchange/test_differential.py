@@ -172,7 +172,7 @@ def client():
 def test_dataframes_on_a_cluster(client, monkeypatch, seed):
     plans = [
         lambda *_: None,
-        lambda sources, *_: grids.AtSenders(sources, TEAMS, 2, 1),
+        lambda *_: grids.AtSenders(TEAMS, 2),
         lambda sources, *_: grids.AtReaders(sources, TEAMS, 2),
     ]
     monkeypatch.setattr(exchanges, "grid_for", plans[seed % len(plans)])

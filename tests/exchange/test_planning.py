@@ -47,7 +47,7 @@ def test_one_hop_is_a_task_for_each_source_and_output_and_one_more():
 def test_edges_grow_with_sources_plus_outputs():
     tasks = specs(*exchange("x", 3_000, 3_000), cluster=(1_000, 14))
     assert sum(len(task.deps) for task in tasks) < 2 * 6_000
-    assert {task.options.team[1] for task in tasks if task.sections and task.options} == {39}
+    assert {task.options.team[1] for task in tasks if task.sections and task.options} == {42}
 
 
 @pytest.mark.parametrize("surveyed", [False, True])
@@ -71,8 +71,9 @@ def test_both_sides_of_a_merge_are_joined_where_it_runs(surveyed):
         (500, 500, (8, 1), False, None, 0),
         (10, 100_000, (999, 9), False, None, 0),
         (2_000, 400, (4, 1), True, grids.AtSenders, 4),
-        (12_000, 12_000, (1_000, 14), False, grids.AtSenders, 77),
-        (12_000, 12_000, (1_000, 14), True, grids.AtReaders, 84),
+        (12_000, 12_000, (28, 14), False, grids.AtSenders, 77),
+        (12_000, 12_000, (28, 14), True, grids.AtReaders, 84),
+        (12_000, 12_000, (1_000, 14), False, grids.AtReaders, 84),
         (300_000, 300_000, (2000, 2000), False, grids.AtReaders, 2000),
     ],
 )
@@ -91,15 +92,14 @@ def makers_by_regrouper(tasks):
     return asked
 
 
-@pytest.mark.parametrize(
-    ("count", "cluster", "sites"), [(700, (4, 1), 4), (4_000, (8, 2), 8), (3_000, (200, 4), 4)]
-)
+@pytest.mark.parametrize(("count", "cluster", "sites"), [(700, (4, 1), 4), (4_000, (8, 2), 8)])
 def test_a_group_is_regrouped_where_it_was_made(count, cluster, sites):
     tasks = specs(*exchange("x", count, count), cluster=cluster)
     for (place, places), makers in makers_by_regrouper(tasks).items():
         assert {part * sites // parts for part, parts in makers} == {place * sites // places}
-    made = Counter(task.options.team for task in tasks if task.name.startswith("('divide"))
-    assert len(made) == next(iter(made))[1] and max(made.values()) < 1.1 * min(made.values())
+    teams = (task.options.team for task in tasks if task.name.startswith("('divide"))
+    made = Counter(part * sites // parts for part, parts in teams)
+    assert len(made) == sites and max(made.values()) < 1.1 * min(made.values())
 
 
 def test_a_reader_that_regroups_always_asks_the_same_makers():

@@ -109,7 +109,7 @@ class Plan:
             graph[first] = Meeting(first, steps.meet, teams, *sources[start:stop])
             for team, blocks in regrouped.items():
                 section = self._section((f"team-{name}", index, start, team), first, team)
-                self.teams[section.key] = grid.regrouper(group, team)
+                self.teams[section.key] = grid.regrouper(group, len(groups), team)
                 key = f"regroup-{name}", index, start, team
                 graph[key] = Task(key, steps.regroup, section, within)
                 blocks.append(TaskRef(key))

@@ -35,10 +35,9 @@ def grid_for(sources: int, outputs: int, survey: Survey, is_placed: bool) -> Gri
         return None
     best = sqrt(outputs / REGROUPED)  # teams, for the fewest pieces in both hops together
     # Not at the senders if an output would need too many links, or a byte would cross two.
-    if machines == 1 or (machines <= MOST_PEERS and not is_placed):
+    if workers <= MOST_PEERS and (machines == 1 or not is_placed):
         enough = max(outputs / (REGROUPED * PIECES_A_SOURCE), LEAST_TEAMS)
-        teams = round(best if workers > MOST_PEERS else min(best, enough))
-        return AtSenders(sources, teams, workers, machines)
+        return AtSenders(round(min(best, enough)), workers)
     # The second hop stays inside a machine, or a worker, if those hold whole teams.
     unit = workers if workers <= best else machines
     teams = unit * max(round(best / unit), 1) if unit <= MOST_STRETCH * best else round(best)
@@ -46,31 +45,27 @@ def grid_for(sources: int, outputs: int, survey: Survey, is_placed: bool) -> Gri
 
 
 class AtSenders:
-    """A group is made and regrouped at one site, which is a worker, or a machine if they are many.
+    """One worker makes a group and regroups it, so a lost worker costs only its own sources."""
 
-    So a lost site costs only its own sources, and an output is read from one worker of each site.
-    """
+    places_outputs = False
 
-    def __init__(self, sources: int, teams: int, workers: int, machines: int) -> None:
-        self.teams, self.places_outputs = teams, workers > MOST_PEERS
-        makers = -(-REGROUPED * teams // SOURCES_A_WORKER[-1])  # workers, for one group
-        self._sites = machines if self.places_outputs else workers
-        # A site's workers make a few groups at a time, and all get as many sources.
-        each = -(-sources // (REGROUPED * teams * self._sites))
-        rounds = -(-each // max(workers // (self._sites * makers), 1))
-        self._turns = -(-each // rounds)
-        self._count = self._sites * self._turns * rounds
+    def __init__(self, teams: int, workers: int) -> None:
+        self.teams, self._workers = teams, workers
 
     def groups(self, sources: int) -> list[range]:
-        count = min(self._count, sources)
+        """As many for each worker."""
+        count = min(
+            self._workers * -(-sources // (REGROUPED * self.teams * self._workers)), sources
+        )
         return [range(*ends) for ends in pairwise(sources * n // count for n in range(count + 1))]
 
     def makers(self, group: int, groups: int) -> list[Team]:
-        turn, site = divmod(group, self._sites)
-        return [(site * self._turns + turn % self._turns, self._sites * self._turns)]
+        return [self.regrouper(group, groups, 0)]
 
-    def regrouper(self, group: int, team: int) -> Team:
-        return group % self._sites * self.teams + team, self._sites * self.teams
+    def regrouper(self, group: int, groups: int, team: int) -> Team:
+        """Each group has its own thin part of a worker, which stays whole if workers come or go."""
+        (turn, worker), turns = divmod(group, self._workers), -(-groups // self._workers)
+        return worker * turns + turn, self._workers * turns
 
 
 class AtReaders:
@@ -99,7 +94,7 @@ class AtReaders:
         turns = range(group % self._turns, self._turns, stride)
         return [(turn * self._parts // self._turns, self._parts) for turn in turns]
 
-    def regrouper(self, group: int, team: int) -> Team:
+    def regrouper(self, group: int, groups: int, team: int) -> Team:
         member = group % self._turns % self._members
         return team * self._members + member, self.teams * self._members
 

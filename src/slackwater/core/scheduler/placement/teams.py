@@ -18,8 +18,6 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 from slackwater.exchange.blocks import MOST_PEERS
 
-NEW_LINKS_SECONDS = 0.3  # to open one to each machine
-NEARNESS_SAMPLE = 4  # blocks. Senders take groups in turn, so neighbours lie on different machines
 RESTING_SECONDS = 2.0  # with no task of any team, after which workers are weighed again
 
 
@@ -38,32 +36,19 @@ def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker)
         return 0.0
     if task.group.job.received < task.group.job.declared:
         return inf  # the thief's own part may be yet to arrive
-    is_source, is_wide = is_two_hop_source(task), len(cluster.workers) > MOST_PEERS
-    is_near, is_early = victim.host == thief.host, task.group.report.tasks < task.group.active
-    if _reads_everywhere(task):
-        return inf if is_early else NEW_LINKS_SECONDS
-    if is_wide:  # a moved task opens links, and so do its block's readers
+    is_source = is_two_hop_source(task)
+    if len(cluster.workers) > MOST_PEERS:  # a moved task opens links, and so do its block's readers
         running = islice(victim.assigned.values(), victim.slots)
         if task.group.seconds < LEAST_LEAVING_SECONDS and all(map(has_team, running)):
             return inf
         if is_source:
             return SOURCE_MOVE_SECONDS
-    if is_near:
+    if victim.host == thief.host:
         return 0.0
-    if is_early and not is_source:
+    if not is_source and task.group.report.tasks < task.group.active:
         return inf  # until half have run, the thief's own part may be about to become ready
     moved = task.group.size if is_source else sum(d.size for d in task.deps if not d.holders)
     return moved / (cluster.network_rate * LINK_SHARE)
-
-
-def _reads_everywhere(task: Task) -> bool:
-    """Whether it takes an output that was regrouped at its senders, which is near no worker."""
-    for dep in task.deps:
-        if dep.task.exchange and has_team(dep.task):  # the second hop
-            blocks = dep.task.deps[:NEARNESS_SAMPLE]
-            hosts = {holder.host for block in blocks for holder in block.holders or ()}
-            return 2 * len(hosts) > len(blocks)
-    return False
 
 
 def _weight(worker: Worker) -> int:
