@@ -212,23 +212,26 @@ class TiledSlot(Slot):
         for step in range(habits.steps):
             deps = [task.deps[at] for at in task.positions(step)]
             places = {dep: _position(order, dep) for dep in deps if dep not in made}
-            positions = list(dict.fromkeys(places.values()))
-            if order.inputs is not None or not positions:
-                placed = [(order.inputs or [])[position] for position in positions]
-            else:
-                placed = (yield from self._ask(slots.NeedInputs(positions))).inputs
-            yield from self._load([each for each in placed if each.on_disk])
-            self._verify(placed)
-            inputs, copied = dict(zip(positions, placed, strict=True)), 0
-            for dep in deps:
-                is_mapped = False
-                if dep in places:
+            positions, copied = list(dict.fromkeys(places.values())), 0
+            bundles = [[at] for at in positions if order.keys[at][1] > 1]
+            turns = [*bundles, [at for at in positions if [at] not in bundles]]
+            for turn in turns if order.inputs is None else [positions]:
+                if order.inputs is not None or not turn:
+                    placed = [(order.inputs or [])[position] for position in turn]
+                else:
+                    placed = (yield from self._ask(slots.NeedInputs(turn))).inputs
+                yield from self._load([each for each in placed if each.on_disk])
+                self._verify(placed)
+                inputs = dict(zip(turn, placed, strict=True))
+                for dep in [each for each in places if places[each] in inputs]:
                     (first, count), each = order.keys[places[dep]], inputs[places[dep]]
                     values = world.bundles[each.checksum] if count > 1 else [each.checksum]
                     if len(values) != max(count, 1):
                         raise Violation(f"promise 2: {task} read a bundle of another length")
-                    read[dep], is_mapped = values[dep.key - first], each.shared
-                copied += 0 if is_mapped and not habits.writes_inputs else dep.size
+                    read[dep] = values[dep.key - first]
+                    is_mapped = each.shared and count == 1 and not habits.writes_inputs
+                    copied += 0 if is_mapped else dep.size
+            copied += sum(dep.size for dep in deps if dep not in places)
             needed = self._kept + kept + copied + habits.scratch + habits.leak + task.size
             yield from self._grow(needed, Stage.RUNNING)
             yield task.seconds / habits.steps + 0.0

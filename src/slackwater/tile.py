@@ -57,6 +57,21 @@ class Tile:
         keys = (self.sources[at] for at in step.inputs)
         return [self._position(key) for key in keys if not self._is_own(key)]
 
+    def turns(self, step: program.Step) -> list[tuple[list[int], Sequence[int]]]:
+        """Each bundle that a step needs, and then its other inputs, with the sources in them."""
+        bundles: dict[int, list[int]] = {}
+        others: list[int] = []
+        rest: list[int] = []
+        for at in step.inputs:
+            if self._is_own(key := self.sources[at]):
+                rest.append(at)
+            elif self._inputs[position := self._position(key)][1] > 1:
+                bundles.setdefault(position, []).append(at)
+            else:
+                others.append(position)
+                rest.append(at)
+        return [*(([position], places) for position, places in bundles.items()), (others, rest)]
+
     def value(self, at: int, load: Callable[[int], Any], bundle: Callable[[int], Any]) -> Any:
         """A source's value. Both functions take an input's position; `bundle`'s is only read."""
         key = self.sources[at]

@@ -138,6 +138,14 @@ def test_large_and_unpicklable_results_end_a_tile(client, log):
         assert client.compute(delayed(sum)(ends)).result() == 28
 
 
+def test_a_task_fits_that_takes_a_little_from_each_of_many_bundles(client, log):
+    parts = [delayed(bytes)(1_500_000 if row % 8 else 9, pure=False) for row in range(8 * 36)]
+    sizes = delayed(sum)([delayed(len)(each) for each in parts])
+    few = delayed(lambda *pieces: sum(map(len, pieces[1:])))(sizes, *parts[::8])
+    rest = [delayed(lambda part, _: len(part))(each, few) for each in parts]
+    assert client.gather(client.compute([few, delayed(sum)(rest)])) == [324, 378_000_324]
+
+
 def test_a_member_can_be_explained(client, log):
     acts = {}
     futures = client.compute(rows(log, acts))

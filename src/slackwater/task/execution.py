@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import errno
 import warnings
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -157,11 +158,9 @@ class Execution:
         tile = self._tile
         for step in steps:
             self._name = step.name
-            if step.inputs and (self._is_stepwise or self._may_lack):
+            if self._may_lack and not self._is_stepwise:
                 positions = step.inputs if tile is None else tile.positions(step)
-                self._is_stepwise = self._is_stepwise or any(map(self._lacks, positions))
-                if self._is_stepwise and positions:
-                    self._stage(list(dict.fromkeys(positions)))
+                self._is_stepwise = any(map(self._lacks, positions))
             self._carried = self._run_step(step, is_last and step is steps[-1])
         if self._given:
             self.drew = draws.marks(self._given, self.drew or {})
@@ -181,31 +180,38 @@ class Execution:
             return staying.keep(self._order.key, self._carried, error)
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
-        kit, placed, tile = self._kit, self._placed, self._tile
+        kit, tile = self._kit, self._tile
         self._doing = "an input can't be loaded on the worker"
         given: list[draws.Given] = []
 
         def load(position: int) -> Any:
-            return kit.inputs.load(placed[position], step.only_reads, given)
+            return kit.inputs.load(self._placed[position], step.only_reads, given)
 
         def bundle(position: int) -> Any:
             if position not in self._bundles:
                 if is_last:  # each is then used once, and all of them may not fit beside the values
                     self._bundles.clear()
-                self._bundles[position] = kit.inputs.load(placed[position], True, [])
+                self._bundles[position] = kit.inputs.load(self._placed[position], True, [])
             return self._bundles[position]
 
         values = {}
-        if tile is None:
-            values = {at: load(at) for at in step.inputs}
-        else:
-            for at in sorted(step.inputs, key=tile.sources.__getitem__):
+        for positions, places in self._turns(step):
+            if positions:
+                self._stage(positions)
+            for at in places:
+                if tile is None:
+                    values[at] = load(at)
+                    continue
                 with draws.Noting(given, tile.sources[at]):
                     values[at] = tile.value(at, load, bundle)
         if is_last:
             self._bundles.clear()
         self._doing = ""
-        if is_last and not kit.inputs.arena.is_referred_to and _pinned(placed) >= WORTH_FREEING:
+        if (
+            is_last
+            and not kit.inputs.arena.is_referred_to
+            and _pinned(self._placed) >= WORTH_FREEING
+        ):
             kit.inputs.arena.restore()
             kit.link.send(InputsCopied())
         kit.allowance.enter(Stage.RUNNING)
@@ -215,6 +221,18 @@ class Execution:
         if given:
             self._given |= dict.fromkeys(given, step.name)
         return result
+
+    def _turns(self, step: program.Step) -> list[tuple[list[int], Sequence[int]]]:
+        """The inputs to ask for at a time, if any, each with the step's inputs to load then.
+
+        What is taken from a bundle is a copy, so bundles need not be in memory together.
+        """
+        tile = self._tile
+        if tile is None:
+            return [(list(dict.fromkeys(step.inputs)) if self._is_stepwise else [], step.inputs)]
+        if not self._is_stepwise:
+            return [([], sorted(step.inputs, key=tile.sources.__getitem__))]
+        return tile.turns(step)
 
     def _lacks(self, position: int) -> bool:
         placed = self._placed[position]

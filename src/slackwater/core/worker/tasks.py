@@ -130,7 +130,8 @@ class Tasks:
             return
         stored = [each for each in run.inputs if each.data is None]
         size, usable = sum(footprint(each.size) for each in stored), self._ledger.usable
-        stepwise = run.steps > 1 and size > usable // 2
+        is_divisible = run.steps > 1 or any(each.members > 1 for each in stored)
+        stepwise = is_divisible and size > usable // 2
         copies = run.writes_inputs and size <= usable // 3
         task = Task(run, stored, stepwise, run.scratch, copies, description)
         self.assigned[run.key] = task
