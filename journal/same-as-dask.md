@@ -1,6 +1,6 @@
 # Patches of Dask must not change its answers
 
-A review compared version 0.2 with Dask's synchronous scheduler, and found three patches that
+A comparison of version 0.2 with Dask's synchronous scheduler found three patches that
 changed results with no fault at all. `tests/graph/test_against_dask.py` and `test_seeds.py` now
 take their answers from a process that has never imported Slackwater.
 

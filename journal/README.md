@@ -1,0 +1,93 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, and what failed. An
+entry tells how things stood when it was written, and the last column says what has replaced it
+since. [The docs](../README.md#documentation) describe today's product.
+
+## The client and its graphs
+
+| Entry | Subject | Since replaced |
+|---|---|---|
+| [fusion-and-ordering](fusion-and-ordering.md) | Turning millions of tasks into batches, in an order that keeps few results alive | Taking turns at a `SerializableLock` through the graph: it is now one of the [cluster's locks](locks.md) |
+| [tiles](tiles.md) | Scheduling many small tasks as one | |
+| [parts](parts.md) | Keeping each band of an array on a few workers | |
+| [cost-of-collections](cost-of-collections.md) | Expanding arrays from templates, and building delayed calls | |
+| [cost-of-a-future](cost-of-a-future.md) | What `submit` and `map` cost the client | |
+| [uploads](uploads.md) | Making `scatter` fast though it is durable | |
+| [same-as-dask](same-as-dask.md) | Three patches of Dask that changed its answers | |
+| [other-peoples-libraries](other-peoples-libraries.md) | Running XGBoost, LightGBM, dask-ml and xarray unchanged | |
+
+## The scheduler
+
+| Entry | Subject | Since replaced |
+|---|---|---|
+| [scheduler-shape](scheduler-shape.md) | Its records and events, for 20,000 tasks a second | One record for each fused chain, by [tiles](tiles.md) in the largest graphs |
+| [scheduler-stalls](scheduler-stalls.md) | Keeping each turn of its loop short | Keeping every socket in one process, by [link-processes](link-processes.md) |
+| [link-processes](link-processes.md) | 2,000 workers' links, failing over at the peak, and congestion | |
+| [one-owner](one-owner.md) | One module that writes each fact | |
+| [one-task](one-task.md) | The latency of `submit(...).result()` | |
+| [placement](placement.md) | Where tasks run, and what each rule gains | Its last section revises the earlier ones' windows, runs and guesses at a wait |
+| [sick-machines](sick-machines.md) | Giving slow machines less work | |
+| [gangs-and-resources](gangs-and-resources.md) | Tasks that need more than a slot | |
+| [full-cluster](full-cluster.md) | Quotas, and who gets the last of the room | |
+
+## Copies and spilling
+
+| Entry | Subject | Since replaced |
+|---|---|---|
+| [eager-or-on-demand-drops](eager-or-on-demand-drops.md) | When to drop a spare copy | |
+| [moving-or-spilling](moving-or-spilling.md) | Sending results to idle workers, or to disk | |
+| [eviction-order](eviction-order.md) | Which result leaves memory | Refined in [writing-less](writing-less.md) |
+| [write-ahead](write-ahead.md) | Spilling before memory is full | The choice of which results to write, by [writing-less](writing-less.md) |
+| [writing-less](writing-less.md) | Spilling when the disk is the limit | |
+| [needless-spilling](needless-spilling.md) | Not making what can't be used yet | |
+| [large-results](large-results.md) | Storing and sending results of several GB | Sending whole copies in turn, by [broadcast](broadcast.md) |
+| [broadcast](broadcast.md) | Passing a hot result on as it arrives | |
+| [compression](compression.md) | Why LZ4 is a setting, and off | |
+
+## Joins, sorts and rechunks
+
+| Entry | Subject | Since replaced |
+|---|---|---|
+| [shuffles](shuffles.md) | Dask's task shuffle on a store of bytes | All but the fusing of column operations, by [exchange](exchange.md) |
+| [exchange](exchange.md) | Moving each byte once, with exactly Dask's outputs | When and where a second hop regroups, by [moving-bytes](moving-bytes.md) |
+| [moving-bytes](moving-bytes.md) | Bringing an exchange near its links' rate | |
+| [skew](skew.md) | Joining a heavy key in slices, and hashing a lookup table once | |
+
+## Task processes
+
+| Entry | Subject | Since replaced |
+|---|---|---|
+| [inputs-and-grants](inputs-and-grants.md) | Pristine inputs, and the first way of holding a task to its grant | Hot objects, by [hot-values](hot-values.md); the limit and its shortages, by [waiting-for-memory](waiting-for-memory.md) |
+| [child-processes](child-processes.md) | The first way of holding a task's children to the cap | All, by [waiting-for-memory](waiting-for-memory.md) and [guard](guard.md) |
+| [waiting-for-memory](waiting-for-memory.md) | The gate, at which a task waits for memory | [guard](guard.md) now stands behind it, and [process-tree](process-tree.md) limits each wait |
+| [guard](guard.md) | Holding tasks to the cap from outside | |
+| [forking-parent](forking-parent.md) | Set-up that runs once a worker | Who sees it, by [process-tree](process-tree.md); reseeding, by [hot-values](hot-values.md) |
+| [process-tree](process-tree.md) | One tree of processes, and one way to start a task again | |
+| [hot-values](hot-values.md) | One loaded copy of a table or model, and random generators | |
+| [idle-slots](idle-slots.md) | Why slots were idle in TPC-H | Reading Parquet files apart, which [same-as-dask](same-as-dask.md) removed |
+| [tasks-that-wait](tasks-that-wait.md) | Tasks that wait for tasks | |
+| [python-versions](python-versions.md) | Which Pythons to admit | What it says of `RLIMIT_DATA`, by [waiting-for-memory](waiting-for-memory.md) |
+
+## Faults, state and security
+
+| Entry | Subject | Since replaced |
+|---|---|---|
+| [generations-and-recovery](generations-and-recovery.md) | Never mixing two versions of a result, across restarts too | |
+| [state-folder](state-folder.md) | Writing SQLite beside a busy loop | |
+| [saving-a-loop](saving-a-loop.md) | Saving a result in place of its lineage | |
+| [standby](standby.md) | A scheduler that outlives its machine | |
+| [requests-that-crash](requests-that-crash.md) | Refusing a request that keeps ending the scheduler | |
+| [locks](locks.md) | Locks and queues that survive faults | Its speeds are from before a `get` was confirmed |
+| [tokens](tokens.md) | A token for each user | |
+| [transport-security](transport-security.md) | TLS with nothing but the token | Every handshake in the scheduler's process, by [link-processes](link-processes.md) |
+
+## Measuring and checking
+
+| Entry | Subject | Since replaced |
+|---|---|---|
+| [first-cluster](first-cluster.md) | The first working cluster, as a baseline | Its figures, by [the benchmarks](../docs/benchmarks.md) |
+| [fleet-night](fleet-night.md) | Simulating a night of 2,000 workers and 40 TB | |
+| [fault-harness](fault-harness.md) | Judging real processes under faults | |
+| [where-time-goes](where-time-goes.md) | Naming the cause of a job's time | |
+| [looking-into-tasks](looking-into-tasks.md) | Stacks, profiles and logs while every slot is busy | |
