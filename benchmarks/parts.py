@@ -89,8 +89,8 @@ def _compiled(
     """The tasks with their groups, and the sizes of results by key."""
     with declaring():
         expr = collections_to_expr(build()).optimize()
-    arrange = deals.arrange if in_parts else lambda edges, order, *_: (order, {})
-    with patch.object(deals, "arrange", side_effect=arrange) as arranged:
+    homes = deals.homes if in_parts else lambda *_: {}
+    with patch.object(deals, "homes", side_effect=homes) as asked:
         keys, room = list(flatten(expr.__dask_keys__())), (workers * SLOTS, MEMORY // SLOTS)
         job = compile_graph(
             expr,
@@ -100,7 +100,7 @@ def _compiled(
             survey=lambda: (workers, machines),
             room=lambda: room,
         )
-    edges, _, known, *_ = arranged.call_args.args
+    edges, _, known, *_ = asked.call_args.args
     chain = np.searchsorted(np.sort(job._last_nodes), job._last_nodes)
     place = np.argsort(chain).astype(np.int32)
     sizes, _ = estimate(Edges(edges.size, place[edges.owners], place[edges.needed]), known[chain])

@@ -158,7 +158,7 @@ class Compiled:
         self._homes: dict[int, Team] = {}  # by node
         is_section = np.isin(chains.last, exchanges.sections)
         if tiling is None and sizes is not None:
-            sequence, homes = deals.arrange(chains.edges, sequence, sizes, is_section, survey, room)
+            homes = deals.homes(chains.edges, sequence, sizes, is_section, survey, room)
             self._homes = {int(chains.last[chain]): team for chain, team in homes.items()}
         if exchanges.meetings:  # blocks are taken to be done with once the last section is used
             sequence = just_in_time(chains.edges, sequence, is_section)

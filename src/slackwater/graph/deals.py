@@ -11,7 +11,7 @@ import numpy as np
 from slackwater.graph.edges import Edges, Numbers
 from slackwater.graph.grids import Survey, Team
 from slackwater.graph.ordering import Sizes
-from slackwater.graph.parts import Flags, Parts, find, part_by_part
+from slackwater.graph.parts import Flags, Parts, find
 from slackwater.graph.tiles import Room
 
 FITTING = 0.6  # of a worker's memory; tasks need the rest
@@ -20,23 +20,21 @@ STAGES = 8  # times that a path may enter parts that run side by side, through h
 MOST_MACHINES = 2  # that a part needs; a larger one is as well off on the whole cluster
 
 
-def arrange(
+def homes(
     edges: Edges, order: Numbers, sizes: Sizes, is_section: Flags, survey: Survey, room: Room
-) -> tuple[Numbers, dict[int, Team]]:
-    """The running order, and where tasks should run. Without parts, `order` and nothing."""
+) -> dict[int, Team]:
+    """Where the tasks of parts should run. `order` is the running order."""
     place = np.argsort(order).astype(np.int32)
     edges = Edges(edges.size, place[edges.owners], place[edges.needed])
     if (parts := find(edges, sizes[order], is_section[order])) is None:
-        return order, {}
+        return {}
     (workers, machines), (slots, memory) = survey(), room()
     teams = deal(parts, workers, machines, memory * slots / workers) if slots and workers else {}
-    if not teams:
-        return order, {}
-    homes, latest = {}, dict[int, Team]()
+    found, latest = {}, dict[int, Team]()
     for node, (chain, strand) in enumerate(zip(order.tolist(), parts.strand.tolist(), strict=True)):
         if team := teams.get(node) or latest.get(strand):
-            homes[chain] = latest[strand] = team
-    return order[part_by_part(edges, parts.part)], homes
+            found[chain] = latest[strand] = team
+    return found
 
 
 def deal(parts: Parts, workers: int, machines: int, memory: float) -> dict[int, Team]:

@@ -73,16 +73,6 @@ def find(edges: Edges, sizes: Sizes, is_section: Flags) -> Parts | None:
     return Parts(part, _components(inner), roots, feeder, needs, _depth(edges, part))
 
 
-def part_by_part(edges: Edges, part: Numbers) -> NDArray[np.intp]:
-    """A new order, in which a node waits for its part's turn, and for those of its inputs."""
-    latest = np.maximum.accumulate(np.where(part >= 0, np.arange(edges.size), 0))
-    turns, (starts, needed) = compact(part[latest]), edges.by_owner()
-    for node in range(edges.size):
-        for other in needed[starts[node] : starts[node + 1]]:
-            turns[node] = max(turns[node], turns[other])
-    return np.argsort(turns, kind="stable")
-
-
 def estimate(edges: Edges, known: Sizes) -> tuple[Sizes, Sizes]:
     """Each result's size, and that of the whole that it is a piece of.
 
