@@ -9,12 +9,12 @@ from __future__ import annotations
 
 from collections import Counter
 from dataclasses import dataclass
-from itertools import islice
+from itertools import chain, islice
 from math import inf
 
 from slackwater.core.scheduler.placement.estimate import memory_growth
 from slackwater.core.scheduler.placement.shares import Share
-from slackwater.core.scheduler.placement.teams import is_two_hop_source
+from slackwater.core.scheduler.placement.teams import has_team, is_two_hop_source
 from slackwater.core.scheduler.placement.tuning import (
     ASSUMED_DISK_RATE,
     FULL,
@@ -25,6 +25,7 @@ from slackwater.core.scheduler.placement.tuning import (
     PACED_SIZE,
     REVIEW_SECONDS,
     SPILL_RATE,
+    TEAM_RESULTS,
     UNCHECKED,
 )
 from slackwater.core.state.cluster import Cluster
@@ -48,7 +49,7 @@ def is_large(task: Task, worker: Worker) -> bool:
 class _Wait:
     session: Session
     share: Share
-    awaited: int  # the key of the first task that will free any of the worker's memory
+    awaited: int  # the key of a task that will free some of the worker's memory
     patience: float
     since: float  # when the wait began, or work up to `awaited` was last seen to go on
 
@@ -61,7 +62,7 @@ class Pacing:
         self.waits: dict[Worker, _Wait] = {}
         self._earliest_ended: dict[Session, int] = {}  # keys, since the last review
         self._reviewed = 0.0
-        # Tasks to let through before looking again, so that looking costs little for each.
+        # Bytes of results to let through before looking again, so that looking costs little.
         self._unchecked: dict[Worker, int] = {}
 
     def delays(self, task: Task, share: Share, worker: Worker) -> bool:
@@ -115,26 +116,30 @@ class Pacing:
         return woken
 
     def _awaited(self, task: Task, worker: Worker) -> int:
-        """If a task should wait for earlier ones to free memory, the key of the first. Else 0."""
+        """If a task should wait for earlier ones to free memory, the key of one. Else 0."""
         room, session = worker.health.room, task.group.session
         coming = task.group.size + sum(each.group.size for each in worker.assigned.values())
         if worker.in_memory + coming < FULL * room:
             return 0
-        if unchecked := self._unchecked.get(worker):
-            self._unchecked[worker] = unchecked - 1
+        if (unchecked := self._unchecked.get(worker, 0) - task.group.size) >= 0:
+            self._unchecked[worker] = unchecked
             return 0
         is_slow = memory_growth(task, worker) * worker.slots <= task.group.seconds * SPILL_RATE
         # What is made for a second hop would be written twice, and read back in small pieces.
         if is_slow and not is_two_hop_source(task):
             return 0
-        first, freed, fitting = task.key, 0, room // task.group.size
-        for sent in worker.assigned.values():
-            if sent.group.session is session and 0 < (use := last_use(sent.result)) < task.key:
-                first, freed = min(first, use), freed + sent.group.size
-        for each in islice(reversed(worker.held.values()), max(fitting // 2, LATEST_RESULTS)):
+        # A team's roots for the whole job are ready at once, so if one slips through, all follow.
+        # They look further, and wait while any work before the last user goes on. [bands]
+        is_eager, fitting = has_team(task) and not task.deps, room // task.group.size
+        searched = max(fitting // 2, TEAM_RESULTS if is_eager else LATEST_RESULTS)
+        sent = ((each.result, each.group.size) for each in worker.assigned.values())
+        held = ((each, each.size) for each in islice(reversed(worker.held.values()), searched))
+        uses, freed = [], 0
+        for each, size in chain(sent, held):
             if each.group.session is session and 0 < (use := last_use(each)) < task.key:
-                first, freed = min(first, use), freed + each.size
+                uses.append(use)
+                freed += size
         if freed >= LEAST_FREED * room:
-            return first
-        self._unchecked[worker] = int(fitting * UNCHECKED)
+            return max(uses) if is_eager else min(uses)
+        self._unchecked[worker] = int(room * UNCHECKED)
         return 0

@@ -51,6 +51,7 @@ FULL = 0.7
 LEAST_FREED = 0.25  # a full worker waits only if this much is about to be freed; else it spills
 UNCHECKED = 1 / 16  # may be made before a search that found too little is repeated
 LATEST_RESULTS = 64  # that are searched for those, or as many as fill half of the room
+TEAM_RESULTS = 512  # likewise for a part's root, where most may be halos and partial sums
 # A worker waits for a straggler for as long as spilling its room would take, within these seconds.
 LEAST_PATIENCE, MOST_PATIENCE = 0.3, 10.0
 REVIEW_SECONDS = LEAST_PATIENCE / 4
