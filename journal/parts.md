@@ -2,7 +2,7 @@
 
 ## The problem
 
-The yardstick's `anomalies` smooths a field, takes off its climatology, rechunks it to time series,
+An `anomalies` job smooths a field, takes off its climatology, rechunks it to time series,
 fits a model and forecasts. Only the edges of its bands of rows need to leave a machine. Yet on 14
 machines it took 191 s, moved 350 GiB and wrote 232. Three things caused that.
 
@@ -35,7 +35,7 @@ between machines and GiB written:
 
 | Job | Whole | In parts |
 |---|---|---|
-| `anomalies`, a model of the yardstick's | 149.5, 79.1, 38.1 | 44.6, 3.8, 15.5 |
+| `anomalies`, a model of that job | 149.5, 79.1, 38.1 | 44.6, 3.8, 15.5 |
 | `kept_series`: time series kept for their mean | 30.9, 13.5, 20.9 | 13.7, 0.0, 17.5 |
 | `two_fields`: a product of two rechunked arrays | 26.6, 12.8, 5.5 | 8.6, 0.2, 4.6 |
 | `squares`: halos in two directions, then a rechunk | 37.2, 19.9, 9.4 | 18.0, 3.0, 11.1 |
@@ -44,7 +44,7 @@ between machines and GiB written:
 
 ## What each step gains
 
-The yardstick's own graph on 4 machines, where its tasks alone take 36 s. The rows were measured as
+The job's own graph on 4 machines, where its tasks alone take 36 s. The rows were measured as
 the work went on, so neighbours differ by more than one change, and 2 s is noise.
 
 | Design | Seconds | Between machines | Written |
@@ -58,8 +58,18 @@ the work went on, so neighbours differ by more than one change, and 2 s is noise
 | The same, but every round is dealt in one direction | 50 | 8.6 | 10.0 |
 | **Every task of a part names its team, so few are stolen** | 43 to 45 | 4.2 to 5.3 | 7 to 11 |
 
-STEALING
+Then, on 14 real machines, it took 67.9 s, but still wrote 177 GiB, of which 101 were source blocks.
+The simulator showed the same once its messages took 40 ms.
 
+- **Roots wait.** A part's roots for the whole job are ready at once, and a worker whose band was
+  held up went on to later ones. Pacing let them through in three ways: it searched 64 results,
+  mostly halos; its wait ran out once the earliest awaited task had ended; and its allowance between
+  searches was a count, which a tiny task set high. With 40 ms messages 26 GiB written became 8.7,
+  and without, 11 became 3.1, at a cost of 2 s. Real processes on one machine wrote 1.7 GiB against 3.4.
+- **Short tasks keep to their machine.** Near the end, idle workers stole the roots of bands that
+  were under way, whose every later step then crossed a link. On 14 machines: 53 s and 32 GiB
+  between machines, against 43 s and 16. Never stealing across machines gave 42 s and 12, but would
+  leave an uneven job uneven, so a task may go if it outlasts six copies of its data.
 - **Sections in their users' order.** Pacing takes an exchange's blocks to be freed when its last
   section is used. That was the survey's, which is used first, so a full worker waited seconds for
   memory that could not come free. Two jobs like `kept_series` and `two_fields` went from 35 to

@@ -36,3 +36,27 @@ def test_a_block_that_its_own_team_splits_is_never_copied():
     stage.run_for(1.1)
     stage.play(program)
     assert stage.totals.bytes_copied == 0
+
+
+def test_a_teams_later_roots_wait_while_its_blocks_are_held_up():
+    def program(client):
+        options, slow, tasks = Options(team=(0, 2)), Options(team=(1, 2)), []
+        for _ in range(6):
+            blocks = [client.task("read", size=8 * MIB, options=options) for _ in range(12)]
+            halos = [
+                client.task("halo", [each], 2048, 0.001, options=options) for each in blocks * 8
+            ]
+            steps = [client.task("step", seconds=0.1, options=slow) for _ in range(20)]
+            mean = client.task("mean", halos + steps, options=options)
+            tasks += [*blocks, *halos, *steps, mean]
+            tasks += [client.task("less", [each, mean], options=options) for each in blocks]
+        wanted = [task for task in tasks if task.group == "less"]
+        client.submit(tasks, wanted)
+        yield from client.wait(wanted)
+
+    stage = Stage(0)
+    for name in "ab":
+        stage.add_worker(name, host=name)
+    stage.run_for(1.1)
+    stage.play(program)
+    assert stage.totals.bytes_spilled < 4 * 8 * MIB

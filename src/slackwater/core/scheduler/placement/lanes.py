@@ -119,7 +119,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
     def take_earlier_step(self, own: Task, share: Share, worker: Worker) -> bool:
         """Takes a task of tiny inputs that precedes a worker's own. [prefix-scan]
 
-        A team's backlog lasts as long as its job, so any earlier task goes before that. [bands]
+        A team's backlog lasts as long as its job, so any earlier task goes before that.
         """
         choice = self.choose(share, worker) if has_team(own) and share in self else None
         if choice is not None and rank(choice[1]) < rank(own):

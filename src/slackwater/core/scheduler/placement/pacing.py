@@ -121,16 +121,17 @@ class Pacing:
         coming = task.group.size + sum(each.group.size for each in worker.assigned.values())
         if worker.in_memory + coming < FULL * room:
             return 0
-        if (unchecked := self._unchecked.get(worker, 0) - task.group.size) >= 0:
+        # A team's roots for the whole job are ready at once, so if one slips through, all follow.
+        # They always look, further, and wait while any earlier work goes on.
+        is_eager = has_team(task) and not task.deps
+        if not is_eager and (unchecked := self._unchecked.get(worker, 0) - task.group.size) >= 0:
             self._unchecked[worker] = unchecked
             return 0
         is_slow = memory_growth(task, worker) * worker.slots <= task.group.seconds * SPILL_RATE
         # What is made for a second hop would be written twice, and read back in small pieces.
         if is_slow and not is_two_hop_source(task):
             return 0
-        # A team's roots for the whole job are ready at once, so if one slips through, all follow.
-        # They look further, and wait while any work before the last user goes on. [bands]
-        is_eager, fitting = has_team(task) and not task.deps, room // task.group.size
+        fitting = room // task.group.size
         searched = max(fitting // 2, TEAM_RESULTS if is_eager else LATEST_RESULTS)
         sent = ((each.result, each.group.size) for each in worker.assigned.values())
         held = ((each, each.size) for each in islice(reversed(worker.held.values()), searched))

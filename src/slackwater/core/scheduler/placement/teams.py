@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter, deque
-from itertools import islice
+from itertools import chain, islice
 from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
@@ -12,12 +12,14 @@ from slackwater.core.scheduler.placement.tuning import (
     LINK_SHARE,
     MEMBERS_COMPARED,
     ONE_MACHINE,
+    SAMPLE,
     SOURCE_MOVE_SECONDS,
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 from slackwater.exchange.blocks import MOST_PEERS
 
+STRAND_COPIES = 6  # of its data, that a task must outlast to leave its strand's machine
 RESTING_SECONDS = 2.0  # with no task of any team, after which workers are weighed again
 
 
@@ -28,6 +30,13 @@ def has_team(task: Task) -> bool:
 def is_two_hop_source(task: Task) -> bool:
     """Whether it makes a block for an exchange's first hop. Other tasks of teams take sections."""
     return has_team(task) and all(dep.task.exchange is None for dep in task.deps)
+
+
+def _is_in_strand(task: Task) -> bool:
+    """Whether it hands its result to a task of a team, or takes one's, with no exchange between."""
+    neighbours = chain(task.result.dependents or (), (dep.task for dep in task.deps))
+    near = islice(neighbours, SAMPLE)
+    return has_team(task) and any(has_team(each) and each.exchange is None for each in near)
 
 
 def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker) -> float:
@@ -45,6 +54,10 @@ def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker)
             return SOURCE_MOVE_SECONDS
     if victim.host == thief.host:
         return 0.0
+    if _is_in_strand(task):  # its part would wait for a link at every later step: journal/parts.md
+        size = max(task.group.size, sum(dep.size for dep in task.deps if not dep.hot))
+        if task.group.seconds < STRAND_COPIES * size / cluster.network_rate:
+            return inf
     if not is_source and task.group.report.tasks < task.group.active:
         return inf  # until half have run, the thief's own part may be about to become ready
     moved = task.group.size if is_source else sum(d.size for d in task.deps if not d.holders)
