@@ -1,0 +1,86 @@
+# Tiles
+
+## The problem
+
+The client, the scheduler and the worker each paid for every fused chain. On 14 workers of 8 slots,
+3.5 million tasks took 172 s where their functions need 29 to 34. One worker process spent 140 to
+200 µs on each chain, and so could not feed 8 slots. The scheduler spent 77 µs a task.
+
+## What a tile is
+
+| Option | For | Against | |
+|---|---|---|---|
+| A task with several results | Each can be fetched and dropped alone | Generations, failures, claims and saving all assume one result. The scheduler still pays for each kept part | Not built |
+| A task with one result, a bundle, sized by the client | No change at the scheduler | The client knows neither times nor sizes. An error would fail a whole tile, and long tasks would share one | Not built |
+| The client sends a few tasks, learns, and then cuts the rest | Sizes are measured | `persist` and `fire_and_forget` need the whole graph at once, and a later phase can't be measured until it starts | Not built |
+| A bundle, which the scheduler can cut back into members | The safety core sees ordinary tasks. Anything unusual falls back to what was there | A bundle is copied and spilled whole | **Built** |
+
+A tile runs on the guess that its members are small and short. The task process ends it when its
+results pass a twelfth of a slot's memory, and the worker when it is recalled, when another client's
+urgent task waits, or after 10 s. Opening each worker's first tiles to measure them was the first
+plan. By count it would have put 5% of the night's tasks back on the old path, 4 µs a task.
+
+Each member's value is serialised, and each user loads its own copy, exactly as between two tasks.
+That costs one copy a use, as before, and it is why no answer depends on the cuts.
+
+## Where to cut
+
+Cutting the running order into pieces fails on the night's second phase. Each part needs its
+neighbour's score, so every tile would wait for the one before it. Bands and levels
+(`graph/tiles.py`) give each band two tiles there: the inner parts, and the one at the edge.
+
+The first sketch put each kept part and its summary in one tile. The sum of 64 summaries would then
+have copied 64 MiB to read 600 bytes. So a result with a user two levels on ends its tile.
+
+A climatology spilled 8.4 GiB with tiles and 2.2 without. Its tiles were brought 1.77 results for
+each that they took, but 3.88 among kept results. Those are now judged by themselves: 2.1 GiB.
+
+Bands are as wide as leaves 32 for each slot. The night then has 19 tasks for each record on 1,000
+nodes of 256 MiB, where fusion gave 2.4. With 8 MiB parts it has too few tasks for any tile.
+
+## Each step
+
+Single runs on 14 machines of 8 cores, whose speed varied by a tenth from run to run.
+
+| Step | 14 workers of 8 slots, 3.5 million tasks | Before the first task |
+|---|---|---|
+| 0.2, on other machines of the same kind | 172 s | |
+| Tiles, with references read natively through a dict | 48.9, 51.8 s | 11 to 13 s |
+| Keys numbered in a native table | 47.8 s | 9 s |
+
+| The client, µs a task of the night | Before sending | Encoding | Bytes a task |
+|---|---|---|---|
+| 0.2 | 4.1 | 7.9 | 154 |
+| Ordering tiles in place of chains, and reading natively | 1.6 | 5.8 | 100 |
+| The native table, and no second look-up while encoding | 1.5 | 4.9 | 100 |
+
+Those are from a busy machine and 925,000 tasks. At 3 million, where the dict misses the cache
+more, the second row took 2.8 and 8.0. Encoding overlaps the run, and is no limit below 200,000
+tasks a second. Templates with native encoding would bring it near 1 µs, and were not built.
+
+| On one machine of 8 cores, two runs each | 0.2 | Tiles | Functions alone |
+|---|---|---|---|
+| 16 nodes of 256 MiB | 14.9, 14.4 s | 11.1, 10.1 s | 4.6 s |
+| One worker of 8 slots | 17.0, 19.3 s | 8.0, 7.9 s | 4.2 to 5.3 s |
+
+## What still limits it
+
+- **The paced night on 1,000 nodes.** About 10 s pass before the first task: the client reads the
+  graph, and the table is copied. Slots then report 53 ms for a task of 50, since 71 nodes share 8
+  cores and each sleep ends in a queue for one. The model's barrier costs 5 to 8 s more.
+- **The scheduler** spends 12 µs a task with 2,000 stand-ins, and the aim was 5. Its profile is
+  flat, so only wider tiles would do it, and nodes of 256 MiB have no room for those.
+- **First touches.** In these virtual machines new pages take up to half of the CPU in the first
+  phase. A run that follows another is up to a fifth faster, which misled one comparison.
+- **`client.map`** gains nothing: every result has a future, and so needs a record.
+
+## What was wrong at first
+
+The fault harness and the simulator found these, and each has a test.
+
+| Fault | Cause | Cure |
+|---|---|---|
+| Healthy outputs failed with another member's error | A tile that took two failed results was opened for one, and its first member then failed for the other | A failure spreads only to a task that still takes it |
+| One random member made its seeded neighbours irreplaceable | A bundle had one generation | Members' checksums are journalled, at about 1.5% of the night's CPU by estimate, and a tile that would fail is opened |
+| A takeover redid finished members | Their cut had not reached the disk | A basis includes the tile's length, so the cut is found from what workers hold |
+| A task with 88 MiB of inputs did not fit 256 | They lay in 265 MiB of bundles | It opens bundles one at a time. Opening the tiles instead ran healthy members twice, which the simulator refused |
