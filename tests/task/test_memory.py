@@ -258,6 +258,14 @@ def test_a_process_is_charged_only_for_what_it_touches_once_its_task_is_over(wor
     assert 0 <= worker.held - worker.held_by_tree() < 2 * MIB
 
 
+def test_a_tick_after_a_task_takes_no_credit(worker):
+    pid = worker.run(os.getpid)
+    worker.gate.allow(worker.held + 64 * MIB, tight=False)
+    os.kill(pid, signal.SIGURG)
+    time.sleep(0.1)
+    assert worker.gate.lower().size < worker.held + 2 * MIB
+
+
 def test_the_tick_interrupts_no_system_call(worker):
     def task():
         libc, spinning = ctypes.CDLL(None), [True]

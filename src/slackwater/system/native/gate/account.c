@@ -219,7 +219,8 @@ static int has_room(int64_t allocated, int64_t next) {
     int64_t used = total();
     if (used > page->limit) return 0;
     if (!page->untidy) page->peak = MAX(page->peak, used - page->loose - surge - page->surge);
-    issued = MIN(LEAST_CREDIT + (page->limit - used) / 4, MOST_CREDIT);
+    /* A tick or a fork must not undo a rest: an idle process would stay charged for its credit. */
+    if (next || page->in_task) issued = MIN(LEAST_CREDIT + (page->limit - used) / 4, MOST_CREDIT);
     publish(next); /* before the check, as the worker lowers the limit before it reads */
     if (is_over()) issued = LEAST_CREDIT;
     publish(next);
