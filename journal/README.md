@@ -8,7 +8,7 @@ since. [The docs](../README.md#documentation) describe today's product.
 
 | Entry | Subject | Since replaced |
 |---|---|---|
-| [fusion-and-ordering](fusion-and-ordering.md) | Turning millions of tasks into batches, in an order that keeps few results alive | Taking turns at a `SerializableLock` through the graph: it is now one of the [cluster's locks](locks.md) |
+| [fusion-and-ordering](fusion-and-ordering.md) | Turning millions of tasks into batches, in an order that keeps few results alive | Taking turns at a `SerializableLock` through the graph, by [live-objects](live-objects.md) |
 | [tiles](tiles.md) | Scheduling many small tasks as one | |
 | [parts](parts.md) | Keeping each band of an array on a few workers | |
 | [cost-of-collections](cost-of-collections.md) | Expanding arrays from templates, and building delayed calls | |
@@ -66,6 +66,7 @@ since. [The docs](../README.md#documentation) describe today's product.
 | [process-tree](process-tree.md) | One tree of processes, and one way to start a task again | |
 | [hot-values](hot-values.md) | One loaded copy of a table or model, and random generators | |
 | [idle-slots](idle-slots.md) | Why slots were idle in TPC-H | Reading Parquet files apart, which [same-as-dask](same-as-dask.md) removed |
+| [live-objects](live-objects.md) | `SerializableLock` and generators in tasks, and many amounts of a resource | |
 | [tasks-that-wait](tasks-that-wait.md) | Tasks that wait for tasks | |
 | [python-versions](python-versions.md) | Which Pythons to admit | What it says of `RLIMIT_DATA`, by [waiting-for-memory](waiting-for-memory.md) |
 
