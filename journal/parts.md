@@ -35,12 +35,12 @@ between machines and GiB written:
 
 | Job | Whole | In parts |
 |---|---|---|
-| `anomalies`, a model of that job | 149.5, 79.1, 38.1 | 44.6, 3.8, 15.5 |
-| `kept_series`: time series kept for their mean | 30.9, 13.5, 20.9 | 13.7, 0.0, 17.5 |
-| `two_fields`: a product of two rechunked arrays | 26.6, 12.8, 5.5 | 8.6, 0.2, 4.6 |
-| `squares`: halos in two directions, then a rechunk | 37.2, 19.9, 9.4 | 18.0, 3.0, 11.1 |
-| `columns`: `(x - x.mean(0)).std()`, with no exchange | 19.6, 10.6, 0.0 | 9.9, 0.0, 0.0 |
-| `split_files`: blocks of 128 MiB, each cut in 64 | 40.9, 26.6, 26.2 | 15.0, 0.2, 0.0 |
+| `anomalies`, a model of that job | 177.5, 87.3, 48.8 | 43.0, 3.4, 7.1 |
+| `kept_series`: time series kept for their mean | 30.9, 13.5, 20.9 | 13.9, 0.0, 18.1 |
+| `two_fields`: a product of two rechunked arrays | 26.6, 12.8, 5.5 | 8.6, 0.3, 4.6 |
+| `squares`: halos in two directions, then a rechunk | 32.0, 18.3, 9.6 | 24.7, 3.6, 8.6 |
+| `columns`: `(x - x.mean(0)).std()`, with no exchange | 19.6, 10.6, 0.0 | 9.8, 0.0, 0.0 |
+| `split_files`: blocks of 128 MiB, each cut in 64 | 40.2, 25.3, 24.6 | 15.0, 0.0, 0.0 |
 
 ## What each step gains
 
@@ -66,10 +66,12 @@ The simulator showed the same once its messages took 40 ms.
   mostly halos; its wait ran out once the earliest awaited task had ended; and its allowance between
   searches was a count, which a tiny task set high. With 40 ms messages 26 GiB written became 8.7,
   and without, 11 became 3.1, at a cost of 2 s. Real processes on one machine wrote 1.7 GiB against 3.4.
+  `squares`, whose halos come from the next round, pays most: 24.7 s against 18.0.
 - **Short tasks keep to their machine.** Near the end, idle workers stole the roots of bands that
   were under way, whose every later step then crossed a link. On 14 machines: 53 s and 32 GiB
   between machines, against 43 s and 16. Never stealing across machines gave 42 s and 12, but would
-  leave an uneven job uneven, so a task may go if it outlasts six copies of its data.
+  leave an uneven job uneven, so a task may go if it outlasts six copies of its data. With roots
+  waiting too, that is 45.6 s, 16 GiB between machines and 3.7 written.
 - **Sections in their users' order.** Pacing takes an exchange's blocks to be freed when its last
   section is used. That was the survey's, which is used first, so a full worker waited seconds for
   memory that could not come free. Two jobs like `kept_series` and `two_fields` went from 35 to
@@ -96,6 +98,7 @@ The simulator showed the same once its messages took 40 ms.
 
 - Only arrays have sizes, so dataframes and delayed calls are never cut. Nor is a graph in tiles.
 - Parts must be about equal, and side by side. Others are left to the scheduler.
-- A stencil needs the next band's blocks for their edges, so a lone machine holds two bands.
+- A stencil needs the next band's blocks for their edges, so a lone machine holds two bands. Two real
+  workers of 2 GiB with 7.5 GiB of data still write 14 GiB, against 27 without parts.
 - A part's exchange takes two hops if the cluster would need them, though its team would not.
 - A spilled result that a task only slices is still read, and its slices may be written again.

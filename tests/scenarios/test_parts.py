@@ -6,6 +6,15 @@ from slackwater.config.limits import MIB
 from slackwater.protocol.clients import Options
 
 
+def played(program, machines):
+    stage = Stage(0)
+    for name in machines:
+        stage.add_worker(name, host=name)
+    stage.run_for(1.1)
+    stage.play(program)
+    return stage.totals
+
+
 def test_a_root_with_no_team_does_not_wait_for_the_teams_backlogs():
     def program(client):
         edge = client.task("edge")
@@ -30,12 +39,7 @@ def test_a_block_that_its_own_team_splits_is_never_copied():
         client.submit(tasks, pieces)
         yield from client.wait(pieces)
 
-    stage = Stage(0)
-    for name in "abcd":
-        stage.add_worker(name, host=name)
-    stage.run_for(1.1)
-    stage.play(program)
-    assert stage.totals.bytes_copied == 0
+    assert played(program, "abcd").bytes_copied == 0
 
 
 def test_a_teams_later_roots_wait_while_its_blocks_are_held_up():
@@ -54,9 +58,4 @@ def test_a_teams_later_roots_wait_while_its_blocks_are_held_up():
         client.submit(tasks, wanted)
         yield from client.wait(wanted)
 
-    stage = Stage(0)
-    for name in "ab":
-        stage.add_worker(name, host=name)
-    stage.run_for(1.1)
-    stage.play(program)
-    assert stage.totals.bytes_spilled < 4 * 8 * MIB
+    assert played(program, "ab").bytes_spilled < 4 * 8 * MIB
