@@ -81,6 +81,20 @@ def test_a_generator_is_handed_on_as_it_is(client):
     assert client.submit(firsts, client.submit(reusing, 10**12)).result() == [0, 1, 2, 3, 4]
 
 
+def test_a_retry_gets_an_unread_generator(client, tmp_path):
+    def fails_once(items, mark):
+        first = next(items)[0]
+        if not mark.exists():
+            mark.touch()
+            raise OSError
+        return [first, *firsts(items)]
+
+    fused = dask.delayed(fails_once)(dask.delayed(reusing)(4), tmp_path / "fused")
+    assert client.compute(fused, retries=1).result() == [0, 1, 2, 3]
+    items = client.submit(reusing, 4, pure=False)
+    assert client.submit(fails_once, items, tmp_path / "apart", retries=1).result() == [0, 1, 2, 3]
+
+
 def test_bags_of_generators_can_be_zipped_and_fetched(client):
     bags = [db.from_sequence([n], 1).map_partitions(lambda part: reusing(part[0])) for n in (3, 4)]
     sums = db.map_partitions(lambda a, b: (x[0] + y[0] for x, y in zip(a, b, strict=False)), *bags)

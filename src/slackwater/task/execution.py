@@ -266,7 +266,7 @@ class Execution:
         except Exception:
             packed = b""
         cause = Cause.MEMORY if refused else Cause.RAISED
-        return Failure(cause, text, packed, self._name, traceback_text(error))
+        return Failure(cause, text, packed, self._name, traceback_text(error), staying.iterators())
 
     def _store(self, result: Serialized) -> Stored:
         kit, size, meaning = self._kit, result.size, result.meaning

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import os
 import pickle
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from slackwater.serialization import Serialized, describe_exception, serialize
@@ -46,6 +46,11 @@ def keeps(key: int) -> bool:
 
 def has_results() -> bool:
     return bool(_kept)
+
+
+def iterators() -> tuple[int, ...]:
+    """The keys of the results that are used up by reading them."""
+    return tuple(key for key, (_, value) in _kept.items() if isinstance(value, Iterator))
 
 
 def forget(keys: Iterable[int]) -> None:

@@ -240,7 +240,15 @@ class Outcomes:
         used = cluster.retries_used.get(task.key, 0)
         if may := task.options is not None and used < task.options.retries:
             cluster.retries_used[task.key] = used + 1
+            self._rewind(task, worker, failure)
         return may
+
+    def _rewind(self, task: Task, worker: Worker, failure: Failure) -> None:
+        """A retry must not go on from where the failed try left an iterator."""
+        for dep in task.deps:
+            if dep.key in failure.iterators and dep.holders and worker in dep.holders:
+                self._cluster.discard(worker, dep.key, dep.holders[worker])
+                self._lose(dep, worker, "a task that read from it is tried again")
 
     def _lose(self, result: Result, worker: Worker, reason: str) -> None:
         self._transfers.lost(result, worker)
