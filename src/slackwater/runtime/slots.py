@@ -38,6 +38,7 @@ from slackwater.protocol.slots import (
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.gate import Gate
+from slackwater.runtime.measures import anonymous_memory
 from slackwater.runtime.processes import Command, TaskProcess, reap_orphans
 from slackwater.runtime.recorder import Recorder
 from slackwater.runtime.spill import SpillFile
@@ -166,8 +167,9 @@ class SlotDriver:
     def _recount(self, process: TaskProcess) -> None:
         if process.is_up:
             holding = process.gate.lower(thoroughly=True)
-            self._report(events.SlotSaid(process.index, holding))
-            self._step()
+            if anonymous_memory(process.pid):  # a dying one seems empty, but forks have its pages
+                self._report(events.SlotSaid(process.index, holding))
+                self._step()
 
     def _slot_said(self, index: int, message: FromSlot | NeedMemory) -> None:
         if isinstance(message, Output) and self._congested():

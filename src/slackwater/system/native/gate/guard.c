@@ -35,6 +35,7 @@
 #define RING_US 100000     /* between reminders that a tree is stopped, as in the gate */
 #define LEAST_GROWTH (256 << 10)
 #define LAST_GROWTH (3 * MIB) /* that a stopped tree may finish: a huge page, or part of a write */
+#define STOPPING_NS 1000000 /* of processor time, that it takes a tree to stop */
 #define STORING 2 /* protocol.memory.Stage */
 
 struct tree {
@@ -44,7 +45,7 @@ struct tree {
     struct holding last;
     int64_t cpu, surveyed_cpu, newest_pid, mapped; /* as they were at the last look, or search */
     int64_t grew_at, searched_at, rang_at;
-    int64_t halted_at; /* what it held just after it was stopped */
+    int64_t halted_at, halted_cpu; /* what it held and had used just after it was stopped */
     int64_t ran, queued, crowding; /* the last is how many times slower it runs for queueing */
     int answers, was_running;
 };
@@ -166,11 +167,14 @@ static int look(struct tree *tree, int64_t now) {
     else if (is_over && unannounced >= LEAST_GROWTH) {
         int is_unstoppable =
             page->stopped && holding.held > MAX(page->limit, tree->halted_at + LAST_GROWTH);
+        /* An idle tree grows when another writes to a file that both have open. */
+        is_unstoppable &= page->in_task || cpu > tree->halted_cpu + STOPPING_NS;
         if (is_unstoppable && node_memory(page) + page->surge > page->largest)
             page->outgrew = holding.held;
         int was_stopped = page->stopped;
         halt(tree, page->outgrew ? SIGKILL : SIGSTOP);
-        if (!was_stopped) survey(tree, now, 1), tree->halted_at = holding_of(page).held;
+        if (!was_stopped)
+            survey(tree, now, 1), tree->halted_at = holding_of(page).held, tree->halted_cpu = cpu;
         tree->rang_at = 0;
     }
     if (page->stopped && (page->answers != tree->answers || now > tree->rang_at + RING_US)) {
