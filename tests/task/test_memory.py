@@ -400,3 +400,17 @@ def test_a_task_that_can_be_stopped_is_not_killed_however_full_its_node_is(worke
     worker.gate._page.largest = 160 * MIB
     ballast = b"1" * 160 * MIB  # this process stands for the worker
     assert worker.run(with_signals_blocked) is None and ballast
+
+
+def test_a_fork_that_has_yet_to_report_is_not_charged_for_what_its_parent_frees(worker):
+    def task():
+        block, libc = bytearray(b"1") * SIZE, ctypes.PyDLL(None)
+        if not os.fork():
+            time.sleep(60)
+        if not libc._Fork():  # which skips the gate, as if it were still waiting for a core
+            libc.pause()
+        del block
+        time.sleep(0.01)
+
+    worker.run(task)
+    assert SIZE < worker.gate.lower(thoroughly=True).size < 1.5 * SIZE

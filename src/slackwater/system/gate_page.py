@@ -15,7 +15,9 @@ def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
 
 
 class Member(ctypes.Structure):
-    _fields_ = _cells("pid wanted least resident touched lent faults present turn freed freed_in")
+    _fields_ = _cells(
+        "pid wanted least resident touched lent covered faults present turn freed freed_in"
+    )
 
 
 class SizedFile(ctypes.Structure):

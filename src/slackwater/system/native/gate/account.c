@@ -164,6 +164,7 @@ static void publish(int64_t next) {
     me->resident = resident;
     me->touched = resident + held_for_forks - inherited;
     me->lent = lent - replaced;
+    me->covered = MIN(lent, resident + replaced);
     me->faults = faults;
     me->present = present;
     me->wanted = sure + unsure;
@@ -185,7 +186,7 @@ static int join(void) {
 }
 
 static void leave(void) {
-    if (me) me->pid = me->wanted = me->least = me->touched = me->resident = 0;
+    if (me) me->pid = me->wanted = me->least = me->touched = me->resident = me->covered = 0;
     me = NULL;
 }
 
@@ -298,6 +299,7 @@ static void before_fork(void) {
     if (!me) return;
     me->faults = faults;
     me->lent = resident;
+    me->covered = lent;
 }
 
 static void after_fork(void) {

@@ -47,6 +47,7 @@ struct member {
     cell resident; /* its anonymous memory when it last looked, */
     cell touched;  /* and the part that is not its parent's too */
     cell lent;     /* the part that its forks may share, which freeing would not give back */
+    cell covered;  /* what it pays for of each fork's memory, even once it has freed that */
     cell faults;   /* its page faults then, if it shared anything, */
     cell present;  /* and all that it had mapped in, files too */
     cell turn;     /* rises before and after those change */

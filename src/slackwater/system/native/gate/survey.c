@@ -79,10 +79,10 @@ void list_family(int root, struct family *family) {
     }
 }
 
-static int is_member(struct page *tree, int pid) {
+static struct member *member_of(struct page *tree, int pid) {
     for (int i = 0; i < tree->count; i++)
-        if (tree->members[i].pid == pid) return 1;
-    return 0;
+        if (tree->members[i].pid == pid) return &tree->members[i];
+    return NULL;
 }
 
 /* Notes how a process differs from its latest report. Its next report makes that void. */
@@ -120,13 +120,15 @@ int64_t survey_processes(struct page *tree, struct family *family) {
     for (int i = 0; i < tree->count; i++) mapped += survey_member(tree, &tree->members[i]);
     for (int i = 1; i < family->count; i++) {
         int pid = family->pids[i], parent = family->parents[i];
-        if (is_member(tree, pid)) continue;
+        if (member_of(tree, pid)) continue;
+        struct member *lender = member_of(tree, parent);
         /* A member's fork is about to join, or, after vfork, shows its parent's memory. */
         int is_fork = !history_of(pid).has_executed;
         struct sizes own = sizes_of(pid);
         int64_t parents = is_fork ? sizes_of(parent).anonymous : 0;
         if (is_fork && !parents) parents = sizes_of(tree->root).anonymous; /* it was forked twice */
-        else if (!is_member(tree, parent)) parents = 0;
+        else if (!lender) parents = 0;
+        else if (is_fork) parents = MAX(parents, lender->covered);
         foreign += MAX(own.anonymous - parents, 0), mapped += own.mapped;
     }
     tree->foreign = foreign;
