@@ -15,10 +15,17 @@ def eventually(condition, seconds=60):
     return value
 
 
+_claims = []
+
+
 def free_port():
-    """Below the range that the kernel hands out, so that no connection takes it meanwhile."""
+    """Below the range that the kernel hands out, so that no connection takes it meanwhile.
+
+    An abstract socket claims it while this process lives, so that no test is given it again.
+    """
     for port in random.SystemRandom().sample(range(10_000, 16_000), 100):
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            _claims.append(socket.create_server(f"\0test port {port}", family=socket.AF_UNIX))
             return port
     raise OSError("no port is free")
 

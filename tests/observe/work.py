@@ -23,7 +23,7 @@ def block(seed, mib):
 
 
 def hog(seed, mib):
-    return nap(float(block(seed, mib)[-1]), 0.4)
+    return float(nap(block(seed, mib), 0.4)[-1])
 
 
 def grow(seed, mib):

@@ -36,5 +36,5 @@ class Pair:
 
     def protected(self, client):
         """Waits for a standby to be in step, and returns the leader's index."""
-        eventually(lambda: client.ask("status")["standbys"]["in_step"])
+        eventually(lambda: self.supervisor.check() or client.ask("status")["standbys"]["in_step"])
         return self.ports.index(int(client.link.leader.rpartition(":")[2]))
