@@ -170,6 +170,8 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
         await injector.inject_all()
         if long_absences(record.injected):
             await _await_return(cluster)
+        elif plan.routed:  # the last jobs get no help from a wait
+            cluster.spawn(_await_return(cluster))
         assert clients.child.stdin
         clients.child.stdin.close()
         # A run that is merely slow has not hung, and computing the references takes a while too.

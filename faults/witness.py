@@ -39,7 +39,7 @@ class Witness:
                     try:
                         await observer.publish(call.name, b"%d" % call.version)
                     except NotStored:
-                        if not self._has_met(("fill-disk",)):
+                        if not self._has_met_full_disk(call):
                             raise
                         break
                     call.ended = time.monotonic()
@@ -66,6 +66,13 @@ class Witness:
 
     def _has_met(self, kinds: Container[str]) -> bool:
         return any(each.fault.kind in kinds for each in self._record.injected)
+
+    def _has_met_full_disk(self, call: Call) -> bool:
+        return any(
+            each.fault.kind == "fill-disk" and each.fault.manner != "standbys"
+            for each in self._record.injected
+            if each.overlaps(call.began, None)
+        )
 
     async def _connect(self) -> Observer:
         observer = await Observer.of(self._address, self._token)

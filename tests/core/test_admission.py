@@ -188,19 +188,23 @@ def test_a_task_that_can_fit_nowhere_fails_at_once_and_spills_nothing():
     assert node.take(Erred)[0].failure.cause is Cause.MEMORY and not node.take(effects.Write)
 
 
-def test_a_fork_is_not_held_up_by_the_tasks_that_wait_for_its_predecessors_memory():
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_fork_is_not_held_up_by_a_full_node_or_by_tasks_that_wait_for_memory(waits):
     node = Busy(slots=3)
-    for key in (1, 2):
+    for key in (1, 2, 3):
         node.run(key)
     node.says(1, Importing("pandas"))
     node.comes_up(3)
     node.comes_up(3, 100)
     node.comes_up(4, 2)
-    assert node.grows(1, 100) and node.grows(0, 788)
+    assert node.grows(1, 100) and node.grows(2, 100) and node.grows(0, 680)
     node.says(1, Holding(100 * MIB, 0), process.Result(1, CHECKSUM, 0.1, b"x"))
     node.tell(events.Ended(1))
     assert node.take(Start)[-1] == Start(5, parent=4)
-    assert node.grows(0, 883) and node.machine.ledger.available < MIB
+    most = (node.machine.slots.at(0).allowance + node.machine.ledger.available) // MIB
+    assert node.grows(0, most) and node.machine.ledger.available < MIB
+    if waits:
+        assert not node.grows(0, most + 30) and node.running == [1, 3]
     node.says(4, NeedMemory(3 * MIB, 3 * MIB))
     assert node.orders[-1] == Tell(4, Allow(3 * MIB))
 

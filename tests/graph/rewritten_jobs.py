@@ -75,9 +75,11 @@ def arrays(folder, rng):
     mapped = np.load(folder / rng.choice(["C.npy", "F.npy"]), mmap_mode=rng.choice("rc"))
     mapped = rng.choice([mapped, np.asarray(mapped), mapped[::-2, 5:], mapped.T])
     options = rng.choice([{}, {"lock": True}, {"inline_array": True}, {"asarray": True}])
-    # Whole rows, since a block with gaps is stored without them, which numpy sums in another order.
+    # Storing a block closes its gaps, which changes numpy's order of sums, so `gappy` is floored.
     array = da.from_array(mapped, rng.choice([-1, (200, -1), (70, -1)]), **options)
-    return [array, array.sum(axis=0), array.sum(), array[3:, ::7].rechunk((50, -1))]
+    gappy = da.from_array(mapped, (rng.choice([70, 200]), rng.choice([33, 90])), **options)
+    exact = [gappy, da.floor(1000 * gappy).sum(axis=0), gappy[3:, ::7].rechunk((50, -1))]
+    return [array, array.sum(axis=0), array.sum(), array[3:, ::7].rechunk((50, -1)), *exact]
 
 
 def others(folder, rng):

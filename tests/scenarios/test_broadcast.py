@@ -41,10 +41,10 @@ def broadcast(stage, faults=(), spared=0, size=SIZE):
         while len(stage.holders(table)) < len(stage.names) - spared:
             yield from client.sleep(0.05)
             assert stage.clock.now < started + 20 * ONE_LINK
+            assert max(w.sending for w in stage.cluster.workers.values()) <= RECEIVERS + 1
             if coming and stage.clock.now > started + 2 + len(faults) - len(coming):
                 hosts = {stage.workers[name].settings.host for name in stage.holders(table)}
                 assert hosts == {"m0"}, "a partial copy is no holder"
-                assert max(w.sending for w in stage.cluster.workers.values()) <= 2 * RECEIVERS + 1
                 coming.pop()(stage, relay_in(stage, table))
         seconds.append(stage.clock.now - started)
         assert table.runs == 1

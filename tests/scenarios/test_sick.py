@@ -45,7 +45,9 @@ def test_a_worker_that_recovers_gets_its_share_back():
     stage = warmed(4)
     stage.cause.slow_tasks("w3", 5, seconds=6.0)
     stage.add_client(lambda client: shapes.flat(client, 400, 0.1))
-    stage.run_for(5.9)
+    stage.run_for(3.9)
+    assert slow_names(stage) == {"w3"}
+    stage.run_for(2.0)
     assert slow_names(stage) == {"w3"}
     stage.run_for(2.0)
     assert not slow_names(stage)
