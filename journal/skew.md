@@ -22,19 +22,41 @@ four times the other's rows, that side becomes frames a slice at a time.
   the run starts again with it.
 
 Slicing the merge alone would not have saved that job, whose merged partition does not fit beside its
-section. So the row-wise operations after a merge, and the first step of a total or a group-by, are
-part of its task and run on each slice. One whose types vary between slices is run on the whole.
+section. So the row-wise operations after a merge are part of its task and run on each slice. One
+whose types vary between slices is run on the whole. So is one that takes a function or an array,
+changes labels, aligns rows with others, is a power, or is a second filter.
 
-Sums of floats are then added in another order than Dask's, and can differ in their last digits.
-That is why a merge that fits is never sliced. `tests/exchange/test_skew.py` compares everything
-else with Dask's own tasks.
+### Totals must keep their last digits
 
-Single runs on a busy machine. The Zipf join has 40 million rows, of which a quarter have one key: a
+The first version also totalled each slice. That added floats in another order than Dask's, so an
+answer depended on a worker's cap. Its test used whole numbers, which hid that.
+
+| Option | |
+|---|---|
+| Total by slices only integers, counts, least and greatest | A second mechanism, and no help to the job above, which sums floats |
+| Carry a running sum between slices | pandas compensates its sums, and doesn't show the compensation |
+| Put the rows together, and call Dask's function | Exact, but the job's rows don't fit beside their section |
+| The same for one column at a time, with the keys | The job still failed, needing 615 MiB or more: pandas takes several arrays of 47 MiB to number the groups |
+| The same, with the groups numbered slice by slice | Held in one run of four: pandas still widens the numbers, to 47 MiB |
+| **The same, with the largest group last and numbered 0** | Its numbers are pages that are never written, so only the column takes room |
+
+I assumed that a group's sum depends only on its own rows' order. The comparison showed otherwise:
+pandas 3.1 adds pairwise if the rows are sorted by group and their block has no NaN, and else
+compensates. So sorted rows are never moved, and moved rows never come out sorted.
+
+Each batch of columns costs another pass of the merge, and one column must fit beside the section
+(three or four for a variance). A user's own aggregation takes its input whole. Two cases depend on
+which columns share a block, and so are not sliced: several short integer columns of one type, which
+pandas widens together, and sorted groups where only some float columns have a NaN.
+
+`tests/exchange/test_skew.py` compares results with those of Dask's own tasks, bit for bit.
+
+Single runs on a busy machine; all but the first row are from when slices were totalled. The Zipf join has 40 million rows, of which a quarter have one key: a
 section of 420 MiB, on two workers of 1 GiB.
 
 | | Before | After |
 |---|---|---|
-| The left join, then a group-by | Fails | 12 s |
+| The left join, then a group-by | Fails | 18 s (12 s when slices were totalled) |
 | Zipf, inner, then a group-by | Fails | 20 s |
 | Zipf, outer, with the large side on the right | Fails | 24 s |
 | Zipf, then `persist`, `to_parquet` or `map_partitions` | Fails | Fails: they take the partition whole |

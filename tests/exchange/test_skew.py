@@ -8,15 +8,18 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+from dask.dataframe.dask_expr._groupby import _mean_chunk, _var_chunk
+from dask.task_spec import Task, TaskRef
 
 from slackwater import Client, LocalCluster
 from slackwater.dask_compat.exchanges import sliced
+from slackwater.dask_compat.exchanges.totals import Total
 from slackwater.exchange.columns import is_flat
 
 from . import kinds
 from .test_differential import check, describe_frame
 
-SEEDS = range(int(os.environ.get("SKEW_SEEDS", 20)))
+ROUNDS = int(os.environ.get("SKEW_ROUNDS", 1))
 FLAT = [
     kind
     for kind in kinds.KINDS
@@ -44,17 +47,37 @@ USES = {
     "several": lambda f: f.groupby("a").b.agg(["mean", "last", "count"]),
     "among": lambda f: f[f.a.isin([1, 2, 50]) | f.b.isna()].dropna(subset=["k"]),
     "means": lambda f: f.groupby(f.a % 7).b.mean(split_out=2),
+    "filtered twice": lambda f: f[f.a + f.b > 150].dropna(subset=["k"]).a,
+    "aligned": lambda f: f.a[f.u > f.v] + f.b,
+    "a user's function": lambda f: f.u.where(lambda u: u > u.mean(), 0.0),
+    "relabelled": lambda f: (f.u + f.v).rename(lambda label: -label),
+    "labels": lambda f: f.index * 2,
+    "sum": lambda f: (f.u * f.v).sum(),
+    "sums": lambda f: f[["u", "a", "v"]].sum(),
+    "products": lambda f: (f[["u", "v"]] / 1000 + 1).prod(),
+    "columns' means": lambda f: f[f.a + f.b > 50][["u", "v"]].mean(),
+    "variances": lambda f: f[["u", "v"]].var(),
+    "groups' sum": lambda f: f.groupby("b").u.sum(),
+    "groups' sums": lambda f: f.groupby("k", observed=False, dropna=False)[["v", "a", "u"]].sum(),
+    "groups' means": lambda f: f[["u", "v", "b"]].groupby(f.a % 3).mean(),
+    "groups' variances": lambda f: f[["b", "u", "k", "v"]].groupby(["b", "k"]).var(),
+    "deviations": lambda f: f.groupby("b").agg({"v": ["std", "first"], "u": ["sum", "mean"]}),
+    "columns' firsts": lambda f: f.groupby("b")[["x", "u", "y"]].first(),
+    "sizes": lambda f: f.groupby(["k", "b"], sort=True).size(),
+    "unseen": lambda f: f.groupby(["k", "b"], observed=False).agg({"u": "sum", "a": "max"}),
+    "no groups": lambda f: f[f.a + f.b > 1000].groupby("b")[["u", "v"]].sum(),
 }
 
 
 def table(pick, key, names, rows, share):
-    """`share` of its rows have one of two keys. Floats are whole, so that no sum is rounded."""
+    """`share` of its rows have one of two keys."""
     rng, kind, frames = np.random.default_rng(pick.getrandbits(32)), pick.choice(FLAT), []
     heavy = [pick.choice([0, 1, 299]), pick.randint(0, 9)]
     for _ in range(pick.choice([7, 9, 9, 9, 34])):
         n = rng.integers(0, pick.choice([20, 200]), rows * (pick.random() < 0.9))
         n = np.where(rng.random(len(n)) < share, rng.choice(heavy, len(n), p=[0.8, 0.2]), n)
         values = rng.integers(0, 100, len(n)), kinds.column(kind, rng.integers(0, 60, len(n)))
+        values += (rng.normal(size=len(n)),)
         frames.append(
             pd.DataFrame({"k": key(n), "j": n % 2} | dict(zip(names, values, strict=True)))
         )
@@ -63,18 +86,23 @@ def table(pick, key, names, rows, share):
 
 
 def describe(part):
+    if isinstance(part, pd.DataFrame):
+        part = part.set_axis(part.columns.to_flat_index(), axis=1)
+    if isinstance(part, pd.Index):
+        part = part.to_series()
     return describe_frame(part) if isinstance(part, pd.Series | pd.DataFrame) else repr(part)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_slices_give_what_dask_gives(monkeypatch, seed):
+@pytest.mark.parametrize(("seed", "use"), list(enumerate([*USES] * ROUNDS)))
+def test_slices_give_what_dask_gives(monkeypatch, seed, use):
+    """A float is described by its `repr`, which tells every bit."""
     pick = random.Random(seed)
     key = KEYS[pick.choice(list(KEYS))]
-    sides = [table(pick, key, "ax", 300, 0.7), table(pick, key, "by", 4, 0)]
+    sides = [table(pick, key, "axu", 300, 0.7), table(pick, key, "byv", 4, 0)]
     left, right = sides[:: pick.choice([1, -1])]
     how = pick.choice(["left", "right", "inner", "outer"])
-    on, use = pick.choice(["k", ["k", "j"]]), pick.choice([*USES, "all", "all"])
-    print(how, on, use)
+    on = pick.choice(["k", ["k", "j"]])
+    print(how, on)
     monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
     if seed % 3:  # as when it is computed, and not persisted
         monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
@@ -82,6 +110,30 @@ def test_slices_give_what_dask_gives(monkeypatch, seed):
     monkeypatch.setattr(sliced, "Slicing", slicing := Mock(wraps=sliced.Slicing))
     check(lambda: USES[use](merged), describe, all_hops=[1 + seed % 2])
     assert slicing.called
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_groups_are_added_as_pandas_adds_them(seed):
+    """It has one way for sorted groups and another for the rest, and NaNs change the choice."""
+    pick, rng = random.Random(seed), np.random.default_rng(seed)
+    n = np.where(
+        rng.random(600) < 0.7, pick.choice([0, 1, 3]), rng.integers(0, pick.choice([2, 5]), 600)
+    )
+    n = np.sort(n) if seed % 2 else n
+    frame = pd.DataFrame({"k": pick.choice(list(KEYS.values()))(n), "j": n // 2})
+    frame[["u", "v"]] = np.where(
+        rng.random((600, 1)) < pick.choice([0, 0.1]), np.nan, rng.normal(size=(600, 2))
+    )
+    options = {"observed": pick.random() < 0.5, "dropna": pick.random() < 0.5}
+    chunk, by = pick.choice([_mean_chunk, _var_chunk]), pick.choice([["k"], ["j", "k"]])
+    frame = frame[[*by, "u", "v"]]
+    task = Task("total", chunk, TaskRef("rows"), *by, **options)
+
+    def slices():
+        return ({"rows": frame[at : at + 70]} for at in range(0, 600, 70))
+
+    got = Total("rows", ["u", "v"]).run(task, slices, width=1)
+    assert describe(got) == describe(task({"rows": frame}))
 
 
 def orders(at):

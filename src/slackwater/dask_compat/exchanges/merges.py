@@ -5,15 +5,20 @@ The operations after it that can work on a slice become part of the merge's task
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Hashable, Iterator
 from typing import Any
 
+import numpy as np
+import pandas as pd
 from dask.dataframe.dask_expr import _expr, _groupby, _reductions
 from dask.dataframe.dask_expr._merge import BlockwiseMerge
 from dask.task_spec import Task, TaskRef
+from dask.utils import methodcaller
+from pandas.api.types import is_list_like, is_scalar
 
 from slackwater.dask_compat.exchanges import sliced
 from slackwater.dask_compat.exchanges.indexes import users_of
+from slackwater.dask_compat.exchanges.totals import Total
 
 # Each row of their results depends on that row alone, provided that slices' types agree.
 _BY_ROW = (
@@ -22,28 +27,27 @@ _BY_ROW = (
     *(_expr.Binop, _expr.Unaryop, _expr.IsNa, _expr.NotNull, _expr.Isin, _expr.Between),
     *(_expr.Abs, _expr.Round, _expr.Clip),
 )
-# Their results don't depend on where partitions end, but for rounding.
+_FILTERS = _expr.Filter, _expr.DropnaFrame
+_WHOLE_OPERANDS = np.ndarray, pd.Series, pd.DataFrame, pd.Index  # matched with a partition's rows
+# Their first steps treat each column apart.
 _TOTALS = (
     *(_reductions.Sum, _reductions.Prod, _reductions.Min, _reductions.Max, _reductions.Count),
-    *(_reductions.Len, _reductions.Size, _reductions.Any, _reductions.All),
+    *(_reductions.Any, _reductions.All),
 )
 _GROUP_TOTALS = (
     *(_groupby.Sum, _groupby.Prod, _groupby.Min, _groupby.Max, _groupby.Count, _groupby.Size),
     *(_groupby.First, _groupby.Last, _groupby.Mean, _groupby.Var, _groupby.Std),
     _groupby.DecomposableGroupbyAggregation,
 )
-_Step = tuple[Any, sliced.Gather]
 SIDE = "side-"  # before the name of a shuffle whose outputs are left unopened
 
 
 class Merges:
     """Those of a graph's merges that are the only users of two of its `shuffles`."""
 
-    def __init__(self, exprs: list[Any], shuffles: set[str], later: Sequence[Any] = ()) -> None:
-        """`later` are the users of the first expression that are not among the others."""
+    def __init__(self, exprs: list[Any], shuffles: set[str]) -> None:
         self.sides: set[str] = set()  # the names of the shuffles that they take
         self._shuffles, self._users = shuffles, users_of(exprs)
-        self._last_users = later
         self._recipes: dict[str, sliced.Recipe] = {}  # by the name of the last operation
         self._inside: set[str] = set()  # the names of the others
         self._fused: dict[str, Merges] = {}
@@ -53,7 +57,7 @@ class Merges:
             elif type(expr) is _expr.Fused:
                 own = {e._name for e in expr.dependencies() if self._is_only_for(e, expr)}
                 if len(own := own & shuffles) > 1:
-                    inner = Merges(expr.exprs, own, self._users[expr._name])
+                    inner = Merges(expr.exprs, own)
                     self._fused[expr._name] = inner
                     self.sides |= inner.sides
 
@@ -90,8 +94,8 @@ class Merges:
         sides = merge.left, merge.right
         if merge.npartitions == 1 or not all(self._is_side(each, merge) for each in sides):
             return
-        steps = self._with_one_result(dict(self._followers(merge)))
-        *inside, last = members = [*sides, *(expr for expr, _ in steps.values())]
+        steps = self._with_one_result({each._name: each for each in self._followers(merge)})
+        *inside, last = members = [*sides, *steps.values()]
         tasks = {(each._name, 0): each._task((each._name, 0), 0) for each in members}
         shuffles = [(each.frame._name, 0) for each in sides]
         taken = (key for task in tasks.values() for key in task.dependencies)
@@ -101,29 +105,41 @@ class Merges:
             shuffles=shuffles,
             scalars=sorted(set(taken) - tasks.keys() - set(shuffles), key=str),
             tasks=tasks,
-            steps={(name, 0): gather for name, (_, gather) in steps.items()},
+            steps=[(name, 0) for name, each in steps.items() if not _is_total(each)],
+            total=_by_columns(last) if _is_total(last) else None,
         )
         self._inside.update(each._name for each in inside)
         self.sides.update(name for name, _ in shuffles)
 
-    def _followers(self, merge: Any) -> Iterator[tuple[str, _Step]]:
-        """The merge, and the operations that can follow it on a slice, each after its inputs."""
-        yield merge._name, (merge, sliced.ROWS)
-        found: dict[str, sliced.Gather] = {merge._name: sliced.ROWS}
+    def _followers(self, merge: Any) -> Iterator[Any]:
+        """The merge, and the operations that can be part of its task, each after its inputs.
+
+        Rows pass one filter at most, and are never aligned with others, so their index is known.
+        """
+        yield merge
+        filters = {merge._name: ""}  # the one that each step's rows have passed
+        found = {merge._name}
         waiting = list(self._users[merge._name])
         while waiting:
             expr = waiting.pop()
             if expr._name in found or not isinstance(expr, _expr.Blockwise):
                 continue
-            inputs = (each for each in expr.dependencies() if not _is_constant(each))
-            if any(found.get(each._name) != sliced.ROWS for each in inputs):
+            passed = {filters.get(e._name) for e in expr.dependencies() if not _is_constant(e)}
+            if len(passed) != 1 or (latest := passed.pop()) is None:
                 continue
-            if gather := _gather(expr, self._users[expr._name] or self._last_users):
-                found[expr._name] = gather
+            if isinstance(expr, _FILTERS):
+                if latest:
+                    continue
+                latest = getattr(expr, "predicate", expr)._name
+            if _is_by_row(expr):
+                filters[expr._name] = latest
                 waiting += self._users[expr._name]
-                yield expr._name, (expr, gather)
+            elif not _is_total(expr):
+                continue
+            found.add(expr._name)
+            yield expr
 
-    def _with_one_result(self, steps: dict[str, _Step]) -> dict[str, _Step]:
+    def _with_one_result(self, steps: dict[str, Any]) -> dict[str, Any]:
         """The most of the first steps of which only the last is used elsewhere."""
         awaited: set[str] = set()  # the users of the steps so far
         count = 0
@@ -143,19 +159,61 @@ def _listed(labels: Any) -> list[Any]:
     return list(labels) if isinstance(labels, list | tuple) else [labels]
 
 
-def _gather(expr: Any, users: Sequence[Any]) -> sliced.Gather | None:
-    if isinstance(expr, _groupby.GroupByChunk):
-        if expr.kind not in _GROUP_TOTALS:
-            return None
-        return sliced.SORTED_GROUPS if expr.chunk_kwargs.get("sort", True) else sliced.GROUPS
-    if isinstance(expr, _reductions.Chunk):
-        if expr.kind in _TOTALS and [type(each) for each in users] == [_reductions.TreeReduce]:
-            return users[0].combine, users[0].combine_kwargs or {}
-        return None
+def _is_by_row(expr: Any) -> bool:
+    if type(expr) is _expr.Index:
+        return True
+    if not isinstance(expr._meta, pd.DataFrame | pd.Series):
+        return False
     if type(expr) is _expr.AsType:  # how a time is written as text depends on the other times
         was, now = (each._meta for each in (expr.frame, expr))
         dtypes = zip(was.dtypes, now.dtypes, strict=True) if was.ndim == 2 else None
-        by_row = all(a == b or b.kind in "biuf" for a, b in dtypes or [(was.dtype, now.dtype)])
+        return all(a == b or b.kind in "biuf" for a, b in dtypes or [(was.dtype, now.dtype)])
+    if isinstance(expr, _expr.RenameSeries) and not is_scalar(expr.operand("index")):
+        return False  # it changes the labels
+    if isinstance(expr, _expr.Binop) and "pow" in expr._name:
+        return False  # numexpr, which takes only long columns, rounds it otherwise
+    return isinstance(expr, _BY_ROW) and not any(
+        callable(each) or isinstance(each, _WHOLE_OPERANDS) for each in expr.operands
+    )
+
+
+def _is_total(expr: Any) -> bool:
+    """pandas leaves a column out if it is in the same memory as a series that is grouped by."""
+    if not isinstance(expr, _groupby.GroupByChunk):
+        return isinstance(expr, _reductions.Chunk)
+    series = (each._meta for each in expr.by if isinstance(each, _expr.Expr))
+    names = (getattr(each, "name", None) for each in series)
+    return expr.frame.ndim == 1 or set(expr.frame.columns).isdisjoint(names)
+
+
+def _by_columns(expr: Any) -> Total | None:
+    """None if it must take its input whole."""
+    meta, options, key = expr.frame._meta, expr.chunk_kwargs or {}, (expr.frame._name, 0)
+    if not isinstance(meta, pd.DataFrame | pd.Series):
+        return None
+    labels = list(meta.columns) if meta.ndim == 2 else []
+    if len(set(labels)) < len(labels) or not all(map(is_scalar, labels)):
+        return None
+    if expr.kind in _TOTALS and options.get("axis", 0) == 0:
+        dtypes = meta.dtypes if meta.ndim == 2 else [meta.dtype]
+        are_numbers = all(isinstance(each, np.dtype) and each.kind in "iuf" for each in dtypes)
+        return Total(key, labels if meta.ndim == 2 else None) if are_numbers else None
+    if expr.kind not in _GROUP_TOTALS:
+        return None
+    by = [getattr(each, "_meta", each) for each in expr.by]
+    by = [each for each in by if not isinstance(each, pd.Series)]
+    steps = [own for _, _, own in options.get("funcs", ())]
+    if not all(is_scalar(each) and each in labels for each in by) or not all(
+        isinstance(each["func"], methodcaller) for each in steps if "func" in each
+    ):
+        return None  # a user's function could look at the keys
+    if meta.ndim == 1:
+        return Total(key, None)
+    if steps:
+        columns = list(dict.fromkeys(each["column"] for each in steps))
+    elif (chosen := options.get("columns")) is not None:
+        columns = list(chosen) if is_list_like(chosen) else [chosen]
     else:
-        by_row = isinstance(expr, _BY_ROW) or type(expr) is _expr.Index
-    return sliced.ROWS if by_row else None
+        columns = [each for each in labels if each not in by]
+    fits_together = len(columns) < 2 or (expr.ndim == 2 and expr._meta.columns.is_unique)
+    return Total(key, columns) if fits_together and set(columns) <= set(labels) else None

@@ -1,14 +1,14 @@
 """Runs a merge, in slices if one side is too large for the worker. Stored tasks name it.
 
-The operations that can follow the merge do so on each slice. What they give is put together, and
-the rest of the task runs on that.
+The row-wise operations that follow the merge do so on each slice. What they give is put together,
+and the rest of the task runs on that.
 """
 
 from __future__ import annotations
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,6 +16,7 @@ import numpy as np
 import pandas as pd
 from dask._task_spec import _execute_subgraph, cull
 
+from slackwater.dask_compat.exchanges.totals import Total
 from slackwater.exchange.slices import CannotSliceError, Side, Slicing, are_alike, frame_of
 from slackwater.task.cap import memory_limit
 
@@ -23,10 +24,7 @@ MOST_WHOLE = 0.6  # of the cap, for a merge that is not sliced
 SLICE = 1 / 24  # of the cap
 LEAST_SLICES = 4
 WORKING_BYTES = 48  # that pandas takes for each row while it merges
-
-# How slices' results are put together: one of these, or a reduction's own function and options.
-ROWS, GROUPS, SORTED_GROUPS = "rows", "groups", "sorted groups"
-Gather = str | tuple[Callable[..., Any], dict[str, Any]]
+COLUMN_BYTES = 24  # for each row of a column that is put together and totalled
 
 
 @dataclass(slots=True, eq=False)
@@ -37,12 +35,13 @@ class Recipe:
     on: tuple[list[Any], list[Any]]
     shuffles: list[Any]  # the keys of its first two arguments,
     scalars: list[Any]  # and of the rest
-    tasks: dict[Any, Any]  # each side's projection, and then the steps
-    steps: dict[Any, Gather]  # the merge, and then what follows it
+    tasks: dict[Any, Any]  # each side's projection, the steps, and perhaps a total of them
+    steps: list[Any]  # the merge, and then what follows it row by row
+    total: Total | None  # the last task, if it can take a few columns at a time
 
     def __call__(self, left: Any, right: Any, *scalars: Any) -> Any:
         given = dict(zip(self.scalars, scalars, strict=True))
-        last = next(reversed(self.steps))
+        last = next(reversed(self.tasks))
         if type(left) is type(right) is Side and (rows := _rows_in_a_slice(left, right)):
             with contextlib.suppress(CannotSliceError):
                 given = _Run(self, (left, right), given, rows).results()
@@ -71,11 +70,13 @@ class _UnlikeError(Exception):
 
 class _Run:
     def __init__(self, recipe: Recipe, sides: Sequence[Side], given: dict[Any, Any], rows: int):
-        self._tasks, self._steps, self._given = recipe.tasks, dict(recipe.steps), given
+        self._tasks, self._steps, self._given = recipe.tasks, list(recipe.steps), given
         *self._taken, self._merge = list(recipe.tasks)[:3]
-        self._last = next(reversed(recipe.steps))
+        self._last, self._total = next(reversed(recipe.tasks)), recipe.total
         self._widest: Any = None  # a merged row, with the types of all the slices so far
         large = int(sides[1].rows > sides[0].rows)
+        room = MOST_WHOLE * memory_limit() - sides[large].stored_size
+        self._width = max(int((room / sides[large].rows - WORKING_BYTES) / COLUMN_BYTES), 1)
 
         def projected(side: int, frame: Any) -> Any:
             return self._tasks[self._taken[side]]({recipe.shuffles[side]: frame})
@@ -92,45 +93,56 @@ class _Run:
             self._drop_stranded()
             rest = (task for key, task in self._tasks.items() if key not in self._steps)
             taken = {self._last}.union(*(task.dependencies for task in rest))
-            try:
-                return self._given | self._gather([key for key in self._steps if key in taken])
-            except _UnlikeError:
-                continue
+            wanted = [key for key in self._steps if key in taken]
+            with contextlib.suppress(_UnlikeError):
+                if self._total and self._can_run(self._last):
+                    total = self._total.run(self._tasks[self._last], self._with_rows, self._width)
+                    if total is not None:
+                        return {self._last: total}
+                return self._given | self._gather(wanted)
+
+    def _can_run(self, key: Any) -> bool:
+        return all(
+            each in self._steps or each in self._given for each in self._tasks[key].dependencies
+        )
 
     def _drop_stranded(self) -> None:
         """Those steps that take something which is now made only after the slices."""
-        for key in list(self._steps)[1:]:
-            if self._tasks[key].dependencies - self._steps.keys() - self._given.keys():
-                del self._steps[key]
+        for key in self._steps[1:]:
+            if not self._can_run(key):
+                self._steps.remove(key)
 
     def _gather(self, wanted: list[Any]) -> dict[Any, Any]:
         parts: dict[Any, list[Any]] = defaultdict(list)
-        blanks: dict[Any, Any] = {}  # from a slice that left a step no rows
+        samples: dict[Any, Any] = {}  # with no rows only if no slice left the step any
+        count = 0
+        for values in self._results_by_slice():
+            count += len(values[self._merge])
+            for key in wanted:
+                if key not in parts:
+                    samples[key] = _first_row(values[key])
+                if len(values[key]):
+                    parts[key].append(_taken_apart(values[key]))
+        return samples | {key: _end_to_end(parts[key], samples[key], count) for key in parts}
+
+    def _with_rows(self) -> Iterator[dict[Any, Any]]:
+        assert self._total is not None
+        return (each for each in self._results_by_slice() if len(each[self._total.frame]))
+
+    def _results_by_slice(self) -> Iterator[dict[Any, Any]]:
         samples: dict[Any, Any] = {}
         count = 0
         for merged in self._merged():
             values = self._given | {self._merge: merged}
             merged.index = pd.RangeIndex(count, count := count + len(merged))
-            for key, gather in self._steps.items():
-                task = self._tasks[key]
-                value = values[key] = merged if key == self._merge else task(values)
-                rows = (values[each] for each in task.dependencies if each in self._steps)
-                if not (len(value) if gather == ROWS else max(map(len, rows))):
-                    blanks[key] = value
-                    continue
-                if key not in samples:
+            for key in self._steps[1:]:
+                value = values[key] = self._tasks[key](values)
+                if len(value) and key not in samples:
                     samples[key] = _first_row(value)
-                if key != self._merge and not are_alike(value, samples[key]):
-                    del self._steps[key]
+                if len(value) and not are_alike(value, samples[key]):
+                    self._steps.remove(key)
                     raise _UnlikeError
-                if key in wanted:
-                    parts[key].append(_taken_apart(value) if gather == ROWS else value)
-        return {
-            key: _together(self._steps[key], parts[key], samples[key], count)
-            if key in parts
-            else blanks[key]
-            for key in wanted
-        }
+            yield values
 
     def _merged(self) -> Iterator[Any]:
         """One row that matches nothing can turn a whole column of integers into floats."""
@@ -157,18 +169,6 @@ def _taken_apart(value: Any) -> list[Any]:
         return [value]
     columns = [value] if value.ndim == 1 else (column for _, column in value.items())
     return [value.index, *(each.reset_index(drop=True).copy() for each in columns)]
-
-
-def _together(gather: Gather, parts: list[Any], sample: Any, count: int) -> Any:
-    if not isinstance(gather, str):
-        return gather[0](parts, **gather[1])
-    if gather == ROWS:
-        return _end_to_end(parts, sample, count)
-    whole = pd.concat(parts)  # a group may be there many times, as the next step expects
-    if gather == GROUPS:
-        return whole
-    groups = whole.groupby(level=list(range(whole.index.nlevels)), dropna=False, observed=True)
-    return whole.iloc[np.argsort(groups.ngroup().to_numpy(), kind="stable")]
 
 
 def _end_to_end(parts: list[list[Any]], sample: Any, count: int) -> Any:

@@ -1,0 +1,184 @@
+"""Runs the first step of a total or a group-by on a few whole columns at a time.
+
+A sum of floats depends on the order of its additions, so rows are never totalled in slices. Dask's
+own function sees all of a column at once. Stored tasks name this module.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import pandas as pd
+from dask.task_spec import TaskRef
+
+from slackwater.exchange.slices import CannotSliceError
+from slackwater.system.linux import trim_heap
+
+Inputs = dict[Any, Any]  # of a task, by their keys
+Placed = tuple[int, Any]  # some rows, and where they start in the whole
+
+
+@dataclass(slots=True)
+class Total:
+    """A step that treats each of its input's columns apart from the others."""
+
+    frame: Any  # the key of that input
+    columns: list[Any] | None  # that it totals; None for a series
+
+    def run(self, task: Any, slices: Callable[[], Iterator[Inputs]], width: int) -> Any:
+        """With `width` columns at a time, or None if there are no rows. No slice is empty."""
+        if (inputs := next(slices(), None)) is None:
+            return None
+        first, by = inputs[self.frame].iloc[:1].copy(), task.args[1:]
+        del inputs
+        groups = None
+        if by and self.columns and _widen_together(first[self.columns]):
+            raise CannotSliceError
+        if by:
+            groups = _Groups((self._keys(each, by) for each in slices()), task.kwargs)
+        codes = groups.codes() if groups else None
+        rows = sum(len(each[self.frame]) for each in slices()) if codes is None else len(codes)
+        parts = []
+        gaps: set[tuple[Any, bool]] = set()  # each column's type, and whether it has a NaN
+        for batch in self._batches(width):
+            sample = first if batch is None else first[batch]
+            frames = (
+                each[self.frame] if batch is None else each[self.frame][batch] for each in slices()
+            )
+            whole = _whole(groups.placed(frames) if groups else _placed(frames), sample, rows)
+            if groups and groups.are_sorted and whole.ndim == 2 and "funcs" not in task.kwargs:
+                gaps |= {(each.dtype, each.hasnans) for _, each in whole.items()}
+                if any(
+                    t.kind == "f" and (t, not has) in gaps
+                    for t, has in gaps
+                    if isinstance(t, np.dtype)
+                ):
+                    raise CannotSliceError  # a NaN changes how all of its block is added
+            trim_heap()  # the gaps that slices left are too small for what pandas takes next
+            parts.append(_call(task, whole, codes))
+            del whole
+        result = parts[0]
+        if len(parts) > 1:
+            labels = _call(task, first[self.columns], None if codes is None else codes[:1]).columns
+            result = pd.concat(parts, axis=1)
+            result = result.iloc[:, result.columns.get_indexer(labels)].set_axis(labels, axis=1)
+            result = result if groups else result.T.T  # a row of totals has one type
+        return groups.labelled(result) if groups else result
+
+    def _batches(self, width: int) -> list[Any]:
+        if not self.columns:
+            return [self.columns]
+        return [self.columns[at : at + width] for at in range(0, len(self.columns), width)]
+
+    def _keys(self, inputs: Inputs, by: Iterable[Any]) -> list[Any]:
+        frame = inputs[self.frame]
+        return [inputs[each.key] if isinstance(each, TaskRef) else frame[each] for each in by]
+
+
+class _Groups:
+    """Numbers a group-by's groups slice by slice, in far less memory than pandas takes.
+
+    pandas adds in one way if the rows are sorted by group, and in another if not. If not, only the
+    order of each group's own rows matters. Then the largest group goes last, with the number 0.
+    Its rows' numbers are never written, which leaves them out of memory.
+    """
+
+    def __init__(self, slices: Iterable[list[Any]], options: dict[str, Any]) -> None:
+        firsts, places, counts = [], [], []  # of each slice's distinct keys
+        for keys in slices:
+            own = keys[0].groupby(keys, sort=False, observed=True, dropna=False).ngroup().to_numpy()
+            firsts.append([each.iloc[np.unique(own, return_index=True)[1]] for each in keys])
+            places.append(own.astype(np.min_scalar_type(len(firsts[-1][0]))))
+            counts.append(np.bincount(own))
+        keys = [pd.concat(each, ignore_index=True) for each in zip(*firsts, strict=True)]
+        chosen = {name: options[name] for name in ("sort", "observed", "dropna") if name in options}
+        grouped = pd.Series(np.arange(len(keys[0]))).groupby(keys, **chosen)
+        groups, members = grouped.ngroup().fillna(-1).to_numpy(np.int64), grouped.min()
+        sizes = pd.Series(np.concatenate(counts)).groupby(keys, **chosen).sum().to_numpy()
+        seen = np.flatnonzero(members.notna())
+        numbers = np.full(len(members) + 1, -1, np.min_scalar_type(-len(members) - 1))
+        numbers[groups[members.iloc[seen].to_numpy(np.int64)]] = seen
+        by_slice = np.split(numbers[groups], np.cumsum(list(map(len, counts)))[:-1])
+        self._by_slice = [own[each] for own, each in zip(by_slice, places, strict=True)]
+        rows = np.concatenate(self._by_slice)
+        self.are_sorted = bool((rows[1:] >= rows[:-1]).all())
+        self._index, self._numbers = members.index, np.arange(len(members))
+        self._last = len(members)  # no group is moved
+        if len(seen) > 1 and not self.are_sorted:
+            self._last = int(sizes.argmax())
+            self._numbers[[0, self._last]] = self._last, 0
+
+    def codes(self) -> Any:
+        """Each placed row's number, as wide as pandas wants it, so that it makes no copy."""
+        rest = np.concatenate([each[each != self._last] for each in self._by_slice])
+        codes = np.zeros(sum(map(len, self._by_slice)), np.intp)
+        codes[: len(rest)] = np.append(self._numbers, -1)[rest]
+        blank = pd.Categorical([], pd.RangeIndex(len(self._index)))
+        return pd.Series(blank._from_backing_data(codes), copy=False)  # `from_codes` would narrow
+
+    def placed(self, frames: Iterable[Any]) -> Iterator[Placed]:
+        starts = {False: 0, True: sum(int((each != self._last).sum()) for each in self._by_slice)}
+        for frame, places in zip(frames, self._by_slice, strict=True):
+            for is_last, start in starts.items():
+                yield start, (rows := frame[(places == self._last) == is_last])
+                starts[is_last] += len(rows)
+
+    def labelled(self, result: Any) -> Any:
+        return result.iloc[self._numbers].set_axis(self._index)
+
+
+def _placed(frames: Iterable[Any]) -> Iterator[Placed]:
+    start = 0
+    for frame in frames:
+        yield start, frame
+        start += len(frame)
+
+
+def _whole(placed: Iterable[Placed], sample: Any, rows: int) -> Any:
+    """A frame or a series of all the rows. Numbers are never there twice."""
+
+    def columns(frame: Any) -> list[Any]:
+        return [frame] if frame.ndim == 1 else [column for _, column in frame.items()]
+
+    dtypes = (each.dtype for each in columns(sample))
+    stores: list[Any] = [np.empty(rows, t) if isinstance(t, np.dtype) else {} for t in dtypes]
+    for start, frame in placed:
+        for store, column in zip(stores, columns(frame), strict=True):
+            if isinstance(store, np.ndarray):
+                store[start : start + len(frame)] = column.to_numpy()
+            elif len(frame):
+                store[start] = column.copy()
+    whole = [
+        pd.Series(store, dtype=like.dtype, name=like.name, copy=False)
+        if isinstance(store, np.ndarray)
+        else pd.concat([store[start] for start in sorted(store)], ignore_index=True)
+        for store, like in zip(stores, columns(sample), strict=True)
+    ]
+    if sample.ndim == 1:
+        return whole[0]
+    table = pd.concat(whole, axis=1) if whole else pd.DataFrame(index=pd.RangeIndex(rows))
+    return table.set_axis(sample.columns, axis=1)
+
+
+def _call(task: Any, frame: Any, groups: Any) -> Any:
+    """The task's function, for only the columns that `frame` has."""
+    if groups is None:
+        return task.func(frame, **task.kwargs)
+    options = task.kwargs | {"observed": False, "dropna": True}
+    if "sort" in options:
+        options["sort"] = True
+    if frame.ndim == 2 and pd.api.types.is_list_like(options.get("columns")):
+        options["columns"] = list(frame.columns)
+    if frame.ndim == 2 and "funcs" in options:
+        options["funcs"] = [each for each in options["funcs"] if each[2]["column"] in frame]
+    return task.func(frame, groups.set_axis(frame.index), **options)
+
+
+def _widen_together(frame: Any) -> bool:
+    """If a group's sum overflows a short integer, pandas widens all the columns of its block."""
+    dtypes = (each for each in frame.dtypes if isinstance(each, np.dtype))
+    short = [each for each in dtypes if each.kind in "iu" and each.itemsize < 8]
+    return len(set(short)) < len(short)
