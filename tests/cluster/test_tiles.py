@@ -89,13 +89,16 @@ def test_only_the_member_that_failed_is_retried(client, log):
     assert {number: times for number, times in runs(log).items() if times > 1} == {3: 3}
 
 
-def test_a_crash_is_pinned_on_its_member(client, log):
-    with pytest.warns(RuntimeWarning) as warned:
-        futures = client.compute(rows(log, {2: lambda _: os.kill(os.getpid(), signal.SIGKILL)}))
-        wait(futures)
-    assert any("one by one" in str(each.message) for each in warned)
-    assert [each.status == "error" for each in futures] == [row == 2 for row in range(8)]
-    assert isinstance(futures[2].exception(), KilledWorker)
+def test_a_crash_is_pinned_on_its_member(log):
+    """With one slot, since an idle worker might take the tile apart before the crash."""
+    cluster = LocalCluster(n_workers=1, threads_per_worker=1, memory_limit="512MiB")
+    with cluster, Client(cluster, set_as_default=False) as client:
+        with pytest.warns(RuntimeWarning) as warned:
+            futures = client.compute(rows(log, {2: lambda _: os.kill(os.getpid(), signal.SIGKILL)}))
+            wait(futures)
+        assert any("one by one" in str(each.message) for each in warned)
+        assert [each.status == "error" for each in futures] == [row == 2 for row in range(8)]
+        assert isinstance(futures[2].exception(), KilledWorker)
 
 
 def test_an_idle_worker_gets_the_tail_of_a_tile_that_waits(client, log):
