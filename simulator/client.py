@@ -261,7 +261,8 @@ class Client(Peer):
             self._replies.pop(request, None)
         unheard = [change for change in self._unacknowledged if change.seq > seq]
         delivered = link.Delivered(list(self._delivered.items()))
-        self._send([*unheard, delivered, *self._requests.values()])
+        finished = link.SeenFinished([key for key, failure in self.ended.items() if not failure])
+        self._send([finished, *unheard, delivered, *self._requests.values()])
 
     def _acknowledge(self, seq: int) -> None:
         self._acknowledged = max(seq, self._acknowledged)

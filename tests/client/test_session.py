@@ -21,6 +21,7 @@ from slackwater import (
     LimitExceeded,
     ResultDiverged,
     SessionLost,
+    wait,
 )
 from slackwater.client import link
 from slackwater.client import session as sessions
@@ -30,16 +31,19 @@ from slackwater.protocol.clients import (
     Ack,
     Answer,
     Ask,
+    Cancel,
     ClientWelcome,
     Collect,
     Collected,
     Confirmed,
     Delivered,
     Failed,
+    Finished,
     Goodbye,
     JobFailed,
     Refused,
     Release,
+    SeenFinished,
     Stalled,
     Submit,
     Unpublish,
@@ -179,8 +183,28 @@ def test_what_was_not_applied_is_sent_again(scheduler, client, background):
 
     scheduler.welcome = ClientWelcome(2, 3, [])
     scheduler.hang_up()
+    assert scheduler.expect(SeenFinished).keys == [kept[1].id]
     assert scheduler.expect(Delivered).results == [(kept[1].id, inline(0, -2).checksum)]
     assert scheduler.hellos[2].superseded == [1]
+
+
+def test_what_had_finished_is_told_before_a_cancel_is_sent_again(scheduler, client, background):
+    source = client.submit(neg, 1)
+    made, dropped = client.submit(neg, source), client.submit(abs, source)
+    keys = [source.id, made.id, dropped.id]
+    sent = [scheduler.expect(Submit) for _ in keys]
+    scheduler.say(Finished(keys))
+    wait([source, made, dropped])
+    del dropped
+    sent.append(scheduler.expect(Release))
+    cancelling = background(source.cancel)
+    sent.append(scheduler.expect(Cancel))
+    scheduler.welcome = ClientWelcome(2, 0, [])
+    scheduler.hang_up()
+    assert scheduler.expect(SeenFinished).keys == keys
+    assert [scheduler.expect(type(each)) for each in sent] == sent
+    scheduler.say(Ack(len(sent)))
+    cancelling.result()
 
 
 def test_a_scheduler_that_lost_its_state_fails_the_work_but_not_the_client(

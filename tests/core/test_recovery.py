@@ -6,8 +6,9 @@ from core.desk import Desk
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.tuning import LAST_WORKERS_SECONDS, RETURN_SECONDS
-from slackwater.protocol.base import basis_of
-from slackwater.protocol.clients import Delivered
+from slackwater.core.state.records import RUNNING
+from slackwater.protocol.base import Cause, basis_of
+from slackwater.protocol.clients import Cancel, Delivered, SeenFinished
 from slackwater.protocol.workers import Done, Held
 
 
@@ -87,3 +88,33 @@ def test_once_most_workers_are_back_the_waits_for_the_rest_and_for_clients_run(l
     assert desk.cluster.recovering
     desk.wait(0.7)
     assert not desk.cluster.recovering
+
+
+@pytest.mark.parametrize("was_stored", [False, True])
+@pytest.mark.parametrize("restarts_again", [False, True])
+def test_a_cancel_spares_what_only_the_client_knows_had_finished(was_stored, restarts_again):
+    desk = Desk()
+    ann = desk.client(1)
+    desk.syncing = was_stored
+    specs = [source := ann.spec(), between := ann.spec([source.key])]
+    specs += [made := ann.spec([between.key]), unfinished := ann.spec([source.key])]
+    ann.batch(*specs)
+    desk = desk.restarted()
+    ann = desk.client(1)
+    ann.say(SeenFinished([made.key]))
+    if not was_stored:
+        ann.batch(*specs)
+    ann.change(Cancel, [source.key])
+    if restarts_again:
+        desk = desk.restarted()
+        desk.client(1)
+    desk.worker("a")
+    desk.wait(8)
+    basis = basis_of([])
+    for checksum, spec in enumerate([source, between, made], 1):
+        assert desk.cluster.result(spec.key).task.state == RUNNING
+        desk.handle(events.WorkerSpoke("a", [Done(spec.key, spec.key, MIB, checksum, basis, 0.1)]))
+        basis = basis_of([checksum])
+    assert desk.cluster.result(made.key).ready
+    for spec in source, unfinished:
+        assert desk.cluster.result(spec.key).error.cause is Cause.CANCELLED

@@ -26,13 +26,24 @@ class Hold(weakref.ref[Lease]):
     """Outlives its lease, and a weak reference is dead before its callback runs, so no thread
     can pick up a key that is on its way to being released."""
 
-    __slots__ = ("checksum", "failure", "id", "is_tiny", "keys", "may_return", "status", "watchers")
+    __slots__ = (
+        "checksum",
+        "failure",
+        "has_finished",
+        "id",
+        "is_tiny",
+        "keys",
+        "may_return",
+        "status",
+        "watchers",
+    )
     id: int
     keys: tuple[Hashable, ...]  # more than one where a graph has aliases
     status: str
     checksum: int  # of the generation that the user has been given; 0 before that
     is_tiny: bool  # that generation came inside a message
     failure: Failure | Exception | None
+    has_finished: bool  # at some time, whatever became of it
     may_return: bool  # it failed after it had finished, so a holder may yet bring it back
     watchers: list[Watcher] | None
 
@@ -72,7 +83,7 @@ class Holds:
                     by_id[id] = lease.hold = hold = Hold(lease, dropped)
                     hold.id, hold.keys, hold.status, hold.checksum = id, (), "pending", 0
                     hold.failure = hold.watchers = None
-                    hold.may_return = hold.is_tiny = False
+                    hold.may_return = hold.is_tiny = hold.has_finished = False
                 leases.append(lease)
         return leases
 
@@ -136,6 +147,7 @@ class Holds:
                     had_finished = hold.status == "finished" or hold.may_return
                     hold.may_return = had_finished and is_loss
                     hold.failure, hold.status = failure, status
+                    hold.has_finished |= failure is None
                     if hold.watchers:
                         watchers += hold.watchers
                         hold.watchers = None
@@ -158,6 +170,10 @@ class Holds:
     def delivered(self) -> list[tuple[int, int]]:
         with self._lock:
             return [(id, hold.checksum) for id, hold in self._by_id.items() if hold.checksum]
+
+    def finished(self) -> list[int]:
+        with self._lock:
+            return [id for id, hold in self._by_id.items() if hold.has_finished]
 
     def end_all(self, failure: Exception) -> None:
         with self._lock:

@@ -46,6 +46,7 @@ from slackwater.protocol.clients import (
     Refused,
     Release,
     Retried,
+    SeenFinished,
     Settle,
     Stalled,
     Submit,
@@ -73,13 +74,14 @@ Uploads = Sequence[tuple[int, Serialized]]
 
 @dataclass(slots=True)
 class Outgoing:
-    message: Change | Collect | Delivered | Ask | Coordinate | Confirmed | Part
+    message: Change | Collect | Delivered | SeenFinished | Ask | Coordinate | Confirmed | Part
     size: int
     reply: Reply[Any] | None = None
     uploads: Uploads = ()
     uploaded: bool = False  # on the present connection
     values: list[Value] = field(default_factory=list)
     seen: list[tuple[int, int]] = field(default_factory=list)  # delivered, and being released
+    finished: list[int] = field(default_factory=list)  # and being released
 
     @property
     def is_sendable(self) -> bool:
@@ -290,7 +292,9 @@ class Session:
         releasing = [each for item in self._unacknowledged for each in item.seen]
         seen = [Delivered(piece) for piece in pieces(self.holds.delivered() + releasing)]
         reminders = [Outgoing(message, _size_of(message)) for message in seen]
-        self._unsent = deque([*unheard, *reminders, *self._requests.values()])
+        finished = self.holds.finished() + [id for item in unheard for id in item.finished]
+        news = [Outgoing(each, _size_of(each)) for each in map(SeenFinished, pieces(finished))]
+        self._unsent = deque([*news, *unheard, *reminders, *self._requests.values()])
         for item in self._unsent:
             item.uploaded = False
             item.values = []
@@ -380,9 +384,11 @@ class Session:
     def _admit_dropped(self, dropped: list[Hold]) -> None:
         if dropped:
             checksums = {hold.id: hold.checksum for hold in dropped if hold.checksum}
+            ended = {hold.id for hold in dropped if hold.has_finished}
             for piece in pieces(self.holds.forget(dropped)):
                 seen = [(id, checksums[id]) for id in piece if id in checksums]
-                self._enqueue(Outgoing(Release(UNNUMBERED, piece), 0, seen=seen))
+                finished = [id for id in piece if id in ended]
+                self._enqueue(Outgoing(Release(UNNUMBERED, piece), 0, seen=seen, finished=finished))
             dropped.clear()
 
     def _enqueue(self, item: Outgoing) -> None:

@@ -211,6 +211,15 @@ class Delivered(Message):
     results: list[tuple[int, int]]
 
 
+class SeenFinished(Message):
+    """First after a reconnection: keys that the user was told had finished.
+
+    A restarted scheduler may not know that, and a later Cancel must spare them all the same.
+    """
+
+    keys: list[int]
+
+
 class Ask(Message):
     """A question or an operator's order; `protocol.questions` has the verbs and their arguments."""
 
@@ -290,7 +299,9 @@ class Answer(Message):
     error: str = ""
 
 
-_Tasks = Submit | Want | Release | Cancel | Detach | Retry | Reset | Collect | Delivered
+_Tasks = (
+    Submit | Want | Release | Cancel | Detach | Retry | Reset | Collect | Delivered | SeenFinished
+)
 _Names = Publish | Unpublish | UploadFile | Coordinate | Settle
 FromClient = ClientHello | _Tasks | _Names | Ask | Goodbye | Ping | Confirmed | Unreadable | Part
 ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed) | (

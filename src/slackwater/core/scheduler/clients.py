@@ -32,6 +32,7 @@ class _Connection:
     parent: Session | None  # whose task this client is in
     inbox: deque[link.FromClient] = field(default_factory=deque)
     parts: Joiner = field(default_factory=Joiner)
+    finished: list[int] = field(default_factory=list)  # as it heard before it reconnected
     held_for: float = 0.0  # seconds since one of its changes last found room, if one has not
 
     @property
@@ -210,6 +211,8 @@ class Clients:
             return
         match message:
             case link.Change():
+                if isinstance(message, link.Cancel) and connection.finished:
+                    self._spare_finished(session, connection, message)
                 self._intake.take(session, message, connection.operator)
                 if isinstance(message, link.Settle):  # which does no harm a second time
                     self._coordination.settle(message.receipt, message.undo)
@@ -221,12 +224,29 @@ class Clients:
                 for key, checksum in message.results:
                     if result := self._cluster.result(key):
                         self._engine.generations.seen_as(result, checksum)
+            case link.SeenFinished():
+                connection.finished += self._not_made(message.keys)
             case link.Ask():
                 self._questions.ask(Asker(session, connection.operator), message)
             case link.Confirmed():
                 self._intake.confirmed(session, message.seq)
             case link.Goodbye():
                 self.end(session, for_good=True)
+
+    def _not_made(self, keys: list[int]) -> list[int]:
+        """As far as is recorded. Their Submit may be yet to come."""
+        return [key for key in keys if not ((each := self._cluster.result(key)) and each.task.made)]
+
+    def _spare_finished(
+        self, session: Session, connection: _Connection, cancel: link.Cancel
+    ) -> None:
+        connection.finished = self._not_made(connection.finished)
+        finished, cancelled = (
+            list(filter(None, map(self._cluster.result, keys)))
+            for keys in (connection.finished, cancel.keys)
+        )
+        own = [each for each in cancelled if each.group.session is session]
+        self._engine.generations.spare(finished, own)
 
     def _refuse_culprit(self, session: Session, message: link.FromClient) -> bool:
         if not isinstance(message, culprits.Request):

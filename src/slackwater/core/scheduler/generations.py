@@ -124,6 +124,21 @@ class Generations:
                 self._facts.record(task.result, _CHECKSUM, DISPUTED)
         self._facts.deliver(result)
 
+    def spare(self, finished: list[Result], cancelled: list[Result]) -> None:
+        """A user saw these finish, so what lies between them and the cancelled ones was made."""
+        unrecorded: set[Task] = set()
+        stack = [each.task for each in finished]
+        while stack:
+            if not (task := stack.pop()).made and task not in unrecorded:
+                unrecorded.add(task)
+                stack += (dep.task for dep in task.deps)
+        for result in cancelled if unrecorded else ():
+            stack += [result.task, *(result.dependents or ())]
+        while stack:
+            if (task := stack.pop()) in unrecorded and not task.made:
+                self._facts.record(task.result, Fact.MADE, 1)
+                stack += (user for each in task.results for user in each.dependents or ())
+
     def restore(self, marked: list[Task]) -> None:
         """After a restart, finds the tasks that were undone and have not run again."""
         for task in marked:

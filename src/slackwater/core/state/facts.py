@@ -29,6 +29,7 @@ class Fact(IntEnum):
     SAVED = 12  # as a literal of this size, in place of its lineage
     CUT = 13  # a tile keeps this many members; 0 is one, with only its own inputs
     MEMBERS = 14  # the checksum of each member of a tile, as in Done
+    MADE = 15  # as a client says, though a restart has lost its checksum
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | bytes) -> None:
@@ -52,6 +53,8 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
             task.made = True
         else:
             cluster.meanings.pop(result.key, None)
+    elif fact == Fact.MADE:
+        task.made = True
     elif fact == Fact.DELIVERED:
         result.delivered = 1
     elif fact == Fact.COPIES:
