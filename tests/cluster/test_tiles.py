@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 from dask import delayed
-from graph.test_tiles import random_graph
 
 from slackwater import Client, KilledWorker, LocalCluster, ResultDiverged, wait
 
@@ -159,6 +158,8 @@ def test_a_member_can_be_explained(client, log):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_random_graphs_give_one_answer_whatever_the_width(client, tiled, seed):
+    from graph.test_tiles import random_graph  # here, as every task process imports this module
+
     graph, keys = random_graph(seed)
     expected = client.get(graph, keys)
     for width in (2, 8, 64):
