@@ -94,3 +94,6 @@ The soak's mix starts few tasks again even in version 0.2 (2 of 4,321), so it is
 - Huge pages and many threads can fill more than the slack between two looks.
 - An idle image stays charged about 1.5 MiB for each fork in its latest burst, for pages that it
   rewrote while that fork may have kept the old ones.
+- A fork can come to be charged for the 20 to 30 MiB that it still shares with its template. With
+  six users on 8 slots and 512 MiB, the ledger was then 14 to 16% of the cap above what was held.
+  The likely cause is that a survey can't raise an estimate of zero in a process that has forked.
