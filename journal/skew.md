@@ -66,6 +66,23 @@ section of 420 MiB, on two workers of 1 GiB.
 The first version looked for merges inside Dask's fused expressions, and did nothing on a cluster,
 where `compute` doesn't use Dask's fusion. Both forms are handled now.
 
+### Outputs must have Dask's blocks
+
+An exchange gave each column a block of its own. So after any shuffle, sort or merge, sliced or not,
+sums and means of sorted groups differed from Dask's in their last digits, if one float column had a
+NaN and another in its block had none.
+
+| Option | |
+|---|---|
+| One block for each type | Wrong for columns that were assigned, or are not neighbours |
+| Make the blocks part of a source's form, and replay Dask's steps | Could be exact, but a surveyed output is slower and is never sliced. Not built |
+| **Each piece says which float columns share a block** | A few bytes a piece, and one more copy of those columns, made one at a time. Opening 2 million rows with eight such columns takes 59 ms of CPU instead of 29, and peaks at 169 MiB instead of 153 (276 until the heap was trimmed after each column) |
+
+Of 264 random cases, 6 still differed. All had sources whose blocks were unlike, and Dask
+concatenated more than once: in stages, or to get fewer partitions first. A source with no rows in
+an output can then split its blocks. By the same reasoning, so can such a step where an output has
+one source, and a block's columns are not neighbours. Integers' blocks are not kept.
+
 ## An index was hashed in every task
 
 A frame of numbers loads in no time, so each task mapped it afresh. But pandas builds an index's hash

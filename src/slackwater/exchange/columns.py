@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from slackwater.exchange import sharing
 from slackwater.exchange.rows import Column, Fixed, Objects, Rows, Text
 
 _MASKED = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
@@ -52,10 +53,17 @@ def empty_frame(layout: bytes, meta: Any, with_index: bool) -> Any:
     return _read_form(layout, meta, with_index)[0]
 
 
-def rebuild(run: Rows, by: str | None, meta: Any, with_index: bool, output: int) -> Any:
-    """The column `by` is filled with `output`."""
-    form, levels = _read_form(run.layout, meta, with_index)
-    columns, count, series = iter(run.columns), run.count, {}
+def rebuild(
+    run: Rows, by: str | None, meta: Any, with_index: bool, output: int, is_joined: bool
+) -> Any:
+    """Empties `run`. The column `by` is filled with `output`.
+
+    The output `is_joined` if Dask would concatenate it from several pieces.
+    """
+    layout, groups = sharing.read(run.layout)
+    form, levels = _read_form(layout, meta, with_index)
+    groups = sharing.concatenated(groups, form.dtypes) if groups and is_joined else groups
+    columns, count, series = (run.columns.pop(0) for _ in range(len(run.columns))), run.count, {}
     for place, (name, empty) in enumerate(form.items()):
         if by is not None and name == by:
             values = np.full(count, output, empty.dtype)
@@ -64,7 +72,7 @@ def rebuild(run: Rows, by: str | None, meta: Any, with_index: bool, output: int)
         # Left to itself, pandas would look through objects for strings or dates.
         is_object = isinstance(values, np.ndarray) and values.dtype.hasobject
         series[place] = pd.Series(values, dtype=object, copy=False) if is_object else values
-    frame = pd.DataFrame(series, copy=False)
+    frame = sharing.frame_of(series, groups)
     frame.columns = form.columns
     if levels is not None:
         indexes = [

@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from slackwater.exchange import columns, notes, surveys
+from slackwater.exchange import columns, notes, sharing, surveys
 from slackwater.exchange.rows import Numbers, Rows, chunks, chunks_of
 from slackwater.serialization import deserialize, serialize
 
@@ -50,7 +50,8 @@ def cut(
         rows = _pickled(sent, labels, only, blanks)
     else:
         sent = frame if only is None else frame[np.isin(labels, only)]
-        rows = Rows(len(sent), columns.flatten(sent, by, with_index), np.asarray(sent[by]), layout)
+        rows = Rows(len(sent), columns.flatten(sent, by, with_index), np.asarray(sent[by]))
+        rows.layout = sharing.with_groups(layout, sharing.groups_of(frame))
     if route is not None:
         rows.note = notes.write(route, layout, labels, frame.index if index == KEPT else None)
     return rows
@@ -64,7 +65,7 @@ def cut_by_digit(
     labels = np.asarray(frame[by], np.intp) % modulus // step % base
     if not columns.is_flat(frame, True) or _stays_spaced(frame.index, labels):
         return _pickled(frame, labels, None, 0 if piece else base)
-    layout = columns.layout_of(frame, meta, True)
+    layout = sharing.with_groups(columns.layout_of(frame, meta, True), sharing.groups_of(frame))
     return Rows(len(frame), columns.flatten(frame, None, True), labels, layout)
 
 
@@ -75,14 +76,17 @@ def join(
     index: int,
     output: int,
     survey: surveys.Survey | None = None,
+    is_slice: bool = False,
 ) -> Any:
+    """The runs are an output's, or if it `is_slice`, some of its several pieces'."""
     meta, with_index = _with_pieces(meta, index, 0), index != DROPPED
+    is_joined = is_slice or _has_several_sources(runs)
 
     def opened(run: Rows) -> Iterator[tuple[Any, Numbers]]:
         """Frames, each with its rows' sources if there is a survey to use them."""
         sources = run.sources() if survey else np.zeros(run.count, np.uint8)
         if run.layout != PICKLED:
-            yield columns.rebuild(run, by, meta, with_index, output), sources
+            yield columns.rebuild(run, by, meta, with_index, output, is_joined), sources
             return
         for chunk, source in zip(chunks_of([run]), sources, strict=True):
             frame = deserialize(chunk, copy=True)
@@ -109,6 +113,13 @@ def cut_evenly(frame: Any, count: int) -> Rows:
 
 def open_piece(runs: list[Rows]) -> Any:
     return deserialize(next(chunks_of(runs)), copy=True)
+
+
+def _has_several_sources(runs: list[Rows]) -> bool:
+    """A regrouped piece can have the rows of several."""
+    if sum(np.count_nonzero(run.pieces[1]) for run in runs) > 1:
+        return True
+    return any(np.ptp(run.sources()) for run in runs if run.count)
 
 
 def _with_pieces(frame: Any, index: int, piece: int) -> Any:

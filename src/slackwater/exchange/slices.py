@@ -53,7 +53,8 @@ class Side:
         data, starts = self._pieces.data, self._pieces.starts[self._counts > 0]
         dtypes = None
         for start, stop in _batches(self._counts[self._counts > 0], rows):
-            frame = frames.join(Pieces(data, starts[start:stop]).runs(), *self._arguments)
+            some = Pieces(data, starts[start:stop])
+            frame = frames.join(some.runs(), *self._arguments, is_slice=len(starts) > 1)
             if not are_alike(frame, dtypes := frame.iloc[:1].copy() if dtypes is None else dtypes):
                 raise CannotSliceError
             yield frame

@@ -17,6 +17,8 @@ import pandas as pd
 from dask._task_spec import _execute_subgraph, cull
 
 from slackwater.dask_compat.exchanges.totals import Total
+from slackwater.exchange import sharing
+from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.slices import CannotSliceError, Side, Slicing, are_alike, frame_of
 from slackwater.task.cap import memory_limit
 
@@ -115,6 +117,7 @@ class _Run:
     def _gather(self, wanted: list[Any]) -> dict[Any, Any]:
         parts: dict[Any, list[Any]] = defaultdict(list)
         samples: dict[Any, Any] = {}  # with no rows only if no slice left the step any
+        groups: dict[Any, sharing.Groups] = {}
         count = 0
         for values in self._results_by_slice():
             count += len(values[self._merge])
@@ -123,7 +126,11 @@ class _Run:
                     samples[key] = _first_row(values[key])
                 if len(values[key]):
                     parts[key].append(_taken_apart(values[key]))
-        return samples | {key: _end_to_end(parts[key], samples[key], count) for key in parts}
+                    own = sharing.groups_of(values[key]) if values[key].ndim == 2 else []
+                    groups[key] = sharing.common(groups.get(key, own), own)
+        return samples | {
+            key: _end_to_end(parts[key], samples[key], count, groups[key]) for key in parts
+        }
 
     def _with_rows(self) -> Iterator[dict[Any, Any]]:
         assert self._total is not None
@@ -155,7 +162,9 @@ class _Run:
                 if not are_alike(widest, self._widest):
                     self._widest = _first_row(widest)
                     raise _UnlikeError
-                merged = merged.astype(widest.dtypes)
+                for at, (own, wide) in enumerate(zip(merged.dtypes, widest.dtypes, strict=True)):
+                    if not same_dtype(own, wide):  # the others stay in their blocks
+                        merged.isetitem(at, merged.iloc[:, at].astype(wide))
             yield merged
 
 
@@ -171,17 +180,18 @@ def _taken_apart(value: Any) -> list[Any]:
     return [value.index, *(each.reset_index(drop=True).copy() for each in columns)]
 
 
-def _end_to_end(parts: list[list[Any]], sample: Any, count: int) -> Any:
+def _end_to_end(parts: list[list[Any]], sample: Any, count: int, groups: sharing.Groups) -> Any:
     """A column at a time, so that the rows are never there twice."""
-    columns = [pd.concat([part.pop() for part in parts], ignore_index=True) for _ in parts[0][1:]][
-        ::-1
-    ]
+    places = range(len(parts[0]) - 1)
+    columns: dict[int, Any] = dict.fromkeys(places)
+    for place in reversed(places):
+        columns[place] = pd.concat([part.pop() for part in parts], ignore_index=True)
     index = _labels((part[0] for part in parts), count)
     if isinstance(sample, pd.Index):
         return index
     if sample.ndim == 1:
         return columns[0].set_axis(index)
-    whole = pd.concat(columns, axis=1) if columns else pd.DataFrame(index=index)
+    whole = sharing.frame_of(columns, groups) if columns else pd.DataFrame(index=index)
     return whole.set_axis(index).set_axis(sample.columns, axis=1)
 
 

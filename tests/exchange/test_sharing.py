@@ -1,0 +1,51 @@
+"""A NaN changes how pandas adds sorted groups in all of its block, so outputs have Dask's."""
+
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+
+from slackwater.dask_compat.exchanges import sliced
+
+from .test_differential import check
+from .test_skew import describe
+
+
+def source(at, layout):
+    rng = np.random.default_rng(at)
+    u, v, w, z = rng.normal(size=(4, 300))
+    v[::9] = np.nan
+    keys, groups = np.where(rng.random(300) < 0.8, 7, rng.integers(0, 3, 300)), np.full(300, at)
+    between = pd.Categorical(groups, range(5)) if layout == "categories" else groups
+    is_apart = layout == "apart" or (layout == "mixed" and at == 2)
+    values = {"u": u, "c": between, "v": v, "w": w, "z": z, "k": keys, "g": groups}
+    frame = pd.DataFrame(values, copy=not is_apart)
+    return frame.assign(z=z) if layout == "two" else frame
+
+
+def merged(frame):
+    other = pd.DataFrame({"k": [0, 1, 7], "n": 1, "p": 0.1, "q": np.nan})
+    return frame.merge(dd.from_pandas(other, 2), "left", on="k", broadcast=False)
+
+
+OPERATIONS = {
+    "shuffle": lambda frame: frame.shuffle("k"),
+    "stages": lambda frame: frame.shuffle("k", max_branch=2),
+    "a piece each": lambda frame: frame.set_index("g", divisions=list(range(6))),
+    "two pieces each": lambda frame: frame.set_index("g", divisions=[0, 2, 4, 5]),
+    "merge": merged,
+    "slices": merged,
+}
+
+
+@pytest.mark.parametrize("layout", ["one", "two", "apart", "mixed", "categories"])
+@pytest.mark.parametrize("name", OPERATIONS)
+def test_sorted_groups_have_dasks_last_digits(request, monkeypatch, name, layout):
+    if (name, layout) == ("two pieces each", "mixed"):
+        reason = "Dask first joins sources, so one with no rows in an output splits its blocks"
+        request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000 if name == "slices" else 2**40)
+    frame = OPERATIONS[name](dd.from_map(source, range(5), args=[layout]))
+    totals = frame.map_partitions(lambda part: part.groupby("g").sum(numeric_only=True))
+    check(lambda: totals, describe)
+    check(lambda: frame.groupby("g")[["u", "v", "w", "z"]].mean(), describe, all_hops=[1])
