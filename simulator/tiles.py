@@ -23,7 +23,7 @@ from simulator.slot import Slot, _Exit
 from simulator.work import LEAST_SIZE, Task, tiny_bytes
 from simulator.worker import Worker
 from simulator.world import Pace, World
-from slackwater.config.limits import MAX_BATCH_TASKS, MIB
+from slackwater.config.limits import ALWAYS_SHARED, MAX_BATCH_TASKS, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, slot_effects
 from slackwater.protocol import clients, slots
@@ -214,8 +214,9 @@ class TiledSlot(Slot):
             places = {dep: _position(order, dep) for dep in deps if dep not in made}
             positions, copied = list(dict.fromkeys(places.values())), 0
             bundles = [[at] for at in positions if order.keys[at][1] > 1]
-            turns = [*bundles, [at for at in positions if [at] not in bundles]]
-            for turn in turns if order.inputs is None else [positions]:
+            is_together = order.inputs is not None or len(bundles) <= 1
+            rest = [at for at in positions if [at] not in bundles]
+            for turn in [positions] if is_together else [*bundles, rest]:
                 if order.inputs is not None or not turn:
                     placed = [(order.inputs or [])[position] for position in turn]
                 else:
@@ -229,7 +230,8 @@ class TiledSlot(Slot):
                     if len(values) != max(count, 1):
                         raise Violation(f"promise 2: {task} read a bundle of another length")
                     read[dep] = values[dep.key - first]
-                    is_mapped = each.shared and count == 1 and not habits.writes_inputs
+                    is_mapped = each.shared and not habits.writes_inputs
+                    is_mapped &= count == 1 or (is_together and dep.size >= ALWAYS_SHARED)
                     copied += 0 if is_mapped else dep.size
             copied += sum(dep.size for dep in deps if dep not in places)
             needed = self._kept + kept + copied + habits.scratch + habits.leak + task.size

@@ -18,6 +18,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from slackwater import program
+from slackwater.config.limits import ALWAYS_SHARED
 from slackwater.protocol.base import basis_of
 from slackwater.serialization import Bundle, Packed, Serialized, deserialize, serialize
 
@@ -58,7 +59,10 @@ class Tile:
         return [self._position(key) for key in keys if not self._is_own(key)]
 
     def turns(self, step: program.Step) -> list[tuple[list[int], Sequence[int]]]:
-        """Each bundle that a step needs, and then its other inputs, with the sources in them."""
+        """Each bundle that a step needs, and then its other inputs, with the sources in them.
+
+        A lone bundle goes with those: its last member may be too large to copy.
+        """
         bundles: dict[int, list[int]] = {}
         others: list[int] = []
         rest: list[int] = []
@@ -70,10 +74,21 @@ class Tile:
             else:
                 others.append(position)
                 rest.append(at)
+        if len(bundles) == 1:
+            return [([*bundles, *others], step.inputs)]
         return [*(([position], places) for position, places in bundles.items()), (others, rest)]
 
-    def value(self, at: int, load: Callable[[int], Any], bundle: Callable[[int], Any]) -> Any:
-        """A source's value. Both functions take an input's position; `bundle`'s is only read."""
+    def value(
+        self,
+        at: int,
+        load: Callable[[int], Any],
+        bundle: Callable[[int], Any],
+        is_mapped: Callable[[int], bool] = lambda _: False,
+    ) -> Any:
+        """A source's value. The functions take an input's position. `bundle`'s is only read.
+
+        A large value is left in its bundle if `load` maps that, as it would a result by itself.
+        """
         key = self.sources[at]
         if self._is_own(key):
             return deserialize(self._made[key - self._key].parts[0], copy=True)
@@ -81,6 +96,8 @@ class Tile:
         first, members = self._inputs[position]
         if members == 1:
             return load(position)
+        if bundle(position)[key - first].size >= ALWAYS_SHARED and is_mapped(position):
+            return deserialize(load(position)[key - first].parts[0])
         return program.open_piece(bundle(position), key - first)
 
     def finish(self, steps: Sequence[program.Step], value: Serialized, is_last: bool) -> None:

@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
+import numpy as np
 import pytest
 from dask import delayed
 
@@ -146,6 +147,17 @@ def test_a_task_fits_that_takes_a_little_from_each_of_many_bundles(client, log):
     few = delayed(lambda *pieces: sum(map(len, pieces[1:])))(sizes, *parts[::8])
     rest = [delayed(lambda part, _: len(part))(each, few) for each in parts]
     assert client.gather(client.compute([few, delayed(sum)(rest)])) == [324, 378_000_324]
+
+
+def test_one_giant_among_small_members_is_not_copied(tiled):
+    tiled(8)
+    parts = [delayed(np.ones)(110 << 17 if row == 5 else 9, pure=False) for row in range(8)]
+    outputs = [delayed(lambda part, _: part.sum())(each, delayed(len)(each)) for each in parts]
+    with (
+        LocalCluster(n_workers=1, memory_limit="256MiB") as cluster,
+        Client(cluster, set_as_default=False) as client,
+    ):
+        assert client.gather(client.compute(outputs)) == [9] * 5 + [110 << 17] + [9] * 2
 
 
 def test_a_member_can_be_explained(client, log):

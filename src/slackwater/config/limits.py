@@ -12,6 +12,7 @@ PAGE = mmap.PAGESIZE
 ARENA_SPAN = 64
 
 INLINE_BYTES = KIB  # a result this small travels inside control messages
+ALWAYS_SHARED = 4 * MIB  # mapping a smaller input for one task costs more than copying it
 EMBEDDED_LITERAL_BYTES = 64 * KIB  # a larger literal is uploaded on a data connection
 PUT_RUN_BYTES = 2 * MIB  # of literals that one connection may send before reading their answers
 MAX_PAYLOAD_BYTES = MIB  # one task's own description; its large arguments are literals

@@ -195,7 +195,12 @@ class Execution:
             return self._bundles[position]
 
         values = {}
-        for positions, places in self._turns(step):
+        turns = self._turns(step)
+
+        def is_mapped(position: int) -> bool:
+            return len(turns) == 1 and self._placed[position].shared
+
+        for positions, places in turns:
             if positions:
                 self._stage(positions)
             for at in places:
@@ -203,7 +208,7 @@ class Execution:
                     values[at] = load(at)
                     continue
                 with draws.Noting(given, tile.sources[at]):
-                    values[at] = tile.value(at, load, bundle)
+                    values[at] = tile.value(at, load, bundle, is_mapped)
         if is_last:
             self._bundles.clear()
         self._doing = ""

@@ -69,6 +69,8 @@ class Outcomes:
         for task, worker, urgent in assignments:
             if task.state != QUEUED or (task.may_cut and self._tiles.opens_for(task, worker)):
                 continue
+            if task.tile is not None and self._tiles.trims(task):
+                continue
             if cluster.speeds.slow:
                 remake_stranded(cluster, self._lifecycle, task)
             if task.key in worker.held:

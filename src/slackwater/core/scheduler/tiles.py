@@ -151,6 +151,15 @@ class Tiles:
             self.open(task)
         return opens
 
+    def trims(self, task: Task) -> bool:
+        """A tile that was cut as it ran has kept all its inputs. To run again it takes its own."""
+        tile = task.tile
+        if tile is None or task.key != tile.first or tile.members == tile.count:
+            return False
+        if is_trimmed := task.deps != inputs_of(task.key, tile, self._cluster.result):
+            self._connect(task)
+        return is_trimmed
+
     def unsuited(self, task: Task) -> None:
         """Its results were too large to keep together, or could not be stored."""
         job = task.group.job

@@ -4,13 +4,12 @@ from __future__ import annotations
 
 from dataclasses import dataclass, field
 
-from slackwater.config.limits import KIB, MIB
+from slackwater.config.limits import ALWAYS_SHARED, KIB
 from slackwater.core.worker.ledger import Reservation
 from slackwater.core.worker.restarts import Reason
 from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.tasks import Input, Run
 
-ALWAYS_SHARED = 4 * MIB  # mapping a smaller input for one task costs more than copying it
 SHARED_IF_HOT = 256 * KIB
 
 
