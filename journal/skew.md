@@ -75,13 +75,21 @@ NaN and another in its block had none.
 | Option | |
 |---|---|
 | One block for each type | Wrong for columns that were assigned, or are not neighbours |
-| Make the blocks part of a source's form, and replay Dask's steps | Could be exact, but a surveyed output is slower and is never sliced. Not built |
-| **Each piece says which float columns share a block** | A few bytes a piece, and one more copy of those columns, made one at a time. Opening 2 million rows with eight such columns takes 59 ms of CPU instead of 29, and peaks at 169 MiB instead of 153 (276 until the heap was trimmed after each column) |
+| Make the blocks part of a source's form, and replay Dask's steps | A surveyed output is slower and is never sliced, so this is only for unlike sources |
+| **Each piece says which columns of numbers share a block** | A few bytes a piece, and one more copy of those columns, made one at a time. Opening 2 million rows with eight such columns takes 59 ms of CPU instead of 29, and peaks at 169 MiB instead of 153 (276 until the heap was trimmed after each column) |
 
 Of 264 random cases, 6 still differed. All had sources whose blocks were unlike, and Dask
 concatenated more than once: in stages, or to get fewer partitions first. A source with no rows in
-an output can then split its blocks. By the same reasoning, so can such a step where an output has
-one source, and a block's columns are not neighbours. Integers' blocks are not kept.
+an output can then split its blocks. So a note's form now includes its blocks, and unlike ones are
+replayed as differing types are.
+
+Integers' blocks are kept too. Without them, groups' sums of `int8` columns had other types than
+Dask's, and integers that became floats had other last digits. Leaving out only 64-bit integers would
+save their copy, but a division after the shuffle then differed.
+
+Of 80 random shuffles with two keys in each source, 4 still differ. Their sources are alike, an
+output has one source, and a block's columns are not neighbours. Replaying those would stop most
+large merges from being sliced, since such blocks are common.
 
 ## An index was hashed in every task
 

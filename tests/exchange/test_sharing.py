@@ -40,12 +40,36 @@ OPERATIONS = {
 
 @pytest.mark.parametrize("layout", ["one", "two", "apart", "mixed", "categories"])
 @pytest.mark.parametrize("name", OPERATIONS)
-def test_sorted_groups_have_dasks_last_digits(request, monkeypatch, name, layout):
-    if (name, layout) == ("two pieces each", "mixed"):
-        reason = "Dask first joins sources, so one with no rows in an output splits its blocks"
-        request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
+def test_sorted_groups_have_dasks_last_digits(monkeypatch, name, layout):
     monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000 if name == "slices" else 2**40)
     frame = OPERATIONS[name](dd.from_map(source, range(5), args=[layout]))
     totals = frame.map_partitions(lambda part: part.groupby("g").sum(numeric_only=True))
     check(lambda: totals, describe)
     check(lambda: frame.groupby("g")[["u", "v", "w", "z"]].mean(), describe, all_hops=[1])
+
+
+def integers(at, kind, is_mixed):
+    rng = np.random.default_rng(at)
+    a, b = rng.integers(0, 100, 300, np.int8), np.zeros(300, np.int8)  # only a's totals overflow
+    if kind == "some floats":
+        a, b = rng.normal(size=(2, 300)) if at == 2 else rng.integers([[1], [0]], 9, (2, 300))
+        b = np.where(np.arange(300) % 9, b, np.nan) if at == 2 else b
+    values = {"a": a, "b": b, "k": rng.integers(0, 9, 300), "g": at}
+    return pd.DataFrame(values, copy=not (is_mixed and at == 3))
+
+
+@pytest.mark.parametrize("is_mixed", [False, True])
+@pytest.mark.parametrize("kind", ["short", "some floats"])
+@pytest.mark.parametrize("name", ["shuffle", "stages", "two pieces each"])
+def test_integers_are_widened_in_dasks_blocks(name, kind, is_mixed):
+    frame = OPERATIONS[name](dd.from_map(integers, range(5), args=[kind, is_mixed]))
+    check(lambda: frame.map_partitions(lambda part: part.groupby("g").sum()), describe)
+
+
+def test_integers_that_become_floats_later_are_in_dasks_blocks():
+    def totals(part):
+        pair = part[["a", "b"]]
+        return (pair / (pair * pair + pair)).groupby(part["g"].to_numpy()).sum()  # 0 / 0 in b
+
+    frame = dd.from_map(integers, [0, 1, 3, 4], args=["some floats", False]).shuffle("k")
+    check(lambda: frame.map_partitions(totals), describe)

@@ -50,7 +50,13 @@ def layout_of(frame: Any, meta: Any, with_index: bool) -> bytes:
 
 
 def empty_frame(layout: bytes, meta: Any, with_index: bool) -> Any:
-    return _read_form(layout, meta, with_index)[0]
+    """With its source's blocks, which a pickled form has already."""
+    form, groups = sharing.read(layout)
+    empty = _read_form(form, meta, with_index)[0]
+    if form:
+        return empty
+    series = {at: each.reset_index(drop=True) for at, (_, each) in enumerate(empty.items())}
+    return sharing.frame_of(series, groups).set_axis(empty.index).set_axis(empty.columns, axis=1)
 
 
 def rebuild(

@@ -53,7 +53,8 @@ def cut(
         rows = Rows(len(sent), columns.flatten(sent, by, with_index), np.asarray(sent[by]))
         rows.layout = sharing.with_groups(layout, sharing.groups_of(frame))
     if route is not None:
-        rows.note = notes.write(route, layout, labels, frame.index if index == KEPT else None)
+        form = sharing.with_groups(layout, sharing.groups_of(frame))
+        rows.note = notes.write(route, form, labels, frame.index if index == KEPT else None)
     return rows
 
 

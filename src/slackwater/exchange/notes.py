@@ -71,7 +71,7 @@ class Outline(NamedTuple):
 
 
 class Note(NamedTuple):
-    form: bytes
+    form: bytes  # with its blocks, as a layout
     rows: int
     reach: bytes
     outline: Outline | None

@@ -1,7 +1,8 @@
-"""Which of a frame's float columns share one of pandas' blocks.
+"""Which of a frame's columns of numbers share one of pandas' blocks.
 
 pandas adds sorted groups in one way if their whole block has no NaN, and in another if it has. So
-the last digits of a column's totals depend on the columns beside it. See journal/skew.md.
+the last digits of a column's totals depend on the columns beside it. Integers keep their blocks
+when they become floats, and short ones are widened a block at a time. See journal/skew.md.
 """
 
 from __future__ import annotations
@@ -22,8 +23,8 @@ Groups = list[list[int]]  # the places of each block's columns, if it has severa
 
 def groups_of(frame: Any) -> Groups:
     blocks = (each for each in frame._mgr.blocks if isinstance(each.dtype, np.dtype))
-    floats = (sorted(each.mgr_locs.as_array.tolist()) for each in blocks if each.dtype.kind == "f")
-    return sorted(each for each in floats if len(each) > 1)
+    places = (each.mgr_locs.as_array.tolist() for each in blocks if each.dtype.kind in "fiu")
+    return sorted(sorted(each) for each in places if len(each) > 1)
 
 
 def concatenated(groups: Groups, dtypes: Iterable[Any]) -> Groups:

@@ -1,8 +1,9 @@
 """Gives an output of one exchange the types that several of Dask's steps would have given it.
 
-Each of Dask's concatenations also has rows for other outputs, which can change its types and its
-kind of index. So one task makes a `Survey` of the sources' notes. Nearly always it finds nothing.
-Otherwise each output repeats Dask's concatenations on its own rows, with stand-ins for the rest.
+Each of Dask's concatenations also has rows for other outputs, which can change its types, its
+blocks and its kind of index. So one task makes a `Survey` of the sources' notes. Nearly always it
+finds nothing. Otherwise each output repeats Dask's concatenations on its own rows, with stand-ins
+for the rest.
 
 A node's *group* numbers it among those of its level that lead to one output.
 """
