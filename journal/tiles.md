@@ -84,3 +84,5 @@ The fault harness and the simulator found these, and each has a test.
 | One random member made its seeded neighbours irreplaceable | A bundle had one generation | Members' checksums are journalled, at about 1.5% of the night's CPU by estimate, and a tile that would fail is opened |
 | A takeover redid finished members | Their cut had not reached the disk | A basis includes the tile's length, so the cut is found from what workers hold |
 | A task with 88 MiB of inputs did not fit 256 | They lay in 265 MiB of bundles | It opens bundles one at a time. Opening the tiles instead ran healthy members twice, which the simulator refused |
+| A member far larger than its neighbours did not fit when it was opened | Opening copied it out of its bundle | Such a member is mapped where it lies |
+| The first half of a cut tile did not fit | It still took the inputs of the members that had left | A cut tile takes only its own inputs |
