@@ -152,3 +152,13 @@ def test_a_key_map_agrees_with_a_dict(small_slices):
         assert (paged.get(key), key in paged) == (plain.get(key), key in plain)
         assert (dict(paged), len(paged), bool(paged)) == (plain, len(plain), bool(plain))
         assert sorted(each for page in paged.pages() for each in page) == sorted(plain.values())
+
+
+@pytest.mark.parametrize("width", [1, 5, 8, 30])
+def test_the_nearest_key_is_found_across_pages(small_slices, width):
+    keys = set(random.Random(width).sample(range(200), 15))
+    mapping = keymap.KeyMap()
+    mapping.add_all({key: key for key in keys})
+    for key in range(240):
+        near = [each for each in keys if key - width < each <= key]
+        assert mapping.nearest(key, width) == max(near, default=None)

@@ -12,13 +12,12 @@ from __future__ import annotations
 from array import array
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
 from itertools import chain, islice
 
 from msgspec.structs import replace
 
-from slackwater.config.limits import TILE_SHARE
-from slackwater.core.scheduler.batches import Batches, covering, inputs_of, roster_of, sources_of
+from slackwater.config.limits import MOST_MEMBERS, TILE_SHARE
+from slackwater.core.scheduler.batches import Batches, inputs_of, roster_of, sources_of
 from slackwater.core.scheduler.chores import Chore, some_of
 from slackwater.core.scheduler.generations import derived_from
 from slackwater.core.scheduler.lifecycle import Lifecycle
@@ -100,10 +99,9 @@ class Tiles:
 
     def find_member(self, key: int) -> Task | None:
         """The task of this key. If a tile has it as a later member, it must have been cut."""
-        if key not in self._cluster.tasks:
-            with suppress(KeyError):
-                if (task := covering(key, self._cluster.result).task).may_cut:
-                    self.cut(task, key - task.key)
+        task = self._cluster.tasks.nearest(key, MOST_MEMBERS)
+        if task is not None and task.key < key < task.key + task.members and task.may_cut:
+            self.cut(task, key - task.key)
         return self._cluster.tasks.get(key)
 
     def apply(self, task: Task, members: int) -> None:

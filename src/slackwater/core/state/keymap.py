@@ -24,6 +24,15 @@ class KeyMap(MutableMapping[int, V]):
         page = self._pages.get(key >> PAGE_BITS)
         return page.get(key) if page else None
 
+    def nearest(self, key: int, width: int) -> V | None:
+        """The value of the greatest of the `width` keys that end with this one."""
+        least = key - width + 1
+        for number in range(key >> PAGE_BITS, (least >> PAGE_BITS) - 1, -1):
+            if page := self._pages.get(number):
+                for found in filter(page.__contains__, range(key, least - 1, -1)):
+                    return page[found]
+        return None
+
     def __contains__(self, key: Any) -> bool:
         return key in self._pages.get(key >> PAGE_BITS, ())
 
