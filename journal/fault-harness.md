@@ -65,3 +65,12 @@ and stops a node that seems over. The spikes seen, of 50 that `benchmarks/audit_
   10% lower, and a frozen node then held at most 98% of the real cap.
 - Reading every part twice was the wrong cure. It doubled the cost of a reading, and so the rest
   that followed each one, in which no sample was taken.
+
+## Findings that are still open
+
+| Seed | What was seen | How often |
+|---|---|---|
+| 51, at `e913567` | A node held 167.5 MiB of 160. Its task process had 70 MiB of its own and 77 shared | Once in three sweeps of 200 seeds |
+| 11 | One reading of 275 MiB of 128 | Once, before those sweeps |
+
+Neither has a known cause, and either may be a real breach of the cap.

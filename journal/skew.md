@@ -89,7 +89,9 @@ save their copy, but a division after the shuffle then differed.
 
 Of 80 random shuffles with two keys in each source, 4 still differ. Their sources are alike, an
 output has one source, and a block's columns are not neighbours. Replaying those would stop most
-large merges from being sliced, since such blocks are common.
+large merges from being sliced, since such blocks are common. A cheaper cure is not built: such an
+output keeps its source's blocks only if that source is alone in every node on its path, which the
+survey could count from the notes' reaches.
 
 ## An index was hashed in every task
 

@@ -86,4 +86,4 @@ The fault harness and the simulator found these, and each has a test.
 | A task with 88 MiB of inputs did not fit 256 | They lay in 265 MiB of bundles | It opens bundles one at a time. Opening the tiles instead ran healthy members twice, which the simulator refused |
 | A member far larger than its neighbours did not fit when it was opened | Opening copied it out of its bundle | Such a member is mapped where it lies |
 | The first half of a cut tile did not fit | It still took the inputs of the members that had left | A cut tile takes only its own inputs |
-| Recovery ended with a stall of 0.3 to 0.5 s (the harness's seed 75) | For each forgotten key that a worker had made lately, it looked for a tile with 256 calls in Python | The search runs in one page of the map, with no call |
+| Recovery ended with a stall of 0.3 to 0.5 s (the harness's seed 75) | For each forgotten key that a worker had made lately, it looked for a tile with 256 calls in Python | The search runs in one page of the map, with no call. At 5,650 tasks the view comes right in 106 ms, against 386 to 561 |
