@@ -42,7 +42,7 @@ def cut(
     frame, meta = _with_pieces(frame, index, piece), _with_pieces(meta, index, 0)
     labels, with_index = np.asarray(frame[by]), index != DROPPED
     is_flat = columns.is_flat(frame, with_index)
-    layout = columns.layout_of(frame, meta, with_index) if is_flat or route else b""
+    layout = _layout(frame, meta, with_index) if is_flat or route else b""
     if not is_flat or (index == KEPT and route is None and _stays_spaced(frame.index, labels)):
         sent = frame if with_index else frame.reset_index(drop=True)
         if route is not None:  # the survey decides whether it stays evenly spaced
@@ -51,10 +51,9 @@ def cut(
     else:
         sent = frame if only is None else frame[np.isin(labels, only)]
         rows = Rows(len(sent), columns.flatten(sent, by, with_index), np.asarray(sent[by]))
-        rows.layout = sharing.with_groups(layout, sharing.groups_of(frame))
+        rows.layout = layout
     if route is not None:
-        form = sharing.with_groups(layout, sharing.groups_of(frame))
-        rows.note = notes.write(route, form, labels, frame.index if index == KEPT else None)
+        rows.note = notes.write(route, layout, labels, frame.index if index == KEPT else None)
     return rows
 
 
@@ -66,8 +65,7 @@ def cut_by_digit(
     labels = np.asarray(frame[by], np.intp) % modulus // step % base
     if not columns.is_flat(frame, True) or _stays_spaced(frame.index, labels):
         return _pickled(frame, labels, None, 0 if piece else base)
-    layout = sharing.with_groups(columns.layout_of(frame, meta, True), sharing.groups_of(frame))
-    return Rows(len(frame), columns.flatten(frame, None, True), labels, layout)
+    return Rows(len(frame), columns.flatten(frame, None, True), labels, _layout(frame, meta, True))
 
 
 def join(
@@ -114,6 +112,10 @@ def cut_evenly(frame: Any, count: int) -> Rows:
 
 def open_piece(runs: list[Rows]) -> Any:
     return deserialize(next(chunks_of(runs)), copy=True)
+
+
+def _layout(frame: Any, meta: Any, with_index: bool) -> bytes:
+    return sharing.with_groups(columns.layout_of(frame, meta, with_index), sharing.groups_of(frame))
 
 
 def _has_several_sources(runs: list[Rows]) -> bool:
