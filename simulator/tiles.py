@@ -16,7 +16,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from simulator import chaos
-from simulator.client import Client, Program
+from simulator.client import Client
 from simulator.clock import Violation
 from simulator.graphs import RandomUser, between
 from simulator.slot import Slot, _Exit
@@ -24,7 +24,6 @@ from simulator.work import LEAST_SIZE, Task, tiny_bytes
 from simulator.worker import Worker
 from simulator.world import Pace, World
 from slackwater.config.limits import ALWAYS_SHARED, MAX_BATCH_TASKS, MIB
-from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, slot_effects
 from slackwater.protocol import clients, slots
 from slackwater.protocol.base import Cause, Failure, as_checksum
@@ -40,19 +39,10 @@ Running = Generator[float | slots.FromSlot | NeedMemory, Any, slots.FromSlot]
 class TiledWorld(World):
     def __init__(self, seed: int, **settings: Any) -> None:
         super().__init__(seed, **settings)
+        self.worker_class, self.client_class = TiledWorker, TiledClient
         self.bundles: dict[int, list[int]] = {}  # members' checksums, by the bundle's
         self.users: Counter[int] = Counter()  # of each member
         self.stored: Counter[int] = Counter()  # how often each member has been in a result
-
-    def start_worker(self, settings: WorkerSettings) -> Worker:
-        worker = TiledWorker(self, settings, self.host(settings.host))
-        self.workers[worker.name] = self.addresses[worker.address] = worker
-        self.short_of_room |= bool(settings.spill_limit)
-        return worker
-
-    def add_client(self, program: Program) -> Client:
-        self.clients.append(TiledClient(self, len(self.clients) + 1, program))
-        return self.clients[-1]
 
 
 class TiledUser(RandomUser):

@@ -70,6 +70,9 @@ def default_policies() -> list[Policy]:
 
 
 class World:
+    worker_class: type[Worker] = Worker
+    client_class: type[Client] = Client
+
     def __init__(
         self,
         seed: int,
@@ -119,13 +122,13 @@ class World:
         )
 
     def start_worker(self, settings: WorkerSettings) -> Worker:
-        worker = Worker(self, settings, self.host(settings.host))
+        worker = self.worker_class(self, settings, self.host(settings.host))
         self.workers[worker.name] = self.addresses[worker.address] = worker
         self.short_of_room |= bool(settings.spill_limit)
         return worker
 
     def add_client(self, program: Program) -> Client:
-        self.clients.append(Client(self, len(self.clients) + 1, program))
+        self.clients.append(self.client_class(self, len(self.clients) + 1, program))
         return self.clients[-1]
 
     def restart(self, name: str) -> None:
