@@ -1,6 +1,6 @@
 """The other sides of the built-in policies' trade-offs, written as a user's policies.
 
-PYTHONPATH=benchmarks SLACKWATER_POLICIES=default,policies:WhenDemandEnds slackwater bench waves
+SLACKWATER_POLICIES=default,benchmarks.policies:WhenDemandEnds python -m benchmarks.compare waves
 """
 
 from copy import copy

@@ -1,4 +1,4 @@
-"""The trade-offs that `slackwater bench` has no workload for, on real processes.
+"""The trade-offs that `benchmarks.compare` has no workload for, on real processes.
 
 python benchmarks/tradeoffs_processes.py WORKLOAD [POLICIES]
 """

@@ -1,12 +1,13 @@
-"""Programs that put memory policies under strain, shaped like those of `slackwater bench`."""
+"""Programs that put memory policies under strain, shaped like those of `benchmarks.compare`."""
 
 from __future__ import annotations
 
+from benchmarks.compare.workloads.graphs import Storm
+from benchmarks.compare.workloads.replicas import HotKeys, Waves
 from simulator.client import Client, Wait
 from simulator.work import Task
 from slackwater.bench.workload import Size
-from slackwater.bench.workloads.graphs import MODEL_BYTES, TABLE_BYTES, Storm
-from slackwater.bench.workloads.replicas import HotKeys, Waves
+from slackwater.bench.workloads.graphs import MODEL_BYTES, TABLE_BYTES
 from slackwater.config.limits import MIB
 from slackwater.protocol.clients import Options
 

@@ -22,7 +22,7 @@ ARGUMENTS = {
 
 CLIENT_METHODS = {
     "amm": "the scheduler's settings; the memory manager is always on",
-    "benchmark_hardware": "`slackwater bench`",
+    "benchmark_hardware": "`slackwater demo`",
     "dump_cluster_state": "`slackwater status --json`",
     "get_events": _EVENTS,
     "get_metadata": "a Variable",

@@ -7,9 +7,12 @@ import time
 
 import pytest
 
-from slackwater.bench import compare, demo, report
+from benchmarks.compare import command as compare
+from benchmarks.compare import report
+from benchmarks.compare.driver import Result
+from benchmarks.compare.trial import CHECKOUT
+from slackwater.bench import demo
 from slackwater.bench.audit import process_tree
-from slackwater.bench.driver import Result
 from slackwater.bench.workload import Size
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SettingError
@@ -53,9 +56,9 @@ def test_bench_measures_slackwater_and_leaves_nothing(spill_dir, tmp_path, capsy
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
 def test_an_interrupted_bench_leaves_nothing(spill_dir, ending):
-    command = "slackwater bench latency --nodes=1 --scale=100 --systems=slackwater"
+    command = "benchmarks.compare latency --nodes=1 --scale=100 --systems=slackwater"
     with subprocess.Popen(
-        [sys.executable, "-m", *command.split(), f"--spill-dir={spill_dir}"]
+        [sys.executable, "-m", *command.split(), f"--spill-dir={spill_dir}"], cwd=CHECKOUT
     ) as it:
         while not list(spill_dir.glob("*/node-0")):
             assert it.poll() is None

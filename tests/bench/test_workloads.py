@@ -5,13 +5,13 @@ import dask
 import numpy as np
 import pytest
 
+from benchmarks.compare.catalogue import EXCHANGES, HOT, REALISTIC, STREAMS, TPCH, workload_class
+from benchmarks.compare.workloads.fairness import Fairness
+from benchmarks.compare.workloads.replicas import HotKeys, farthest_next_use_bytes
 from slackwater.bench import kernels
 from slackwater.bench.audit import Usage
-from slackwater.bench.catalogue import EXCHANGES, HOT, REALISTIC, STREAMS, TPCH, workload_class
 from slackwater.bench.workload import Size
-from slackwater.bench.workloads.fairness import Fairness
 from slackwater.bench.workloads.graphs import Nightly
-from slackwater.bench.workloads.replicas import HotKeys, farthest_next_use_bytes
 from slackwater.client import Client
 from slackwater.config.limits import MIB
 

@@ -5,8 +5,8 @@ from functools import partial
 
 from scenarios.stage import Stage, make, on
 
+from benchmarks.compare.workloads.replicas import farthest_next_use_bytes
 from simulator import workloads
-from slackwater.bench.workloads.replicas import farthest_next_use_bytes
 from slackwater.config.limits import MIB
 from slackwater.policy import Add, Policy
 

@@ -1,1 +1,1 @@
-"""Workloads with known answers, an outside audit, and the `demo` and `bench` commands."""
+"""`slackwater demo`: a job with a known answer, and an outside audit of its memory."""

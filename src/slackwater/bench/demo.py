@@ -35,7 +35,9 @@ REFRESH_SECONDS = 0.2
 def main(argv: Sequence[str]) -> int:
     """Returns 1 unless the answer is right and every node kept to its cap."""
     description = "Run a nightly job on a local cluster, and check its answer."
-    options = cluster_parser("demo", description, "as the machine allows").parse_args(argv)
+    options = cluster_parser("slackwater demo", description, "as the machine allows").parse_args(
+        argv
+    )
     console = Console(markup=False, highlight=False)
     with scratch_folder(options.spill_dir) as folder:
         spill_dir, free_disk = folder.parent, shutil.disk_usage(folder).free

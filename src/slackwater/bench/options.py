@@ -1,4 +1,4 @@
-"""Flags and checks that `demo` and `bench` share."""
+"""Flags and checks of `slackwater demo`, which the benchmarks use too."""
 
 from __future__ import annotations
 
@@ -30,7 +30,7 @@ def number(kind: type[float], least: float, most: float = math.inf) -> Callable[
 
 
 def cluster_parser(command: str, description: str, default_nodes: str) -> Parser:
-    parser = Parser(prog=f"slackwater {command}", description=description)
+    parser = Parser(prog=command, description=description)
     add = parser.add_argument
     meaning = f"how many workers (default: {default_nodes})"
     add("--nodes", type=number(int, 1, MOST_NODES), metavar="N", help=meaning)

@@ -17,7 +17,6 @@ from slackwater.runtime import StartError
 # Commands that read their own arguments.
 DELEGATED = {
     "demo": "slackwater.bench.demo",
-    "bench": "slackwater.bench.compare",
     "run-etcd": "slackwater.cli.standbys",
 }
 BAD_SETUP, FAILED, INTERRUPTED = 2, 1, 130

@@ -125,7 +125,6 @@ def build_parser() -> Parser:
     shared.add_argument("--clear", metavar="NAME", nargs="+", help="empty it, or end its leases")
 
     commands.add_parser("demo", help="run a nightly job on a local cluster, and check it")
-    commands.add_parser("bench", help="compare with dask.distributed on this machine")
     return parser
 
 

@@ -11,7 +11,7 @@ from dask.task_spec import Task, TaskRef
 
 from slackwater.bench import kernels
 from slackwater.bench.kernels import Words, fit, join, noise, scramble, smooth, summary
-from slackwater.bench.workload import Client, Connect, Figures, Size, Workload, digest, total_over
+from slackwater.bench.workload import Client, Connect, Figures, Workload, digest, total_over
 from slackwater.config.limits import MIB
 
 if TYPE_CHECKING:
@@ -149,47 +149,3 @@ class Storm(GraphWorkload):
             return kernels.total_of([summary(link, barrier) for link in links(chain)])
 
         return digest(total_over(self.chains, reports).tobytes())
-
-
-class RealSize(GraphWorkload):
-    """Workers of 16 GB and 4 slots, a 2 GB table, and one result of over 4 GiB."""
-
-    default_size = Size(nodes=4, slots=4)
-    PARTS_A_NODE = 64
-    JOINED_PARTS = 66  # of 64 MiB
-    SHARES = 32
-
-    @property
-    def memory_limit(self) -> int:
-        return max(super().memory_limit, 0 if self.size.cap_mib else self.scaled(16e9))
-
-    @property
-    def table(self) -> tuple[tuple[str, int], int]:
-        return ("table", 0), self.scaled(2e9)
-
-    @property
-    def parts(self) -> int:
-        return self.JOINED_PARTS + self.size.nodes * self.PARTS_A_NODE
-
-    def build(self, graph: GraphBuilder) -> TaskRef:
-        table = graph.add("table", 0, noise, self.scaled(2e9), self.size.seed)
-        matched = []
-        for i in range(self.parts):
-            raw = graph.add("read", i, noise, self.scaled(64 * MIB), self.size.seed, 3, i)
-            matched.append(graph.add("match", i, join, raw, table))
-        whole = graph.add("whole", 0, kernels.concatenate, *matched[: self.JOINED_PARTS])
-        reports = [
-            graph.add("share", i, kernels.summary_of_share, whole, i, self.SHARES, table)
-            for i in range(self.SHARES)
-        ]
-        for i in range(self.JOINED_PARTS, self.parts):
-            reports.append(graph.add("report", i, summary, matched[i], table))
-        return graph.add_up("answer", reports)
-
-    def reference(self) -> str:
-        table = noise(self.scaled(2e9), self.size.seed)
-
-        def report(i: int) -> Words:
-            return summary(noise(self.scaled(64 * MIB), self.size.seed, 3, i), table, table)
-
-        return digest(total_over(self.parts, report).tobytes())

@@ -1,4 +1,4 @@
-"""`slackwater bench`: the same workloads on Slackwater and on dask.distributed, side by side."""
+"""`python -m benchmarks.compare`: the same workloads on Slackwater and on dask.distributed."""
 
 from __future__ import annotations
 
@@ -12,12 +12,12 @@ from pathlib import Path
 
 from rich.console import Console
 
-from slackwater.bench import report
-from slackwater.bench.catalogue import GROUPS, SYNTHETIC, TPCH, WORKLOADS, workload_class
+from benchmarks.compare import report
+from benchmarks.compare.catalogue import GROUPS, SYNTHETIC, TPCH, WORKLOADS, workload_class
+from benchmarks.compare.report import Run
+from benchmarks.compare.systems import SYSTEMS
+from benchmarks.compare.trial import Conditions, run_reference, run_trial
 from slackwater.bench.options import check_memory, cluster_parser, number
-from slackwater.bench.report import Run
-from slackwater.bench.systems import SYSTEMS
-from slackwater.bench.trial import Conditions, run_reference, run_trial
 from slackwater.bench.workload import Size
 from slackwater.config.settings import SettingError
 from slackwater.deploy import machine
@@ -88,7 +88,9 @@ def _failed(run: Run) -> bool:
 
 
 def _parse(argv: Sequence[str]) -> argparse.Namespace:
-    parser = cluster_parser("bench", "Compare with dask.distributed.", "the workload's own")
+    parser = cluster_parser(
+        "python -m benchmarks.compare", "Compare with dask.distributed.", "the workload's own"
+    )
     add, count = parser.add_argument, number(int, 1)
     names = [
         *(name for name in WORKLOADS if name not in TPCH),
@@ -97,7 +99,7 @@ def _parse(argv: Sequence[str]) -> argparse.Namespace:
     ]
     add("names", nargs="*", metavar="NAME", help=", ".join(names))
     add("--systems", metavar="LIST", help=f"(default: {','.join(SYSTEMS)})")
-    add("--address", default="", metavar="URL", help="use this running cluster, of one system")
+    add("--address", default="", metavar="URL", help="a cluster started in this checkout")
     add("--slots", type=count, metavar="N", help="tasks that each node runs at once")
     add("--cap-mib", type=number(int, 128), metavar="MIB", help="each node's memory cap")
     add("--repeats", type=count, default=3, metavar="N", help="runs of each (default: 3)")
@@ -141,7 +143,7 @@ def _check_packages(names: list[str], systems: list[str], options: argparse.Name
     if TPCH.keys() & names and not any(distributions(name="tpchgen-cli")):
         missing.append("tpchgen-cli")
     if missing:
-        raise SettingError(f"this needs {', '.join(missing)}: install slackwater[bench]")
+        raise SettingError(f"this needs {', '.join(missing)}: pip install '.[bench]'")
 
 
 def _check_files(options: argparse.Namespace) -> None:

@@ -14,8 +14,8 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from benchmarks.compare.realistic.exchanges import SALE_COLUMNS, Exchange, Join, read_sales
 from slackwater.bench.kernels import Words, scramble
-from slackwater.bench.realistic.exchanges import SALE_COLUMNS, Exchange, Join, read_sales
 from slackwater.bench.workload import Client, Size, digest, total_over
 
 SIZE = Size(nodes=8, slots=4, cap_mib=2048, part_mib=32, keep_mib=1024)

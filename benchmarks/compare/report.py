@@ -1,4 +1,4 @@
-"""The results of `slackwater bench`: a table, a JSON file and a plot."""
+"""The results of `benchmarks.compare`: a table, a JSON file and a plot."""
 
 from __future__ import annotations
 
@@ -13,8 +13,8 @@ import msgspec
 from rich import box
 from rich.table import Table
 
-from slackwater.bench.catalogue import workload_class
-from slackwater.bench.systems import SYSTEMS
+from benchmarks.compare.catalogue import workload_class
+from benchmarks.compare.systems import SYSTEMS
 from slackwater.bench.workload import Figures, Size
 from slackwater.deploy import machine
 

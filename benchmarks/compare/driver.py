@@ -1,4 +1,4 @@
-"""The client's side of one measurement: `python -m slackwater.bench.driver ORDER RESULT`.
+"""The client's side of one measurement: `python -m benchmarks.compare.driver ORDER RESULT`.
 
 A fresh process each time, so that no run inherits another's heap, threads or Dask settings.
 """
@@ -14,9 +14,9 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.compare.catalogue import workload_class
+from benchmarks.compare.systems import CONNECT_SECONDS, SYSTEMS
 from slackwater.bench.audit import Audit
-from slackwater.bench.catalogue import workload_class
-from slackwater.bench.systems import CONNECT_SECONDS, SYSTEMS
 from slackwater.bench.workload import Figures, Size, Workload
 from slackwater.config.limits import MIB
 

@@ -13,7 +13,7 @@ import numpy as np
 from dask.delayed import delayed
 from numpy.typing import NDArray
 
-from slackwater.bench.realistic.job import CollectionJob
+from benchmarks.compare.realistic.job import CollectionJob
 
 VOCABULARY = 20_000
 REVIEWS_A_FILE = 2_500

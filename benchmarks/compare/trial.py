@@ -15,11 +15,11 @@ from pathlib import Path
 
 import msgspec
 
-from slackwater.bench import driver
-from slackwater.bench.catalogue import workload_class
-from slackwater.bench.driver import Order, Result
+from benchmarks.compare import driver
+from benchmarks.compare.catalogue import workload_class
+from benchmarks.compare.driver import Order, Result
+from benchmarks.compare.systems import HOST, SYSTEMS, python_module
 from slackwater.bench.kernels import NODE_VARIABLE
-from slackwater.bench.systems import HOST, SYSTEMS, python_module
 from slackwater.bench.workload import Size
 from slackwater.deploy import janitor
 from slackwater.deploy.scratch import scratch_folder
@@ -27,6 +27,7 @@ from slackwater.net.tokens import new_token
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 LOG_TAIL_LINES = 5
+CHECKOUT = Path(__file__).parents[2]
 
 
 @dataclass(frozen=True)
@@ -62,7 +63,8 @@ def run_trial(workload: str, size: Size, system_name: str, conditions: Condition
 class _Processes:
     def __init__(self, folder: Path, log: Path, guard: subprocess.Popen[str]) -> None:
         self.folder, self.log, self.guard = folder, log, guard
-        self.environment = {**os.environ, **ONE_THREAD}
+        path = os.pathsep.join(filter(None, [str(CHECKOUT), os.getenv("PYTHONPATH")]))
+        self.environment = {**os.environ, **ONE_THREAD, "PYTHONPATH": path}
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         print(json.dumps([str(folder), None]), file=guard.stdin, flush=True)
 

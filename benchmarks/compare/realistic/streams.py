@@ -8,7 +8,7 @@ import dask.array as da
 import numpy as np
 from dask.delayed import delayed
 
-from slackwater.bench.realistic.job import CollectionJob
+from benchmarks.compare.realistic.job import CollectionJob
 from slackwater.bench.workload import Size
 from slackwater.config.limits import MIB
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import pandas as pd
 
-from slackwater.bench.tpch.query import Query, join, one_value, ordered, revenue, within
+from benchmarks.compare.tpch.query import Query, join, one_value, ordered, revenue, within
 
 
 class Q1(Query):

@@ -12,7 +12,7 @@ import dask.dataframe as dd
 import msgspec
 import pandas as pd
 
-from slackwater.bench.tpch import data
+from benchmarks.compare.tpch import data
 from slackwater.bench.workload import Client, Size, Workload
 
 Frame = Any  # of dask.dataframe, whose methods have no annotations

@@ -8,7 +8,7 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 
-from slackwater.bench.realistic.job import CollectionJob
+from benchmarks.compare.realistic.job import CollectionJob
 
 ROWS = 250_000  # in a partition
 COUNTRIES = [f"country-{number:02}" for number in range(40)]

@@ -5,7 +5,7 @@ from __future__ import annotations
 import dask.array as da
 import numpy as np
 
-from slackwater.bench.realistic.job import CollectionJob
+from benchmarks.compare.realistic.job import CollectionJob
 from slackwater.config.limits import MIB
 
 

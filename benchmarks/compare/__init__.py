@@ -1,0 +1,1 @@
+"""Workloads with known answers, run on Slackwater and on dask.distributed side by side."""

@@ -1,0 +1,64 @@
+"""The workloads by name. Each is imported only when it is asked for."""
+
+from __future__ import annotations
+
+import importlib
+
+from slackwater.bench.workload import Workload
+
+SYNTHETIC = {
+    "nightly": "slackwater.bench.workloads.graphs:Nightly",
+    "waves": ".workloads.replicas:Waves",
+    "storm": ".workloads.graphs:Storm",
+    "hot-keys": ".workloads.replicas:HotKeys",
+    "latency": ".workloads.overhead:Latency",
+    "tiny-tasks": ".workloads.overhead:TinyTasks",
+    "fairness": ".workloads.fairness:Fairness",
+    "real-size": ".workloads.graphs:RealSize",
+}
+REALISTIC = {
+    "skewed-join": ".realistic.frames:SkewedJoin",
+    "group-by": ".realistic.frames:GroupBy",
+    "sort": ".realistic.frames:Sort",
+    "rechunk": ".realistic.arrays:Rechunk",
+    "iterative-fit": ".realistic.arrays:IterativeFit",
+    "text": ".realistic.objects:Text",
+    "heavy-tail": ".realistic.objects:HeavyTail",
+}
+EXCHANGES = {
+    "join": ".realistic.exchanges:Join",
+    "transpose": ".realistic.exchanges:Transpose",
+    "large-sort": ".realistic.tables:LargeSort",
+    "string-join": ".realistic.tables:StringJoin",
+    "zipf-join": ".realistic.tables:ZipfJoin",
+    "many-groups": ".realistic.tables:ManyGroups",
+}
+STREAMS = {
+    "many-inputs": ".realistic.streams:ManyInputs",
+    "cumsum": ".realistic.streams:Cumsum",
+    "overlap": ".realistic.streams:Overlap",
+    "climatology": ".realistic.streams:Climatology",
+    "square-product": ".realistic.streams:SquareProduct",
+    "persist-loop": ".realistic.streams:PersistLoop",
+}
+HOT = {
+    "lookup": ".workloads.hot:Lookup",
+    "scoring": ".workloads.hot:Scoring",
+    "forest": ".workloads.hot:Forest",
+}
+TPCH = {f"tpch-{number}": f".tpch.queries:Q{number}" for number in range(1, 23)}
+WORKLOADS = SYNTHETIC | REALISTIC | EXCHANGES | STREAMS | HOT | TPCH
+GROUPS = {
+    "realistic": [*REALISTIC],
+    "exchanges": [*EXCHANGES],
+    "streams": [*STREAMS],
+    "hot": [*HOT],
+    "tpch": [*TPCH],
+    "all": [*WORKLOADS],
+}
+
+
+def workload_class(name: str) -> type[Workload]:
+    module, _, kind = WORKLOADS[name].partition(":")
+    found: type[Workload] = getattr(importlib.import_module(module, __package__), kind)
+    return found

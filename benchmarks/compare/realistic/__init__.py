@@ -1,0 +1,1 @@
+"""Jobs written as users write them, with Dask's collections."""
