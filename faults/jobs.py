@@ -14,12 +14,13 @@ import dask.array
 from dask.local import get_sync
 from dask.task_spec import Task, TaskRef
 
+from benchmarks.compare.workloads.graphs import Storm
 from faults import kernels
 from faults.record import Call, Original
 from slackwater import Client, Future, as_completed, wait
 from slackwater.bench.kernels import Words, join, noise, scramble, summary, total
 from slackwater.bench.workload import Size, digest
-from slackwater.bench.workloads.graphs import GraphBuilder, GraphWorkload, Nightly, Storm
+from slackwater.bench.workloads.graphs import GraphBuilder, GraphWorkload, Nightly
 from slackwater.config.limits import KIB, MIB
 
 cloudpickle.register_pickle_by_value(kernels)

@@ -25,8 +25,8 @@ import numpy as np
 import pandas as pd
 from dask._expr import Expr
 
+from benchmarks.compare.realistic.exchanges import Join, Transpose
 from faults.jobs import Answer, Job, digest_of
-from slackwater.bench.realistic.exchanges import Join, Transpose
 from slackwater.bench.workload import Size, digest
 from slackwater.graph import exchanges, grids
 
