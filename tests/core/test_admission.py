@@ -304,3 +304,53 @@ def test_an_ousted_task_does_not_start_again_in_the_room_that_it_left():
         node.grows(0, 700)
         node.settle()
     assert node.running == [1, 2] and node.has(0, 700) and len(node.take(Output)) == 2
+
+
+def test_room_is_left_for_a_growing_task_to_reach_what_a_heavy_sibling_needed():
+    node = Busy(slots=2)
+    for key in (1, 2):
+        node.run(key, scratch=10, most_scratch=700 * MIB)
+    assert node.grows(0, 200) and node.grows(1, 100) and not node.grows(1, 400)
+    assert node.grows(0, 710)
+
+
+def leave(node, *gains):
+    """Runs tasks that leave this much each in their process. Returns how often it was replaced."""
+    for key, gain in enumerate(gains, 1):
+        node.run(key)
+        (slot,) = node.machine.slots.all
+        size = node.held[slot.index][0] + gain
+        assert node.grows(slot.index, size)
+        node.says(slot.index, Holding(size * MIB, 0), process.Result(1, CHECKSUM, 0.1, b"x"))
+        node.settle()
+    return node.machine.slots.all[0].index
+
+
+@pytest.mark.parametrize("gain", [1, 8, 90])
+def test_a_process_that_leaks_is_replaced_between_tasks_before_anything_is_spilled(gain):
+    node = Busy(slots=1)
+    node.acquire(500 * MIB, key=9_000)
+    assert leave(node, *[gain] * (600 // gain)) > 0
+    assert not node.take(effects.Write | Output)
+
+
+def test_but_not_one_that_has_only_cached_or_that_is_in_nobodys_way():
+    node = Busy(slots=1)
+    node.acquire(500 * MIB, key=9_000)
+    assert leave(node, 100, 0, 250, *[0] * 20) == 0
+    assert leave(Busy(slots=1), *[20] * 10) == 0
+
+
+def test_a_leak_goes_before_results_when_another_task_grows():
+    node = Busy(slots=2)
+    node.acquire(300 * MIB, key=9)
+    for size in range(20, 120, 10):
+        node.run(size)
+        node.says(0, Holding(size * MIB, 0), process.Result(1, CHECKSUM, 0.1, b"x"))
+    node.held[0] = size, 0
+    node.run(1)
+    node.run(2)
+    node.says(0, Holding(size * MIB, 0), process.Result(1, CHECKSUM, 0.1, b"x"))
+    assert not node.grows(1, 640)
+    node.settle()
+    assert node.has(1, 640) and 0 not in node.machine.slots.tree.by_index

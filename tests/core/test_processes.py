@@ -87,7 +87,7 @@ def test_set_up_makes_only_its_own_user_load_again(slots):
 
 @pytest.mark.parametrize(
     ("cached", "user", "pause", "is_kept"),
-    [(50, BOB, 1, True), (50, ANN, 1, False), (0, BOB, 1, False), (50, BOB, 11, False)],
+    [(50, BOB, 1, True), (50, ANN, 1, False), (0, BOB, 1, True), (50, BOB, 11, False)],
 )
 def test_what_tasks_have_cached_outlives_other_users_set_up(cached, user, pause, is_kept):
     node = Forking(2)
@@ -200,7 +200,7 @@ def test_a_value_is_not_lost_with_a_released_one_below_it_however_slowly_it_is_u
 def test_a_result_that_stays_outlives_set_up_and_its_task_runs_once(tainted):
     node = Forking(1)
     keeper = node.start()
-    node.end(node.start(user=BOB, sets_up=True))
+    node.end(node.start(sets_up=True))
     node.end(keeper, tainted=tainted, stays=True, keeps=True)
     result = node.store.copies[node.take(Done)[-1].key]
     node.end(other := node.start())

@@ -25,7 +25,7 @@ class Run(Message):
     inputs: list[Input]
     steps: int
     size_hint: int  # what similar tasks returned, or 0
-    scratch: int  # what similar tasks needed, or 0
+    scratch: int  # the memory that similar tasks usually needed, or 0
     writes_inputs: bool
     next_use: int  # the last task known to want the result, or 0, as a hint for eviction
     urgent: bool = False
@@ -42,6 +42,7 @@ class Run(Message):
     logs: dict[str, int] | None = None  # as in Options
     members: int = 0  # if the payload is a tile's: how many to run, from `key` on
     may_cut: bool = False  # it may end early, after a Cut
+    most_scratch: int = 0  # that any similar task has needed lately
 
 
 class Recall(Message):
@@ -78,7 +79,7 @@ class Done(Message):
     basis: int
     seconds: float
     data: bytes | None = None  # the result itself, if it is tiny
-    scratch: int = 0  # the memory that it needed, if that was more than expected
+    scratch: int = 0  # the memory that it needed, unless that was very little
     writes_inputs: bool = False
     restarts: int = 0  # times that it was started again for want of memory
     meaning: int = 0  # see Serialized.meaning

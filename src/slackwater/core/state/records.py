@@ -14,6 +14,7 @@ from typing import Final, NamedTuple, Protocol, cast
 from msgspec import Struct
 
 from slackwater.core.state.keymap import KeyMap
+from slackwater.core.state.needs import Needs
 from slackwater.core.state.users import User
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
@@ -245,6 +246,7 @@ class Group:
     longest: float = 0.0
     size: int = 0  # of one result: a decaying maximum, and 0 until one has finished
     scratch: int = 0  # memory that one task needed: a decaying maximum
+    needs: Needs = field(default_factory=Needs)
     writes_inputs: bool = False
 
     def learn(self, seconds: float, size: int) -> None:

@@ -252,7 +252,7 @@ class Admission:
             slot.fresh_size <= room < slot.held and slots.pool.is_bloated(slot)
         ):
             return False
-        (slots.end if slot.shrunk else slots.shrink)(slot)
+        slots.clear(slot)
         return True
 
     def _dismiss(self, task: Task, cause: Cause | None) -> bool:

@@ -27,6 +27,7 @@ DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read i
 # The first in line waits for running tasks about as long as ousting one would lose, within these.
 LEAST_WAIT_SECONDS, MOST_WAIT_SECONDS = 6.0, 15.0
 HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still growing
+MOST_FORESEEN = 4  # or up to this many times that growth, if a similar task has needed so much
 
 
 class Endings(Protocol):
@@ -205,7 +206,9 @@ class Grants:
             lately = now - each.grew_at < max(each.grew_at - each.started, PATIENCE_SECONDS)
             if each.task and lately and each.started < each.grew_at and _age(each) < _age(slot):
                 growing |= each.waiting_since is None
-                claim = each.peak + int((each.peak - each.base) * HEADROOM)
+                grown = each.peak - each.base
+                known = min(each.task.run.most_scratch, grown * MOST_FORESEEN)
+                claim = each.base + max(grown + int(grown * HEADROOM), known)
             claims += claim
         if not growing:
             return False

@@ -213,6 +213,8 @@ class WorkerMachine:
         if self.health.paused:
             pausing.update(bool(self.assigned), self.admission.blocked)
         self._tasks.seceding.advance()
+        if any(slot.leak > MIB and slot.is_idle for slot in self.slots.all):
+            self.slots.stop_leaks(room=-pausing.excess_to_spill // 2)
         self.admission.advance(pausing.queue_depth)
         if self._acquiring.pending:
             self._acquiring.advance(self.admission.blocked)

@@ -29,6 +29,7 @@ class Reclaimer:
     """Never ends a task. The means, in order:
 
     1. Take back what processes were granted and don't use, and the heap that they have freed.
+       Replace idle ones that leak.
     2. Spill or drop results that no task here wants.
     3. Have idle processes give up their free heap and caches.
     4. Spill the inputs of queued tasks.
@@ -49,7 +50,7 @@ class Reclaimer:
         target = ledger.available + short
         others = [slot for slot in slots.everyone if slot is not own]
         working = [slot for slot in others if slot.task and slot.waiting_since is None]
-        if self.take_back(short, own):
+        if self.take_back(short, own) or slots.stop_leaks(room=0):
             return When.SOON
         enough = store.evict(short)
         if not enough:

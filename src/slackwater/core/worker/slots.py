@@ -137,10 +137,20 @@ class Slots:
             if slot in self._staying.keepers and (freed := self._staying.take_freed(slot)):
                 self.tell(slot, process.Forget(freed))
             resting = not blocked and self._store.now - slot.started > REST_SECONDS
-            if not slot.shrunk and (resting or paused):
-                self.shrink(slot)
-            elif paused and self.pool.is_bloated(slot):  # a leak can't be spilled
-                self.end(slot)
+            is_in_the_way = paused and self.pool.is_bloated(slot)  # a cache can't be spilled
+            if is_in_the_way or (not slot.shrunk and (resting or paused)):
+                self.clear(slot)
+
+    def stop_leaks(self, room: int) -> bool:
+        """Clears idle processes whose leaks pass their share of `room`. False if there are none."""
+        leaky = [each for each in self.all if each.is_idle and self.pool.leaks(each, room)]
+        for slot in leaky:
+            self.clear(slot)
+        return bool(leaky)
+
+    def clear(self, slot: Process) -> None:
+        """Replaces an idle process, once shrinking it has been tried."""
+        (self.end if slot.shrunk else self.shrink)(slot)
 
     def recount(self, slot: Process, keep: int | None = None) -> None:
         if not slot.recounting:
@@ -169,6 +179,8 @@ class Slots:
         slot.move(State.IDLE)
         task, slot.task, slot.shrunk, slot.is_blocked = slot.task, None, False, False
         slot.is_used |= task is not None
+        if slot.is_used:
+            slot.note_gain()
         if slot is self._setup.base:
             user = task.run.user if task else None
             self._setup.finished(slot, user)

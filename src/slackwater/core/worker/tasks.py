@@ -210,7 +210,7 @@ class Tasks:
                 copy.basis,
                 result.seconds,
                 None if result.keeps else result.data,  # so that it is lost with its process
-                scratch if scratch > max(run.scratch, self._slots.small_grant) else 0,
+                scratch if scratch > self._slots.small_grant else 0,
                 task.copies_inputs,
                 restarts=task.restarts,
                 meaning=result.meaning,

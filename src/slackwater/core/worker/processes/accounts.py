@@ -20,6 +20,8 @@ class Account:
     peak: int = 0  # the most that it has held since
     expected: int = 0  # what it is likely to hold at the peak of its running task
     grew_at: float = float("-inf")  # when that task last passed both `peak` and `expected`
+    caches: tuple[int, int] = 0, 0  # the two largest gains that tasks have left in it
+    leak: int = 0  # and the sum of all others
     hunger: NeedMemory | None = None  # it is waiting for this
     waiting_since: float | None = None  # for memory, inputs or room for a result
     stuck_since: float | None = None  # as the first in line, for tasks to end, with no grant
@@ -37,6 +39,11 @@ class Account:
         self.peak = max(self.peak, holding.peak)
         self.recounting, self.counted_at = False, now
         self.hunger = None  # whoever still waits will ask again
+
+    def note_gain(self) -> None:
+        """Since `base`. Imports and a cached model are gained once, but a leak again and again."""
+        least, second, first = sorted((self.held - self.base, *self.caches))
+        self.leak, self.caches, self.base = max(self.leak + least, 0), (first, second), self.held
 
     def note_growth(self, need: NeedMemory, now: float) -> None:
         self.held, self.loose, self.hunger = max(need.wanted - need.loose, 0), need.loose, None

@@ -16,7 +16,6 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.slots import Granted
 
-LEAST_CACHED = 4 * MIB  # left by tasks in a process, for it to outlive other users' set-up
 SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
@@ -120,7 +119,7 @@ class Pool:
 
     def rested(self, process: Process, task: Task | None) -> None:
         process.claim = None
-        if task and process.growth >= LEAST_CACHED and self.setup.has_own(process, task.run.user):
+        if task and self.setup.has_own(process, task.run.user):
             process.users.add(task.run.user)
         if process.taken:
             self.sharing.task_ended(process)
@@ -153,9 +152,13 @@ class Pool:
         self.holders.end_retired()
 
     def is_bloated(self, process: Process) -> bool:
-        most = min(BLOATED, self._store.ledger.usable // (8 * self.count))
         is_replaceable = process in self._all and process not in self.staying.keepers
-        return is_replaceable and process.allowance - process.fresh_size > most
+        return is_replaceable and process.allowance - process.fresh_size > self._bloat
+
+    def leaks(self, process: Process, room: int) -> bool:
+        """Whether its leak passes its share of `room`, and is worth the loss of its caches."""
+        least = max(self._bloat, sum(process.caches) // 4, room // self.count)
+        return process.leak > least and self.is_bloated(process)
 
     def evict(self) -> bool:
         """Ends an idle process that has grown or is spare, or else a holder. False if none is."""
@@ -185,6 +188,10 @@ class Pool:
             each.is_spent = True
         self.sweep()
         return True
+
+    @property
+    def _bloat(self) -> int:
+        return min(BLOATED, self._store.ledger.usable // (8 * self.count))
 
     @property
     def _spares(self) -> int:

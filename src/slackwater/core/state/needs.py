@@ -1,0 +1,33 @@
+"""What a group's tasks have needed of memory. See journal/uneven-tasks.md."""
+
+from __future__ import annotations
+
+from bisect import bisect_right
+from dataclasses import dataclass
+
+RECENT = 32  # tasks
+FEW = 8  # fewer than one task in this many are not planned for
+ALIKE = 1.5  # needs within this factor count as one
+LONG_SECONDS = 3.0  # a task that waited so long for another's memory might be started again
+
+
+@dataclass(slots=True)
+class Needs:
+    """A task starts if the `usual` need fits, and one that needs more waits while it runs.
+
+    That is cheap beside short tasks, so it is what the lighter ones need. Beside long tasks it can
+    end in a second start, so it also covers all but a few of those.
+    """
+
+    usual: int = 0
+    most: int = 0  # a decaying maximum
+    _recent: tuple[int, ...] = ()
+    _of_long: tuple[int, ...] = ()  # the same, with 0 for each short task
+
+    def learn(self, need: int, seconds: float) -> None:
+        self._recent = (*self._recent[1 - RECENT :], need)
+        self._of_long = (*self._of_long[1 - RECENT :], need if seconds > LONG_SECONDS else 0)
+        self.most = max(need, self.most * 255 // 256)
+        needs, few = sorted(self._recent), len(self._recent) // FEW
+        bound = ALIKE * max(needs[few], sorted(self._of_long)[-1 - few])
+        self.usual = needs[bisect_right(needs, bound) - 1]
