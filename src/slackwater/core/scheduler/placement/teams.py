@@ -97,6 +97,10 @@ class Teams:
             self._weights = {}
         self._slots, self._members = [], {}
 
+    def member_for(self, task: Task) -> Worker | None:
+        assert task.options is not None and task.options.team is not None
+        return self.least_loaded(task.options.team)
+
     def least_loaded(self, team: tuple[int, int]) -> Worker | None:
         """Of the next few members that take work, or None if there are none."""
         if (members := self._members.get(team)) is None:
