@@ -14,7 +14,7 @@ import xgboost
 from sklearn.datasets import make_classification
 from xgboost import dask as dxgb
 
-from slackwater import Client, ClusterError, LocalCluster
+from slackwater import Client, ClusterError, LocalCluster, get_worker
 
 X, Y = make_classification(4_000, 8, random_state=0)
 
@@ -139,3 +139,22 @@ def test_ranks_get_even_shares_of_parts_that_are_unevenly_held(default, tmp_path
     for train in (train_xgboost, train_lightgbm):
         train(default, lopsided(X), lopsided(Y), objective)
     assert [path.name for path in tmp_path.iterdir()] == ["2000"]
+
+
+@pytest.mark.parametrize("train", [train_xgboost, train_lightgbm])
+def test_each_holder_gets_a_rank_wherever_data_and_labels_were_paired(
+    default, tmp_path, monkeypatch, train
+):
+    x, y = spread(default)
+    compute, pairs_go_to = default.compute, min(default.nthreads())
+
+    def compute_on_one_worker(what):
+        return compute(what, workers=pairs_go_to if isinstance(what, list) else None)
+
+    def objective(labels, predicted):
+        (tmp_path / f"{get_worker().name} {len(labels)}").touch()
+        return predicted - labels, np.ones_like(labels)
+
+    monkeypatch.setattr(default, "compute", compute_on_one_worker)
+    train(default, x, y, objective)
+    assert [path.name.split()[1] for path in tmp_path.iterdir()] == ["2000", "2000"]

@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Hashable, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
+from functools import partial
 from importlib import import_module
 from socket import gethostbyname
 from typing import Any
@@ -40,9 +41,14 @@ def change_xgboost(module: Any) -> None:
             _imports.set([client.submit(_import_xgboost, workers=w, pure=False) for w in workers])
 
     async def mapping_evenly(matrix: Any, *, client: Any, **options: Any) -> Any:
+        if not isinstance(client, slackwater.Client):
+            return await map_parts(matrix, client=client, **options)
+        from slackwater.client.asynchronous import in_thread
+
+        homes = await in_thread(partial(_homes, client, options["data"]))
         await map_parts(matrix, client=client, **options)
-        if isinstance(client, slackwater.Client):
-            _even_out(matrix.worker_map.values(), lambda part: matrix.partition_order[part.key])
+        order = matrix.partition_order
+        matrix.worker_map = _evenly(matrix.worker_map, homes, lambda part: order[part.key])
         return matrix
 
     module.map_worker_partitions, module._check_workers_are_alive = counting_ranks, importing_early
@@ -57,8 +63,9 @@ def change_lightgbm(module: Any) -> None:
     train = module._train
 
     def training_evenly(*, client: Any, **options: Any) -> Any:
-        is_ours = isinstance(client, slackwater.Client)
-        return train(client=_BalancingClient(client) if is_ours else client, **options)
+        if isinstance(client, slackwater.Client):
+            client = _BalancingClient(client, _homes(client, options["data"]))
+        return train(client=client, **options)
 
     module._train = training_evenly
 
@@ -66,15 +73,15 @@ def change_lightgbm(module: Any) -> None:
 class _BalancingClient:
     """A client that says where parts should be trained on, when it is asked where they are."""
 
-    def __init__(self, client: Any) -> None:
-        self._client = client
+    def __init__(self, client: Any, homes: list[str]) -> None:
+        self._client, self._homes = client, homes
 
     def who_has(self, parts: list[Any]) -> dict[Hashable, list[str]]:
         holders, shares = self._client.who_has(parts), defaultdict(list)
         for place, workers in enumerate(holders.values()):
             shares[workers[0]].append(place)
-        _even_out(shares.values(), int)
-        chosen = {place: worker for worker, share in shares.items() for place in share}
+        even = _evenly(shares, self._homes, int)
+        chosen = {place: worker for worker, share in even.items() for place in share}
         return {key: [chosen[place]] for place, key in enumerate(holders)}
 
     def submit(self, *args: Any, **options: Any) -> Any:
@@ -90,9 +97,18 @@ class _BalancingClient:
         return getattr(self._client, name)
 
 
-def _even_out(shares: Collection[list[Any]], order: Callable[[Any], int]) -> None:
+def _homes(client: Any, data: Any) -> list[str]:
+    """Where the data is, before the library's tasks pair it with its labels and so may move it."""
+    slackwater.wait(futures := slackwater.futures_of(data))
+    return [worker for holders in client.who_has(futures).values() for worker in holders]
+
+
+def _evenly(
+    held: Mapping[str, list[Any]], homes: list[str], order: Callable[[Any], int]
+) -> dict[str, list[Any]]:
     """Every round waits for the rank with the most parts, and copying a part takes far less."""
+    by_worker = {worker: list(held.get(worker, ())) for worker in (*held, *homes)}
+    shares = by_worker.values()
     while shares and len(most := max(shares, key=len)) > len(least := min(shares, key=len)) + 1:
         least.append(most.pop())
-    for share in shares:
-        share.sort(key=order)
+    return {worker: sorted(share, key=order) for worker, share in by_worker.items() if share}
