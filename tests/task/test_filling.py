@@ -7,12 +7,14 @@ import weakref
 import numpy as np
 import pytest
 
+from slackwater.bench.audit import read_counters
 from slackwater.config.limits import GIB, MIB, PAGE
 from slackwater.serialization import serialize
 from slackwater.system import pages
 from slackwater.system.linux import memfd_create
 from slackwater.task import filling
 from slackwater.task.filling import fill
+from slackwater.task.mapping import ArenaMap
 
 WORDS = 8 * MIB + 3
 
@@ -78,6 +80,21 @@ def test_an_array_that_is_held_elsewhere_is_left_alone(arena, discarded, hold):
 def test_an_array_that_is_twice_in_the_result_is_left_alone(arena, discarded):
     check(arena, serialize((lambda array: [array, array[5:]])(words())))
     assert not discarded
+
+
+def test_pages_that_are_mapped_for_reading_do_not_count_again_as_they_are_filled(
+    arena, monkeypatch
+):
+    def mapped():
+        return read_counters("/proc/self/status", "RssShmem")["RssShmem"] << 10
+
+    result, seen, unmap = serialize(words().tobytes()), [], pages.unmap_pages
+    os.pwrite(arena, result.tobytes(), 0)
+    ArenaMap(arena, GIB).touch(0, result.size)
+    before = mapped()
+    monkeypatch.setattr(pages, "unmap_pages", lambda *a: (seen.append(mapped()), unmap(*a)))
+    fill(arena, 0, result)
+    assert before < max(seen) < before + 2 * pages.HUGE_PAGE
 
 
 def test_a_task_keeps_what_it_cached(worker):

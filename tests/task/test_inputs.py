@@ -130,6 +130,21 @@ def test_a_costly_hot_input_is_unpickled_once_and_stays_pristine(worker):
         assert worker.run(is_same, inputs=inputs) == (False, ["5"])
 
 
+def test_a_hot_input_s_pages_do_not_count_twice_as_it_is_loaded(worker):
+    def mapped(_):
+        with open("/proc/self/status") as status:
+            return int(status.read().split("RssShmem:")[1].split()[0]) << 10
+
+    class Model:
+        def __reduce__(self):
+            return mapped, (bytes(30 * MIB),)
+
+    offset = worker.top
+    worker.run(lambda x: x.sum(), inputs=[worker.place(np.ones(4 * MIB), shared=True)])
+    worker.top = offset  # so that its space is used again
+    assert worker.run(lambda x: x, inputs=[worker.place(Model(), keep=True)]) < 34 * MIB
+
+
 def test_shrinking_drops_kept_inputs(worker):
     inputs = [worker.place(bytes(20 * MIB), keep=True)]
     assert worker.run(len, inputs=inputs) == 20 * MIB

@@ -59,16 +59,18 @@ def huge_pages_in(start: int, size: int) -> range:
 
 
 def make_pages(address: int, size: int) -> None:
-    """Backs a range of shared memory, with huge pages where they fit, and keeps what it holds.
+    """Backs a range of shared memory, with huge pages where they fit, and keeps what it holds."""
+    make_huge_pages(address, size)
+    populate_for_reading(address, size)
 
-    A kernel that is too old, or has no huge page to spare, refuses. That only costs speed.
-    """
+
+def make_huge_pages(address: int, size: int) -> None:
+    """A kernel that is too old, or has no huge page to spare, refuses. That only costs speed."""
     # Asking stops every core for a moment, so what has pages already is left as it is.
     if cold := [page for page in huge_pages_in(address, size) if not is_present(page, HUGE_PAGE)]:
         for page in cold:
             ctypes.string_at(page, 1)  # only a range that has a page already is collapsed
         libc.madvise(cold[0], cold[-1] + HUGE_PAGE - cold[0], _MADV_COLLAPSE)
-    populate_for_reading(address, size)  # sixteen pages to a fault, and they are writable too
 
 
 def populate(address: int, size: int) -> None:
@@ -77,6 +79,7 @@ def populate(address: int, size: int) -> None:
 
 
 def populate_for_reading(address: int, size: int) -> None:
+    """Maps sixteen pages to a fault. In a shared map they are writable too."""
     libc.madvise(address, size, _MADV_POPULATE_READ)
 
 

@@ -53,7 +53,7 @@ def fill(arena: int, offset: int, result: Serialized) -> int:
             (thread := threading.Thread(target=work, daemon=True)).start()
             threads.append(thread)
     digest = xxh3_64()
-    for piece in _pieces(address, result.parts):
+    for piece in _pieces(address, result.parts, PIECE_BYTES):
         for view in piece[1]:
             digest.update(view)
         queue.put(piece)
@@ -69,12 +69,12 @@ def fill(arena: int, offset: int, result: Serialized) -> int:
     return as_checksum(digest.intdigest())
 
 
-def _pieces(address: int, parts: list[memoryview]) -> Iterator[_Piece]:
+def _pieces(address: int, parts: list[memoryview], most: int) -> Iterator[_Piece]:
     """Cuts where no huge page is divided."""
     views: list[memoryview] = []
     end = address
     for part in parts:
-        while len(part) >= (room := PIECE_BYTES - end % PIECE_BYTES):
+        while len(part) >= (room := most - end % most):
             yield address, [*views, part[:room]]
             address = end = end + room
             views, part = [], part[room:]
@@ -85,18 +85,28 @@ def _pieces(address: int, parts: list[memoryview]) -> Iterator[_Piece]:
 
 def _move(address: int, views: list[memoryview], consumed: list[range]) -> int:
     size = sum(map(len, views))
-    pages.make_pages(address, size)
+    pages.make_huge_pages(address, size)
+    for window in _pieces(address, views, pages.HUGE_PAGE):
+        _write(*window)
+    for view in views if consumed else ():
+        source = pages.address_of(view)
+        if any(source in span for span in consumed) and not is_in_heap(source):
+            pages.discard_pages(source, len(view))
+    return size
+
+
+def _write(address: int, views: list[memoryview]) -> None:
+    """Leaves nothing mapped: `ArenaMap` may have these pages too, and RSS would count both."""
+    size = sum(map(len, views))
+    pages.populate_for_reading(address, size)
     target, at = pages.view_of(address, size), 0
     for view in views:
         if len(view) < _SMALL_PART:
             target[at : at + len(view)] = view
         else:
-            source = pages.address_of(view)
-            ctypes.memmove(address + at, source, len(view))
-            if any(source in span for span in consumed) and not is_in_heap(source):
-                pages.discard_pages(source, len(view))
+            ctypes.memmove(address + at, pages.address_of(view), len(view))
         at += len(view)
-    return size
+    pages.unmap_pages(address, size)
 
 
 def _take_over_arrays(parts: list[memoryview]) -> tuple[list[Any], list[range]]:

@@ -59,6 +59,11 @@ class ArenaMap:
         """Takes the faults of reading a range now, so that they are not mistaken for writes."""
         pages.populate_for_reading(self._address + offset - offset % mmap.PAGESIZE, size)
 
+    def unmap(self, offset: int, size: int) -> None:
+        """For a range that is about to be mapped elsewhere too, since RSS would count both."""
+        if self._is_intact(offset, size):
+            pages.unmap_pages(self._address + offset, size)
+
     def restore(self) -> None:
         """Undoes every write. Nothing that was lent may still be in use."""
         for offset, size in self._lent:

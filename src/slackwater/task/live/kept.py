@@ -13,7 +13,7 @@ from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.slots import Placed
 from slackwater.task import forking, staying
 from slackwater.task.draws import Given, Noting
-from slackwater.task.live.loading import CHEAP, load_if_costly
+from slackwater.task.live.loading import CHEAP, LEAST_LAID_OUT, load_if_costly
 from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
 
@@ -57,6 +57,7 @@ class Kept:
         self._spill_file = spill_file
         self._values: dict[Name, _Value] = {}
         self._spoilt: list[_Value] = []  # freeing these would copy all of their pages
+        self._unmapped: set[int] = set()  # once each, as a cheap one is then read from that map
 
     def __bool__(self) -> bool:
         """Whether it has values that may have to be freed."""
@@ -92,6 +93,9 @@ class Kept:
             if placed.on_disk:
                 value = self._spill_file.load(placed, partial(load_if_costly, placed))
             else:
+                if placed.size >= LEAST_LAID_OUT and placed.key not in self._unmapped:
+                    self._unmapped.add(placed.key)
+                    self._arena.unmap(placed.offset, placed.size)
                 stored = self._arena.read(placed.offset, placed.size)
                 value = load_if_costly(placed, self._descriptor, stored)
         if value is CHEAP:
@@ -125,6 +129,7 @@ class Kept:
 
     def drop(self) -> None:
         self._values = {name: kept for name, kept in self._values.items() if kept.inherited}
+        self._unmapped.clear()
         gc.collect()
 
     def prime(self) -> None:
