@@ -18,6 +18,7 @@ from types import BuiltinFunctionType, CoroutineType
 from typing import Any
 
 from slackwater.serialization import Bundle, Packed, deserialize
+from slackwater.system.laps import Laps
 
 Expression = Any
 
@@ -40,6 +41,7 @@ def _load_fresh(data: bytes) -> Any:
 
 in_coroutine = ContextVar("in_coroutine", default=False)  # a task's own, whose client awaits
 latest_step = ""  # its name
+laps = Laps()
 _cached: dict[bytes, Any] = {}
 _added_attributes: list[tuple[type, str]] = []
 
@@ -119,6 +121,7 @@ class Step:
         """`carried` is the previous step's result, and `values` has those of `inputs`."""
         global latest_step
         latest_step = self.name
+        laps.begin(self.name)
         return _evaluate(self._expression, carried, values)
 
     def import_code(self) -> None:

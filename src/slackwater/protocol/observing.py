@@ -16,6 +16,9 @@ STACKS_SIGNAL = signal.SIGRTMIN + 5
 PLUMBING = re.compile(r"/(slackwater/(program|task/\w+)|dask/_task_spec)\.py$")  # in every stack
 # As in Dask, what tasks log here is kept for `get_worker_logs`.
 WORKER_LOGGER = "distributed.worker"
+LONG_SECONDS = 0.25  # a user's task that takes less is not named in reports
+NOTABLE_IMPORT_SECONDS = 0.005
+MOST_SLOWEST = 5  # tasks that are named, of one group
 
 
 class GroupTime(Record):
@@ -35,6 +38,41 @@ class Spent(Message):
     """Where a worker's slot time has gone since its last such message."""
 
     groups: list[GroupTime]
+
+
+class Timed(Message):
+    """From a task process, by way of its worker, when a task has ended. Most tasks send none."""
+
+    step: str  # the slowest of the user's tasks in it
+    seconds: float  # that this took, or 0 if that was not long
+    starting: float = 0.0  # seconds that went to imports, or to loading what tasks share
+    group: int = 0  # set by the worker
+
+
+def timed(step: str, seconds: float, importing: float) -> Timed | None:
+    """None if there is nothing to tell."""
+    seconds *= bool(step) and seconds >= LONG_SECONDS
+    importing *= importing >= NOTABLE_IMPORT_SECONDS
+    return Timed(step, seconds, importing) if seconds or importing else None
+
+
+class Sighting(Record):
+    """One group's running tasks on one worker, at one moment."""
+
+    group: int
+    looks: int = 0  # those whose threads were looked at,
+    computing: int = 0  # and were on a core or waiting for one
+    key: int = 0  # of the one that has been in one step for longest, if that is long
+    member: int = 0  # its place, if that task is a tile
+    step: str = ""  # its name, unless its process is too deep in C to say
+    seconds: float = 0.0
+
+
+class Seen(Message):
+    """Goes with the heartbeats of a worker that runs tasks."""
+
+    groups: list[Sighting]
+    cores_are_full: bool
 
 
 class Probe(Message):
@@ -64,3 +102,5 @@ class Sampled(Message):
     with its function, file and line number between tabs."""
 
     seconds: dict[str, float]
+    step: str = ""  # the user's task that it is in now,
+    step_seconds: float = 0.0  # and for how long it has been

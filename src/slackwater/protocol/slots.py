@@ -10,7 +10,7 @@ import signal
 from slackwater.protocol.base import Failure, Message, Output, Record
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Hold, Loaded, Stale
-from slackwater.protocol.observing import Sampled
+from slackwater.protocol.observing import Sampled, Timed
 from slackwater.protocol.tasks import Cut
 
 
@@ -158,8 +158,9 @@ class Raised(Message):
 
 ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget
 _Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess
+_Watched = Sampled | Timed
 FromSlot = (
-    Idle | Stale | _Needs | Result | Raised | Output | Sampled | Unforkable | Importing | Secede
+    Idle | Stale | _Needs | Result | Raised | Output | _Watched | Unforkable | Importing | Secede
 )
 
 INSTALLED = ""  # in `Context.code`: the files after it are others', and hide no installed module

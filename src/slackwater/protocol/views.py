@@ -1,7 +1,7 @@
 """What operators see: the answers to the `status`, `explain` and `report` questions.
 
-Times are seconds since the Unix epoch, and sizes are bytes. GroupReport and JobError are also
-stored in state folders, so a field may only be added to them, with a default.
+Times are seconds since the Unix epoch, and sizes are bytes. GroupReport, JobError and TaskTime
+are also stored in state folders, so a field may only be added to them, with a default.
 """
 
 from __future__ import annotations
@@ -66,11 +66,41 @@ class LostWorker(Struct):
 
 
 class JobError(Struct):
-    """A job's first failure."""
+    """One of a job's errors. The first has the others."""
 
-    task: str
+    task: str  # the first that raised it
     text: str
     traceback: str = ""  # only in a report
+    tasks: int = 1  # that failed with it, or because an input did
+    similar: int = 0  # further ones, whose error has its class and line but another text
+    others: list[JobError] = []
+
+
+class TaskTime(Struct):
+    """One of the user's tasks, however it was fused or tiled."""
+
+    name: str
+    worker: str
+    seconds: float
+    running: bool = False
+
+
+class Straggler(Struct):
+    """A job's slowest task, if it takes far longer than those like it."""
+
+    task: TaskTime
+    others: int  # that have finished,
+    usual: float  # and their mean seconds
+
+
+class Obstacle(Struct):
+    """A ready task that no worker in the cluster could run."""
+
+    task: str
+    resources: dict[str, float]  # that it needs
+    workers: list[str]  # that it is tied to
+    offered: dict[str, float] | None  # the most of each on one of those; None if none is here
+    stops_job: bool = False  # none of the job's other tasks is running
 
 
 class JobView(Struct):
@@ -85,6 +115,11 @@ class JobView(Struct):
     held: int  # bytes of its results that exist now, counting every copy
     failed: int = 0  # tasks, with those that failed because an input did
     error: JobError | None = None
+    done: float = 0.0  # the share of its work, by the time that its tasks take
+    left: float | None = None  # seconds at its present pace, if that can be told
+    straggler: Straggler | None = None
+    obstacle: Obstacle | None = None
+    on_full_cores: float | None = None  # the share of its running tasks that computed on them
 
 
 class ResultView(Struct):
@@ -93,6 +128,7 @@ class ResultView(Struct):
     size: int
     copies: int
     waiters: int
+    reads: int = 0  # tasks that have taken it or are to, of any job
 
 
 class Decision(Struct):
@@ -204,6 +240,11 @@ class GroupReport(Struct):
     slot_time: SlotTime = field(default_factory=SlotTime)  # as far as `starting`
     running: list[float] = []  # slots, on average, in each step of the timeline
     waiting: list[float] = []
+    runs: int = 0  # as `tasks`, but with a chain or a tile as one
+    starting: float = 0.0  # of `slot_time.running`, in imports or loading what tasks share
+    slowest: list[TaskTime] = []  # first
+    looks: int = 0  # at its running tasks,
+    on_full_cores: int = 0  # that found one computing, on a machine with no core to spare
 
 
 class Report(Struct):

@@ -9,7 +9,7 @@ from __future__ import annotations
 from slackwater.protocol.base import Message, Ping, Record, Rejected
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
-from slackwater.protocol.observing import Probe, Probed, Spent
+from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import Cut as Cut
 from slackwater.protocol.tasks import Describe as Describe
@@ -185,5 +185,6 @@ class Stop(Message):
 
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
-FromWorker = Inventory | Register | Health | Spent | Probed | FromStore | FromTasks
+FromWatchers = Spent | Seen | Timed | Probed
+FromWorker = Inventory | Register | Health | FromWatchers | FromStore | FromTasks
 ToWorker = WorkerWelcome | Rejected | Stamps | Stop | Ping | Probe | ToStore | ToTasks

@@ -1,0 +1,40 @@
+"""Times the steps of one task: the user's tasks that are fused into a chain, or into a tile."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from time import perf_counter
+
+
+class Laps:
+    """A step's time runs until the next begins. The first also has what came before it."""
+
+    def __init__(self) -> None:
+        self.start(float)
+
+    def start(self, waited: Callable[[], float]) -> None:
+        """`waited` gives the seconds so far that are not the task's own."""
+        self._waited = waited
+        self._started = self._began = perf_counter()
+        self._step = ""
+        self.slowest = "", 0.0  # of the steps that have ended: its name and its seconds
+
+    @property
+    def current(self) -> tuple[str, float]:
+        return self._step, perf_counter() - self._waited() - self._began
+
+    def begin(self, step: str) -> None:
+        if self._step:
+            self._end_step()
+        self._step = step
+
+    def stop(self) -> float:
+        """Returns the whole task's own seconds."""
+        self._end_step()
+        return max(self._began - self._started, 0.0)
+
+    def _end_step(self) -> None:
+        seconds = perf_counter() - self._waited() - self._began
+        self._began += seconds
+        if seconds > self.slowest[1]:
+            self.slowest = self._step, seconds
