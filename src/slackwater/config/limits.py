@@ -21,6 +21,7 @@ MAX_BATCH_TASKS = 2_000
 MOST_MEMBERS = 128  # of a tile
 TILE_SHARE = 24  # a tile is cut once its results pass this fraction of a slot's memory
 MAX_SESSION_TASKS = 20_000_000  # tasks that one client may have at the scheduler at once
+MAX_JOB_NAME_CHARS = 200
 MAX_FILE_BYTES = 4 * MIB  # for `upload_file`
 MAX_ITEM_BYTES = 16 * MIB  # of a value in a Variable or a Queue
 MAX_SIDECAR_BYTES = 32 * MIB  # of a call or a result, for `run_on_scheduler`

@@ -46,6 +46,8 @@ class SchedulerSettings:
     client_grace: float = _setting(60.0, "seconds for which a vanished client's work is kept")
     recovery_wait: float = _setting(10.0, "most seconds to wait for workers after a restart")
     full_timeout: float = _setting(15.0, "seconds with no room anywhere before a job fails")
+    history_age: float = _setting(30 * 86_400.0, "seconds for which ended jobs are listed")
+    history_size: int = _setting(64 * MIB, "most bytes of that history; 0 keeps none", size=True)
     # With etcd, a standby takes over in seconds from a scheduler whose machine or disk is lost.
     # It is off since it needs etcd and a second machine, and each acknowledgement waits for both.
     # Turn it on where jobs or published data must outlive that machine. See journal/standby.md.

@@ -19,7 +19,7 @@ OTHER_VARIABLES = [PREFIX + name for name in ("ADDRESS", "CONFIG", "LOG_LEVEL", 
 
 _SIZE = re.compile(r"(\d[\d_]*\.?\d*(?:e[+-]?\d+)?|\.\d+)\s*(?:([kmgtp])(i?))?(?:b|bytes?)?")
 _SECONDS = {"ms": 0.001, "s": 1, "sec": 1, "second": 1, "m": 60, "min": 60, "minute": 60}
-_SECONDS |= {"h": 3600, "hour": 3600}
+_SECONDS |= {"h": 3600, "hour": 3600, "d": 86_400, "day": 86_400, "w": 604_800, "week": 604_800}
 # Kubernetes sets these for any Service whose name starts with "slackwater".
 _SERVICE_LINK = re.compile(r"_SERVICE_(HOST|PORT)|_PORT_\d+_|_PORT=tcp://")
 

@@ -44,6 +44,18 @@ class Report(Question):
     job: str
 
 
+class History(Question):
+    """The jobs that ran at some time from `since` up to `until`, running ones included."""
+
+    user: str = ""  # in any case, as is the name
+    name: Annotated[str, Meta(max_length=1_000)] = ""  # a part of it, a pattern with *, or an id
+    since: float | None = None
+    until: float | None = None
+    state: Literal["running", "finished", "failed", "cancelled"] | None = None
+    limit: Annotated[int, Meta(ge=0)] = 50
+    only_user: str | None = None  # as a user's own token would see it
+
+
 class Processing(Question):
     pass
 
@@ -123,6 +135,7 @@ VERBS: dict[str, type[Question]] = {
     "has_what": HasWhat,
     "explain": Explain,
     "report": Report,
+    "history": History,
     "processing": Processing,
     "probe": Probe,
     "jobs": Jobs,

@@ -21,6 +21,7 @@ from pathlib import Path
 import xxhash
 
 from slackwater.config.limits import KIB, MIB
+from slackwater.core.state.stored import EXPENDABLE
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.disk import Disk
@@ -169,7 +170,8 @@ class Journal:
         return commits
 
     def load(self, only: int | None = None) -> Iterator[tuple[int, int, bytes]]:
-        """Yields the rows of one shelf or all, in order. Raises StartError at a damaged one."""
+        """Yields the rows of one shelf or all, in order. Raises StartError at a damaged one,
+        unless it is only history."""
         with self._refusing(), self._connect() as database:
             rows = database.execute(
                 "SELECT shelf, name, checksum, blob FROM entries "
@@ -178,8 +180,11 @@ class Journal:
             for shelf, name, checksum, blob in rows:
                 typed = type(shelf) is type(name) is int and type(blob) is bytes
                 if not typed or checksum != _row_checksum(shelf, name, blob):
-                    raise sqlite3.DatabaseError("a row does not match its checksum")
-                if shelf != _COMMITS:
+                    if shelf not in EXPENDABLE or type(name) is not int:
+                        raise sqlite3.DatabaseError("a row does not match its checksum")
+                    log.warning("a damaged row of the history in %s is dropped", self._folder)
+                    self._calls.put(_Call([(shelf, name, None)]))
+                elif shelf != _COMMITS:
                     yield shelf, name, blob
 
     def write(

@@ -182,7 +182,12 @@ class Questions:
             case q.Explain(name, partial):
                 return reports.explain(name, partial)
             case q.Report(job):
+                self._engine.accounts.recall(job.strip())
                 return reports.report(job)
+            case q.History():
+                if not asker.operator:
+                    question.only_user = asker.session.user
+                return self._engine.accounts.search(question)
             case q.Processing():
                 return self._survey(asker, question, reports.processing)
             case q.Probe(workers=names):

@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
-from collections import Counter, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
 from heapq import nlargest
 from itertools import islice
 
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.state.keymap import KeyMap
+from slackwater.core.state.past_jobs import PastJobs
 from slackwater.core.state.records import (
     NO_RESULT,
     Group,
@@ -60,6 +61,8 @@ class Cluster:
         self.sessions: dict[int, Session] = {}
         self.users = Users()
         self.jobs: dict[str, Job] = {}
+        self.turned = OrderedDict[Job, None]()  # have lost their last task, or begun to fail
+        self.past = PastJobs(settings)
         self.groups: dict[int, Group] = {}  # of those jobs, by number
         self.hot: dict[int, Result] = {}
         self.largest: dict[int, Result] = {}
@@ -108,6 +111,8 @@ class Cluster:
         group.job.live -= 1
         group.session.tasks -= 1
         task.batch.live -= 1
+        if not group.job.live:
+            self.turned[group.job] = None
 
     def tell(self, worker: Worker, message: ToWorker) -> None:
         worker.outbox.append(message)

@@ -1,21 +1,23 @@
 """What the scheduler writes down so that it can restart: format version 3.
 
 A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and name. Values are
-stored as arrays, so a field may only be added at the end, with a default. That is all that
-formats 2 and 3 did to these records. Where results are is never written.
+stored as arrays, so a field may only be added at the end, with a default. That, and adding
+shelves, is all that formats 2 and 3 did. Where results are is never written.
 """
 
 from __future__ import annotations
 
 from enum import IntEnum
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
+import lz4.block
 from msgspec import Struct, field
-from msgspec.msgpack import Decoder
+from msgspec.msgpack import Decoder, encode
 
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Refused, Submit
 from slackwater.protocol.coordination import Item, Process
+from slackwater.protocol.history import JobRecord
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.views import GroupReport, JobError
 
@@ -37,6 +39,11 @@ class Shelf(IntEnum):
     ITEM = 10  # name: a number of its own
     RECEIPT = 11  # name: its session and request
     JOB = 12  # name: its session and number; what its report says, while it has tasks
+    PAST_JOB = 13  # name: as for JOB; the history's record of a job that has none left
+    PAST_DAY = 14  # name: a hash of its user and day
+
+
+EXPENDABLE = (Shelf.PAST_JOB, Shelf.PAST_DAY)  # no job depends on these, so damage is passed over
 
 
 class Record(NamedTuple):
@@ -129,6 +136,26 @@ class StoredAccount(Struct, array_like=True):
     series: list[tuple[tuple[int, str], bytes]]  # of 32-bit floats
 
 
+class StoredJob(Struct, array_like=True, gc=False):
+    record: JobRecord
+    account: bytes  # its StoredAccount, as an LZ4 block
+
+    @classmethod
+    def of(cls, record: JobRecord, account: StoredAccount) -> StoredJob:
+        return cls(record, lz4.block.compress(encode(account)))
+
+    def unpacked(self) -> StoredAccount:
+        return cast(StoredAccount, _DECODERS[Shelf.JOB].decode(lz4.block.decompress(self.account)))
+
+
+class StoredDay(Struct, array_like=True):
+    """What is left of one user's evicted records. Days and hours count from the Unix epoch."""
+
+    user: str
+    day: int
+    hours: dict[int, tuple[int, int, float]]  # jobs that ended, those that failed, slot-seconds
+
+
 class Head(Struct, array_like=True, frozen=True, order=True):
     """How far a journal has come. Of two in one cluster, the greater holds all that counts."""
 
@@ -150,6 +177,8 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.ITEM: Decoder(StoredItem),
     Shelf.RECEIPT: Decoder(StoredReceipt),
     Shelf.JOB: Decoder(StoredAccount),
+    Shelf.PAST_JOB: Decoder(StoredJob),
+    Shelf.PAST_DAY: Decoder(StoredDay),
 }
 
 

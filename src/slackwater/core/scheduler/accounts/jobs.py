@@ -6,9 +6,11 @@ import re
 
 from msgspec.structs import replace
 
+from slackwater.config.limits import MAX_JOB_NAME_CHARS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Group, Job, Result
-from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.base import COUNTER_BITS, Cause, Failure
+from slackwater.protocol.history import JobRecord
 from slackwater.protocol.views import JobError, JobView
 
 MOST_ERROR_CHARS = 500
@@ -24,6 +26,8 @@ def is_running(job: Job) -> bool:
 
 
 def note_failure(cluster: Cluster, job: Job, failure: Failure) -> None:
+    if not job.outcome or not (job.error or failure.cause is Cause.CANCELLED):
+        cluster.turned[job] = None
     if failure.cause is not Cause.CANCELLED:
         job.failed += 1
         if job.error is None:
@@ -42,7 +46,9 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
     running, total = is_running(job), max(job.declared, job.received)
     if cluster.recovering:  # no task is active until that is over
         running = bool(job.live and not job.outcome and job.finished < total)
-    outcome = job.outcome or ("cancelled" if job.finished < job.received else "finished")
+    # After a restart, tasks that came and went just before it are not counted.
+    expected = total if job.started >= cluster.started else job.received
+    outcome = job.outcome or ("cancelled" if job.finished < expected else "finished")
     state = "running" if running else "failed" if job.error else outcome
     return JobView(
         *(job.id, job.name, job.session.user, state, job.started),
@@ -53,3 +59,27 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
         job.failed,
         job.error and replace(job.error, traceback=""),
     )
+
+
+def job_record(job: Job, cluster: Cluster) -> JobRecord:
+    view, error = job_view(job, cluster), job.error
+    seconds, copied, exchanged, spilled = 0.0, 0, 0, 0
+    for group in job.groups.values():
+        report, time = group.report, group.report.slot_time
+        waited = time.memory + time.disk + time.copies + time.starting
+        seconds += max(report.seconds, time.running) + waited  # workers report the latter late
+        copied += report.bytes_copied
+        exchanged += report.bytes_exchanged
+        spilled += report.bytes_spilled
+    return JobRecord(
+        *(job.id, job.name[:MAX_JOB_NAME_CHARS], view.user, view.state),
+        *(job.started, job.started + view.seconds),
+        *(view.tasks, view.finished),
+        seconds,
+        *(job.peak, copied, exchanged, spilled),
+        f"{error.task[:MAX_JOB_NAME_CHARS]}: {error.text}" if error else "",
+    )
+
+
+def row_name(job: Job) -> int:
+    return job.session.number << COUNTER_BITS | job.number % (1 << COUNTER_BITS)

@@ -1,22 +1,26 @@
-"""Brings every job's account up to date, saves it, and in the end forgets the job."""
+"""Brings every job's account up to date, saves it, and in the end closes and forgets it."""
 
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Generator
+from functools import partial
 from itertools import islice, takewhile
 
 from msgspec.structs import replace
 
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.accounts.account import REPORTED, Account, Levels
-from slackwater.core.scheduler.accounts.jobs import is_running
+from slackwater.core.scheduler.accounts.closing import Closing
+from slackwater.core.scheduler.accounts.jobs import is_running, job_record, row_name
 from slackwater.core.scheduler.accounts.reading import add_up, report_of
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import History, Shelf
+from slackwater.core.state.job_search import search
 from slackwater.core.state.records import Job, Session, Worker
 from slackwater.core.state.stored import StoredAccount
-from slackwater.protocol.base import COUNTER_BITS
+from slackwater.protocol import questions
+from slackwater.protocol.history import FoundJobs, JobRecord
 from slackwater.protocol.observing import GroupTime, Spent
 from slackwater.protocol.views import Report
 
@@ -28,6 +32,8 @@ OVERDUE_SECONDS = 1.5 * HEARTBEAT_SECONDS
 FIRST_SAVE_SECONDS = 0.5  # by when most small jobs are gone
 SAVE_SECONDS, SAVE_SHARE = 5.0, 0.05  # between saves: the longer of these, the latter of its age
 SAVES_AT_ONCE = 50
+TURNED_AT_ONCE = 200
+RECALLED_JOBS = 20  # for `status` after a restart: the latest, and as many that failed
 STREAM_SECONDS = 30.0  # after a restart, for a client to go on sending a job
 
 
@@ -53,6 +59,9 @@ class Accounts:
         self._running: list[Account] = []  # at the last look
         self._unbooked: dict[int, GroupTime] = {}  # all workers' since then, by group
         self._read_back: dict[int, StoredAccount] = {}
+        self._closing = Closing(cluster)
+        self._room = 0  # on the disk, for the history
+        self._has_resumed = False
         self._looked = self._next_look = self._next_sweep = 0.0
 
     @property
@@ -75,14 +84,53 @@ class Accounts:
             total.starting += each.starting
 
     def tick(self) -> None:
-        if self._read_back:
-            self._restore()  # again, since recovery has made its jobs end anew
-            for name, stored in self._read_back.items():
-                if stored.job not in self._cluster.jobs:
-                    self._history.replace(Shelf.JOB, name, None)
-            self._read_back.clear()
+        self._resume()
         if self._cluster.now >= self._next_look:
             self._look()
+        self._closing.tick()
+        self.settle(self._room)
+
+    def settle(self, room: int) -> None:
+        """Comes before each write, so that how a job ended is stored along with its tasks' end."""
+        cluster, self._room = self._cluster, room
+        if cluster.recovering:  # a standby learns how they ended from the leader's records
+            while cluster.turned:
+                if not (job := cluster.turned.popitem()[0]).live:
+                    self._forget(job)
+            return
+        self._resume()
+        for _ in range(min(len(cluster.turned), TURNED_AT_ONCE)):
+            account = self._account(job := cluster.turned.popitem(last=False)[0])
+            if job.live:
+                self._save(account)
+                continue
+            self._closing.close(account)
+            if account.saved is not None:
+                account.saved = None
+                self._history.replace(Shelf.JOB, row_name(job), None)
+        cluster.past.write(cluster.now, room, self._history.replace)
+
+    def take_news(self) -> list[tuple[str, JobRecord]]:
+        news, self._closing.news = self._closing.news, []
+        return news
+
+    def search(self, question: questions.History) -> Generator[None, None, FoundJobs]:
+        self._resume()
+        self._book()
+        cluster, recent = self._cluster, self._closing.recent
+        jobs = [job for job in cluster.jobs.values() if job.live or job in cluster.turned]
+        jobs += [job for job in recent if not (job.live or job in cluster.turned)]
+        describe = partial(job_record, cluster=cluster)
+        return search(question, cluster.past, cluster.now, jobs, describe)
+
+    def recall(self, id: str) -> None:
+        """Brings a job back from the history, if it is only there, so that it has a report."""
+        self._resume()
+        cluster = self._cluster
+        if id not in cluster.jobs and (job := cluster.past.blank_job(id)):
+            cluster.jobs[id] = job.session.jobs[job.number] = job
+            self._account(job)
+            self._closing.told[job] = True
 
     def cycle(self) -> None:
         cluster = self._cluster
@@ -105,7 +153,8 @@ class Accounts:
     def forget_old_jobs(self) -> None:
         cluster = self._cluster
         if len(cluster.jobs) > REMEMBERED_JOBS:
-            over = [job for job in cluster.jobs.values() if not job.live]
+            unclosed = () if cluster.recovering else cluster.turned
+            over = [job for job in cluster.jobs.values() if not (job.live or job in unclosed)]
             for failed in (False, True):
                 for job in [job for job in over if bool(job.error) == failed][:-REMEMBERED_JOBS]:
                     self._forget(job)
@@ -122,13 +171,42 @@ class Accounts:
         return report_of(self._account(job), self._cluster)
 
     def _account(self, job: Job) -> Account:
-        return self._accounts.get(job) or self._accounts.setdefault(job, Account(job))
+        """A job that has a record already, as one of calls may after a restart, goes on from it."""
+        if (account := self._accounts.get(job)) is None:
+            account, name = self._accounts.setdefault(job, Account(job)), row_name(job)
+            kept = self._cluster.past.job(name)
+            if kept and kept.record.user == job.session.user and name not in self._read_back:
+                stored, ended = kept.unpacked(), job.ended
+                job.received += stored.received
+                job.finished += stored.finished
+                account.restore(stored, self._cluster.now)
+                job.ended, account.saved = max(job.ended, ended), None
+        return account
+
+    def _resume(self) -> None:
+        """Once, when recovery is over."""
+        if self._has_resumed:
+            return
+        self._has_resumed, cluster = True, self._cluster
+        self._restore()  # again, since recovery has made its jobs end anew
+        for name, stored in self._read_back.items():
+            if (job := cluster.jobs.get(stored.job)) is None:
+                self._history.replace(Shelf.JOB, name, None)
+            elif not stored.running:
+                self._closing.told[job] = True
+        self._read_back.clear()
+        for id in cluster.past.latest(RECALLED_JOBS):
+            self.recall(id)
 
     def _look(self) -> None:
         """What it finds is taken to have held since the last look."""
         cluster = self._cluster
         now, slots, since = cluster.now, cluster.slots, self._looked or cluster.started
         running = [job for job in cluster.jobs.values() if job.live and is_running(job)]
+        told = self._closing.told
+        for job in [job for job in cluster.jobs.values() if job.active or not told.get(job)]:
+            self._account(job)
+            self._closing.look(job)
         ready = {job: max(job.runnable - self._seceded.get(job, 0), 0) for job in running}
         wants = {job: min(count + self._held_back(job), slots) for job, count in ready.items()}
         demand, paced = sum(wants.values()), self._paced_slots()
@@ -176,15 +254,15 @@ class Accounts:
         """A job's account is in the journal only while its tasks are."""
         now, due = self._cluster.now, []
         for job, account in self._accounts.items():
-            if not job.live:
-                if account.saved is not None:
-                    account.saved = None
-                    self._history.replace(Shelf.JOB, _row_name(job), None)
-            elif (account.changed or account.levels) and now >= _next_save(account):
+            if job.live and (account.changed or account.levels) and now >= _next_save(account):
                 due.append(account)
         for account in islice(sorted(due, key=_next_save), SAVES_AT_ONCE):
-            self._history.replace(Shelf.JOB, _row_name(account.job), account.stored(now))
-            account.changed, account.saved = False, now
+            self._save(account)
+
+    def _save(self, account: Account) -> None:
+        now = self._cluster.now
+        self._history.replace(Shelf.JOB, row_name(account.job), account.stored(now))
+        account.changed, account.saved = False, now
 
     def _restore(self) -> None:
         for stored in self._read_back.values():
@@ -193,14 +271,11 @@ class Accounts:
                 self._cluster.groups.update((each.number, each) for each in job.groups.values())
 
     def _forget(self, job: Job) -> None:
+        self._closing.forget(job)
         del self._cluster.jobs[job.id], job.session.jobs[job.number]
         self._accounts.pop(job, None)
         for group in job.groups.values():
             self._cluster.groups.pop(group.number, None)
-
-
-def _row_name(job: Job) -> int:
-    return job.session.number << COUNTER_BITS | job.number % (1 << COUNTER_BITS)
 
 
 def _next_save(account: Account) -> float:
