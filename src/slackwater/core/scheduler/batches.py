@@ -219,7 +219,7 @@ class Batches:
             job.groups[name] = self._cluster.groups[group.number] = group
             if earlier := latest.pop(name, None):
                 group.seconds, group.size = earlier.seconds, earlier.size
-                group.scratch, group.writes_inputs = earlier.scratch, earlier.writes_inputs
+                group.needs, group.writes_inputs = earlier.needs, earlier.writes_inputs
             latest[name] = group
             if len(latest) > MOST_GROUPS:
                 del latest[next(iter(latest))]

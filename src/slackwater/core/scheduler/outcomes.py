@@ -214,9 +214,9 @@ class Outcomes:
     def _count(self, task: Task, worker: Worker, done: link.Done) -> None:
         group, totals = task.group, self._cluster.totals
         group.learn(self._cluster.speeds.timed(worker, group, done.seconds), done.size)
-        if done.scratch or done.writes_inputs:
-            group.scratch = max(group.scratch, done.scratch)
-            group.writes_inputs |= done.writes_inputs
+        if done.scratch or group.needs.most:
+            group.needs.learn(done.scratch, done.seconds)
+        group.writes_inputs |= done.writes_inputs
         group.report.tasks += task.steps
         group.report.seconds += done.seconds
         totals.tasks_finished += task.steps

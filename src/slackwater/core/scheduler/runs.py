@@ -45,7 +45,7 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
         inputs,
         task.steps,
         group.size,
-        group.scratch,
+        group.needs.usual,
         group.writes_inputs,
         next_use,
         urgent,
@@ -53,6 +53,7 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
         user=user.number,
         weight=user.weight,
         group=group.number,
+        most_scratch=group.needs.most,
     )
     if task.tile is not None:
         run.members, run.may_cut = task.tile.members, task.may_cut

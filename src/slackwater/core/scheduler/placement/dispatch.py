@@ -201,7 +201,7 @@ class Placement:
             if backlogs.idle and self._by_memory and worker.load > FILLING:
                 worker = locality.emptier(cluster, task, worker, backlogs)
         elif worker is None and options is not None and options.team is not None:
-            worker = self._teams.least_loaded(options.team)
+            worker = self._teams.member_for(task)
         urgent = options is not None and options.urgent
         if not urgent and self._shares.is_owed_a_turn(share):
             # A large job is owed a turn too, after a barrier, and its first tasks are neighbours.
