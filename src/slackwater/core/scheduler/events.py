@@ -10,6 +10,7 @@ from slackwater.core.state.stored import Row
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message
 from slackwater.protocol.coordination import Process
+from slackwater.protocol.history import JobRecord
 from slackwater.protocol.views import Standbys
 
 T = TypeVar("T")
@@ -197,6 +198,7 @@ class Ready:
     to_save: Sequence[tuple[int, int]] = ()  # keys and checksums to copy into the state folder
     refused_bytes: int = 0  # that the state folder's disk had no room for
     warnings: Sequence[str] = ()  # for the log
+    job_news: Sequence[tuple[str, JobRecord]] = ()  # likewise
     listening: bool = False  # peers may connect, now that the folder knows of this scheduler
     replaced: bool = False  # another scheduler has taken over, so stop
     again_in: float | None = None  # seconds until `ready` is due again, whatever else happens

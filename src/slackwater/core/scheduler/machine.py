@@ -35,7 +35,7 @@ TICK_SECONDS = 0.025
 LONGEST_TICK = 0.25  # a longer gap was the scheduler's own stall, and counts against no one
 ACK_SECONDS = 0.05  # for which changes are gathered into one write, unless a client is waiting
 RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
-SWEEP_SECONDS = 5.0  # between looks for unused versions of files, or for a standby's old jobs
+SWEEP_SECONDS = 5.0  # between looks for unused versions of files
 LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error", "error", "old-folder"})
 
 
@@ -117,6 +117,7 @@ class SchedulerMachine:
             history.recent.clear()
         self.links.collect_mail(ready)
         ready.write = self._next_write(now)
+        ready.job_news = engine.accounts.take_news()
         ready.to_save = engine.saving.take_due()
         ready.refused_bytes, self.quota.refused = self.quota.refused, 0
         if self._dead_literals:
@@ -148,9 +149,6 @@ class SchedulerMachine:
         self.durable.settle()
         self.history.take()
         self.history.confirm(self.history.taken)
-        if self.cluster.now - self._swept > SWEEP_SECONDS:
-            self._swept = self.cluster.now
-            self.engine.accounts.forget_old_jobs()
 
     def _lead(self, event: Lead) -> None:
         cluster, recovery = self.cluster, self.engine.recovery

@@ -39,6 +39,10 @@ class Quota:
         """The keys of those that have files of their own."""
         return [name for shelf, name in self._charges if shelf == LITERAL]
 
+    def spare(self) -> int:
+        """The disk's room for what no job depends on."""
+        return 0 if self.error else self.free - RESERVED_BYTES - 2 * self._history.unwritten_bytes
+
     def is_short(self, user: User) -> bool:
         """Whether the disk is about to limit this user."""
         return user.stored > TIMES_FREE * (self.free - 2 * RESERVED_BYTES)

@@ -112,6 +112,8 @@ class Durable:
                 self.folder = value
             case Shelf.JOB:
                 self._engine.accounts.read_back(name, value)
+            case Shelf.PAST_JOB | Shelf.PAST_DAY:
+                self._cluster.past.apply(shelf, name, value)
 
     def end_replay(self) -> None:
         """Ends the sessions that only tasks and facts mention: they had left."""
@@ -120,6 +122,7 @@ class Durable:
 
     def settle(self) -> list[int]:
         """Stops counting what has been forgotten since the last write. Returns its literals."""
+        self._engine.accounts.settle(self._quota.spare())
         for batch in self._history.dead_batches:
             self._drop_batch(batch.key)
         for key in self._history.dead_literals:
