@@ -87,6 +87,10 @@ class WorkerSettings:
     # for slow ones, if the data repeats itself and cores are to spare. See journal/compression.md.
     compress: str = _setting("", "what to compress: links, spill, or both with a comma between")
     drain_timeout: float = _setting(60.0, "most seconds to spend draining after SIGTERM")
+    # With a timeout, a worker whose scheduler has gone frees its machine. It is off since a worker
+    # that waits keeps its results through any outage. Turn it on under a batch system, where an
+    # idle allocation costs. See journal/other-peoples-libraries.md.
+    death_timeout: float = _setting(0.0, "seconds with no scheduler before it exits; 0 is never")
     preload: str = _setting("", "comma-separated modules or scripts that set a worker up")
     resources: str = _setting("", "what tasks may ask for by name, as in 'GPU=2 MEM=1e9'")
     contact_address: str = _setting(
