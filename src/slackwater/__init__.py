@@ -41,6 +41,7 @@ __all__ = [
     "progress",
     "rejoin",
     "secede",
+    "span",
     "wait",
     "worker_client",
 ]
@@ -80,6 +81,7 @@ if TYPE_CHECKING:
         get_client,
         performance_report,
         progress,
+        span,
         wait,
         worker_client,
     )

@@ -31,6 +31,7 @@ from slackwater.client.futures import Future, futures_of
 from slackwater.client.inside import worker_client
 from slackwater.client.local_cluster import LocalCluster
 from slackwater.client.progress_bar import progress
+from slackwater.client.spans import span
 from slackwater.client.waiting import as_completed, fire_and_forget, wait
 
 __all__ = [
@@ -60,6 +61,7 @@ __all__ = [
     "get_client",
     "performance_report",
     "progress",
+    "span",
     "wait",
     "worker_client",
 ]

@@ -86,11 +86,11 @@ class Calling(Connection):
         calls = list(zip(keys, rows, itertools.repeat(kwargs)))
         step = whole_number("batch_size", batch_size or len(calls) or 1, 1)
         futures = []
-        self.session.end_calls(funcname(func))
+        self.session.end_calls(work.name_of_calls(func))
         with collector_paused():
             for start in range(0, len(calls), step):
                 futures += work.submit_calls(self, func, calls[start : start + step], options)
-        self.session.end_calls(funcname(func))
+        self.session.end_calls(work.name_of_calls(func))
         return futures
 
     def map_together(

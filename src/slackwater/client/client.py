@@ -115,6 +115,7 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
         retries: int | None = None,
         resources: Resources = None,
         priority: int = 0,
+        job_name: str | None = None,
         **unsupported: Any,
     ) -> Any:
         """Computes a key, or nested lists of keys, of a Dask graph. Without `sync`, as futures."""
@@ -122,10 +123,10 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
         options = task_options(workers, allow_other_workers, retries, priority, resources)
         flat = list(dict.fromkeys(flatten([keys])))
         if not sync:
-            return _nest(keys, work.submit_graph(self, dsk, flat, options))
+            return _nest(keys, work.submit_graph(self, dsk, flat, options, job_name))
 
         def run() -> Any:
-            return _nest(keys, work.run_graph(self, dsk, flat, options))
+            return _nest(keys, work.run_graph(self, dsk, flat, options, job_name))
 
         if asynchronous is None:  # Dask's own calls pass an expression, and can't await
             asynchronous = self.asynchronous and isinstance(dsk, dict)
@@ -142,6 +143,7 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
         retries: int | None = 0,
         resources: Resources = None,
         priority: int = 0,
+        job_name: str | None = None,
         traverse: bool = True,
         **unsupported: Any,
     ) -> Any:
@@ -152,7 +154,7 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
         items = list(collections) if many else [collections]
         if traverse:
             items = [delayed(item) if _is_container(item) else item for item in items]
-        futures = self._start(items, optimize_graph, options, persist=False)
+        futures = self._start(items, optimize_graph, options, job_name, persist=False)
         futures = futures if many else futures[0]
         return self.gather(futures) if sync else futures
 
@@ -166,6 +168,7 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
         retries: int | None = None,
         resources: Resources = None,
         priority: int = 0,
+        job_name: str | None = None,
         **unsupported: Any,
     ) -> Any:
         """Starts computing collections, and returns equal ones whose parts stay on the cluster."""
@@ -176,7 +179,7 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
         for item in items:
             if not is_dask_collection(item):
                 raise TypeError(f"persist takes Dask collections, not {type(item).__name__}")
-        results = self._start(items, optimize_graph, options, persist=True)
+        results = self._start(items, optimize_graph, options, job_name, persist=True)
         return results if many else results[0]
 
     def scatter(
@@ -236,13 +239,15 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
         with defaults.using(self), dask.config.set(scheduler=self.get):
             yield
 
-    def _start(self, items: list[Any], optimize: bool, options: Any, persist: bool) -> list[Any]:
+    def _start(
+        self, items: list[Any], optimize: bool, options: Any, name: str | None, persist: bool
+    ) -> list[Any]:
         places = [index for index, item in enumerate(items) if is_dask_collection(item)]
         if places:
             with defaults.using(self):
                 began = time.monotonic()
                 plan = plan_collections([items[index] for index in places], optimize, persist)
-                futures = work.submit_graph(self, plan.graph, plan.keys, options, began)
+                futures = work.submit_graph(self, plan.graph, plan.keys, options, name, began)
             for index, build in zip(places, plan.builders, strict=True):
                 items[index] = build(futures)
         return items

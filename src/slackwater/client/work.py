@@ -21,6 +21,7 @@ from slackwater.client.futures import Future
 from slackwater.client.holds import Lease
 from slackwater.client.results import collect
 from slackwater.client.session import UNNUMBERED, Session
+from slackwater.client.spans import checked_name, span_name
 from slackwater.config.limits import MIB
 from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, compile_literals
 from slackwater.graph.batch import REDUCE_HANDLE, notice
@@ -145,6 +146,10 @@ class KnownKeys(Mapping[Hashable, Future[Any]]):
         return len(self._session.holds)
 
 
+def name_of_calls(function: Callable[..., Any]) -> str:
+    return span_name() or str(funcname(function))
+
+
 def submit_calls(
     client: Connection, function: Callable[..., Any], calls: Sequence[Call], options: Options | None
 ) -> list[Future[Any]]:
@@ -153,7 +158,7 @@ def submit_calls(
     with_key = session.holds.with_key
     leases = [with_key(call[0]) for call in calls]
     new = {call[0]: call for call, lease in zip(calls, leases, strict=True) if lease is None}
-    name = SET_UP if options and options.sets_up else funcname(function)
+    name = SET_UP if options and options.sets_up else name_of_calls(function)
     with Job(session, session.job_for_calls(name), name) as job:
         batches = compile_calls(function, [*new.values()], session.reserve, options) if new else ()
         made = job.want(batches, client)
@@ -200,9 +205,10 @@ def submit_graph(
     graph: Any,
     keys: list[Hashable],
     options: Options | None,
+    name: str | None,
     began: float | None = None,
 ) -> dict[Hashable, Future[Any]]:
-    with _graph_job(client, graph, keys, options, gather=False) as (job, compiled, _):
+    with _graph_job(client, graph, keys, options, name, gather=False) as (job, compiled, _):
         job.began = began or job.began
         futures = job.want(compiled.batches(), client)
         for key, lease in _existing(compiled, job.session).items():
@@ -211,9 +217,9 @@ def submit_graph(
 
 
 def run_graph(
-    client: Connection, graph: Any, keys: list[Hashable], options: Options | None
+    client: Connection, graph: Any, keys: list[Hashable], options: Options | None, name: str | None
 ) -> dict[Hashable, Any]:
-    with _graph_job(client, graph, keys, options, gather=True) as (job, compiled, failed):
+    with _graph_job(client, graph, keys, options, name, gather=True) as (job, compiled, failed):
         ids = job.hold(compiled.batches(), failed)
         existing = _existing(compiled, job.session)
         ids |= {key: lease.hold.id for key, lease in existing.items()}
@@ -225,9 +231,15 @@ def run_graph(
 
 @contextmanager
 def _graph_job(
-    client: Connection, graph: Any, keys: list[Hashable], options: Options | None, gather: bool
+    client: Connection,
+    graph: Any,
+    keys: list[Hashable],
+    options: Options | None,
+    name: str | None,
+    gather: bool,
 ) -> Iterator[tuple[Job, Compiled, Reply[Failure]]]:
     session, options = client.session, _at_depth(client, options)
+    name = span_name(graph) if name is None else checked_name(name)
     with session.job() as (number, failed), Job(session, number) as job:
         known = KnownKeys(client, session)
         annotations = get_annotations()
@@ -243,7 +255,7 @@ def _graph_job(
             survey,
             partial(_room, client),
         )
-        job.name, job.steps = compiled.name, compiled.steps
+        job.name, job.steps = name or compiled.name, compiled.steps
         yield job, compiled, failed
 
 

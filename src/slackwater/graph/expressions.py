@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from itertools import chain
 from typing import Any
 
 from dask.core import flatten
+from dask.highlevelgraph import HighLevelGraph
 from dask.utils import ensure_dict
 
 from slackwater.dask_compat.exchanges import declaring
@@ -15,6 +16,7 @@ from slackwater.dask_compat.expansion.sizes import layered_parts
 from slackwater.graph.columns import fuse_columns
 
 Annotations = dict[str, dict[Hashable, Any]]
+SPAN = "span"  # the annotation that names a job, which is no reason to leave it unoptimised
 
 
 def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, Any], Annotations]:
@@ -25,7 +27,7 @@ def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, A
     annotations: Annotations = {}
     for part in layered_parts(expr):
         written = part.hlg
-        if not any(layer.annotations for layer in written.layers.values()):
+        if all({*(layer.annotations or ())} <= {SPAN} for layer in written.layers.values()):
             continue
         needed = culled(written, part.__dask_keys__())
         graph.update(needed)
@@ -34,6 +36,16 @@ def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, A
                 for key in filter(needed.__contains__, layer.get_output_keys()):
                     annotations.setdefault(name, {})[key] = value(key) if callable(value) else value
     return graph, annotations
+
+
+def span_of(graph: Any) -> Any:
+    """The annotation of the last layer that was built in a span, if any was."""
+    if isinstance(graph, HighLevelGraph):
+        written = [graph]
+    else:
+        written = [] if isinstance(graph, Mapping) else [part.hlg for part in layered_parts(graph)]
+    notes = [layer.annotations for each in written for layer in each.layers.values()]
+    return next((each[SPAN] for each in reversed(notes) if each and SPAN in each), None)
 
 
 def first_output(expr: Any) -> Hashable | None:
