@@ -14,6 +14,7 @@ from slackwater.observe.text import (
     size_text,
     table_text,
 )
+from slackwater.protocol.history import FoundJobs, JobRecord
 from slackwater.protocol.views import (
     Decision,
     Explanation,
@@ -93,6 +94,52 @@ def show_users(users: list[UserView]) -> None:
     )
 
 
+def show_history(found: FoundJobs, since: float | None, until: float | None) -> None:
+    period = f" from {_moment(since)}" if since is not None else ""
+    period += f" to {_moment(until)}" if until is not None else ""
+    shown = f"; these are the last {len(found.jobs):,} to end, and --limit lists more"
+    _say(
+        f"{count_text(found.matched, 'job')} found{period}"
+        f"{shown * (0 < len(found.jobs) < found.matched)}. Times are {time.strftime('%Z')}."
+    )
+    if found.only_user is not None:
+        _say(f"This token shows only the jobs of {found.only_user}.")
+    _table(
+        [
+            *("JOB", "USER", "STARTED", ">TIME", "STATE", ">TASKS DONE", ">SLOT TIME"),
+            *(">PEAK", ">MOVED", ">SPILLED", "NAME"),
+        ],
+        map(_record_row, found.jobs),
+    )
+    _table(["FAILED JOB", "ERROR"], ([job.id, job.error] for job in found.jobs if job.error))
+    _table(
+        ["USER", ">JOBS", ">FAILED", ">SLOT TIME", ">SLOT HOURS"],
+        (
+            [
+                *(each.user, f"{each.jobs:,}", f"{each.failed:,}"),
+                *(seconds_text(each.slot_seconds), f"{each.slot_seconds / 3600:,.2f}"),
+            ]
+            for each in found.users
+        ),
+    )
+    if unlisted := sum(each.unlisted for each in found.users):
+        _say(f"The totals include {count_text(unlisted, 'job')} that the history had no room for.")
+
+
+def _record_row(job: JobRecord) -> list[str]:
+    sizes = job.peak_bytes, job.bytes_copied + job.bytes_exchanged, job.bytes_spilled
+    return [
+        *(job.id, job.user, _moment(job.started), seconds_text(job.ended - job.started)),
+        *(job.state, f"{job.finished:,}/{job.tasks:,}", seconds_text(job.slot_seconds)),
+        *map(size_text, sizes),
+        job.name,
+    ]
+
+
+def _moment(when: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(when))
+
+
 def show_explanations(explanations: list[Explanation]) -> None:
     for index, each in enumerate(explanations):
         if index:
@@ -163,6 +210,8 @@ def _show_jobs(jobs: list[JobView]) -> None:
         ["FAILED JOB", "TASK", "ERROR"],
         ([job.id, job.error.task, job.error.text] for job in jobs if job.error),
     )
+    if jobs:
+        _say("`slackwater history` finds earlier jobs.")
 
 
 def _show_results(title: str, results: list[ResultView]) -> None:

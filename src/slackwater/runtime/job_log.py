@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+from collections.abc import Sequence
 
 from slackwater.observe.text import count_text, seconds_text
 from slackwater.protocol.history import JobRecord
@@ -10,7 +11,7 @@ from slackwater.protocol.history import JobRecord
 log = logging.getLogger("slackwater.jobs")
 
 
-def log_jobs(news: list[tuple[str, JobRecord]]) -> None:
+def log_jobs(news: Sequence[tuple[str, JobRecord]]) -> None:
     for event, job in news if log.isEnabledFor(logging.INFO) else ():
         what = _outcome(job) if event == "ended" else event
         log.info("job %s %r of %r %s", job.id, job.name, job.user, what)

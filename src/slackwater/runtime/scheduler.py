@@ -33,6 +33,7 @@ from slackwater.protocol.trunk import Mail, Setup
 from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
 from slackwater.runtime.crashes import noting_crashes
+from slackwater.runtime.job_log import log_jobs
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.link_process import HELLO_SECONDS, MOST_CONNECTIONS
@@ -274,6 +275,8 @@ class Scheduler:
             self._journal.delete_literals(ready.dead_literals)
         for warning in ready.warnings:
             log.warning("%s", warning)
+        if ready.job_news:
+            log_jobs(ready.job_news)
         if ready.listening and not self._listening.done():
             self._listening.set_result(None)
         if ready.replaced:

@@ -134,6 +134,7 @@ class StoredAccount(Struct, array_like=True):
     unserved: float
     step: float
     series: list[tuple[tuple[int, str], bytes]]  # of 32-bit floats
+    slowed_by: dict[str, str] = {}
 
 
 class StoredJob(Struct, array_like=True, gc=False):

@@ -100,7 +100,7 @@ class Accounts:
             return
         self._resume()
         for _ in range(min(len(cluster.turned), TURNED_AT_ONCE)):
-            account = self._account(job := cluster.turned.popitem(last=False)[0])
+            account = self.account(job := cluster.turned.popitem(last=False)[0])
             if job.live:
                 self._save(account)
                 continue
@@ -129,7 +129,7 @@ class Accounts:
         cluster = self._cluster
         if id not in cluster.jobs and (job := cluster.past.blank_job(id)):
             cluster.jobs[id] = job.session.jobs[job.number] = job
-            self._account(job)
+            self.account(job)
             self._closing.told[job] = True
 
     def cycle(self) -> None:
@@ -148,13 +148,12 @@ class Accounts:
             return
         self._next_sweep = cluster.now + 5 * SECONDS_A_JOB * len(cluster.jobs)
         self._save_some()
-        self.forget_old_jobs()
+        self._forget_old_jobs()
 
-    def forget_old_jobs(self) -> None:
+    def _forget_old_jobs(self) -> None:
         cluster = self._cluster
         if len(cluster.jobs) > REMEMBERED_JOBS:
-            unclosed = () if cluster.recovering else cluster.turned
-            over = [job for job in cluster.jobs.values() if not (job.live or job in unclosed)]
+            over = [job for job in cluster.jobs.values() if not (job.live or job in cluster.turned)]
             for failed in (False, True):
                 for job in [job for job in over if bool(job.error) == failed][:-REMEMBERED_JOBS]:
                     self._forget(job)
@@ -168,9 +167,9 @@ class Accounts:
 
     def report(self, job: Job) -> Report:
         self._book()
-        return report_of(self._account(job), self._cluster)
+        return report_of(self.account(job), self._cluster)
 
-    def _account(self, job: Job) -> Account:
+    def account(self, job: Job) -> Account:
         """A job that has a record already, as one of calls may after a restart, goes on from it."""
         if (account := self._accounts.get(job)) is None:
             account, name = self._accounts.setdefault(job, Account(job)), row_name(job)
@@ -205,7 +204,7 @@ class Accounts:
         running = [job for job in cluster.jobs.values() if job.live and is_running(job)]
         told = self._closing.told
         for job in [job for job in cluster.jobs.values() if job.active or not told.get(job)]:
-            self._account(job)
+            self.account(job)
             self._closing.look(job)
         ready = {job: max(job.runnable - self._seceded.get(job, 0), 0) for job in running}
         wants = {job: min(count + self._held_back(job), slots) for job, count in ready.items()}
@@ -213,7 +212,7 @@ class Accounts:
         for account in self._running:
             if account.job not in wants:
                 account.set_levels(None, now)
-        self._running = list(map(self._account, running))
+        self._running = list(map(self.account, running))
         for account, (job, wanted) in zip(self._running, wants.items(), strict=True):
             held_back = wanted - min(ready[job], slots) + paced.get(job.session, 0)
             contested = max(min(wanted, demand - slots), 0)
@@ -240,7 +239,7 @@ class Accounts:
         for number in [number for number in self._unbooked if number]:
             self._count(spent := self._unbooked.pop(number))
             if (group := self._cluster.groups.get(number)) is not None:
-                self._account(group.job).charge(spent)
+                self.account(group.job).charge(spent)
                 add_up(group.report.slot_time, spent, REPORTED)
 
     def _count(self, spent: GroupTime) -> None:
@@ -267,7 +266,7 @@ class Accounts:
     def _restore(self) -> None:
         for stored in self._read_back.values():
             if job := self._cluster.jobs.get(stored.job):
-                self._account(job).restore(stored, self._cluster.started)
+                self.account(job).restore(stored, self._cluster.started)
                 self._cluster.groups.update((each.number, each) for each in job.groups.values())
 
     def _forget(self, job: Job) -> None:
