@@ -77,6 +77,11 @@ class Gate:
         for descriptor in (self._file, self.bell, self._bell_write_end):
             os.close(descriptor)
 
+    @property
+    def member(self) -> int:
+        """The place in its tile of the member that is running."""
+        return max(int(self._page.begun) - 1, 0)
+
     def begin_task(self, limit: int) -> None:
         page = self._page
         page.refused = page.peak = page.waited = page.stage = page.tight = 0
