@@ -2,6 +2,37 @@
 groups:
   - name: slackwater
     rules:
+      # Only the leader answers, so a scrape job is down when none of its schedulers does. Give each
+      # cluster a job_name that starts with "slackwater". The last line covers any other set-up.
+      - alert: SlackwaterSchedulerDown
+        expr: >
+          max by (job) (up{job=~"slackwater.*"}) == 0
+          or on () absent(slackwater_start_time_seconds)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No scheduler answers, so no job is running.
+          action: Read its log and start it again; accepted jobs go on. If it runs, check the key.
+
+      # For a cluster that shrinks to nothing when idle, add `and slackwater_wanted_workers > 0`.
+      - alert: SlackwaterNoWorkers
+        expr: sum without (state) (slackwater_workers) == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The scheduler has no workers, so jobs wait.
+          action: "`slackwater status` says which were lost, and why."
+
+      # `increase` misses a failure that comes before a new scheduler's first scrape.
+      - alert: SlackwaterJobFailed
+        expr: >
+          increase(slackwater_jobs_failed_total[15m]) > 0
+          or (slackwater_jobs_failed_total > 0 and time() - slackwater_start_time_seconds < 900)
+        labels: { severity: warning }
+        annotations:
+          summary: A job has failed.
+          action: "`slackwater history --state failed` has its user, name and error."
+
       - alert: SlackwaterWorkersSilent
         expr: slackwater_workers{state="silent"} > 0
         for: 1m
