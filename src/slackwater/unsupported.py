@@ -55,7 +55,7 @@ NAMES = {
     **dict.fromkeys(("NannyPlugin", "SchedulerPlugin"), _PLUGIN),
     **dict.fromkeys(("Nanny", "Scheduler", "Worker"), _COMMANDS),
     **dict.fromkeys(("SpecCluster", "SSHCluster", "SubprocessCluster"), _COMMANDS),
-    **dict.fromkeys(("get_task_metadata", "get_task_stream", "span"), _REPORT),
+    **dict.fromkeys(("get_task_metadata", "get_task_stream"), _REPORT),
     **dict.fromkeys(
         ("UploadDirectory", "UploadFile"), "client.upload_file, with a .zip for a folder"
     ),

@@ -14,6 +14,7 @@ import uvloop
 import xxhash
 
 from slackwater.config.limits import MIB
+from slackwater.core.state.stored import Shelf
 from slackwater.net.channel import wrap
 from slackwater.protocol.base import KEY_MASK, as_checksum
 from slackwater.runtime import StartError
@@ -214,6 +215,16 @@ def test_damage_is_refused(journal, folder, damage):
     path.write_bytes(damage(path.read_bytes()))
     with pytest.raises(StartError, match="damaged"):
         reload(folder)
+
+
+def test_a_damaged_row_of_the_history_is_dropped(journal, folder):
+    write_now(journal, [(Shelf.PAST_JOB, 1, b"last night"), (Shelf.BATCH, 1, b"tasks")])
+    journal.close()
+    path = folder / "journal.sqlite"
+    path.write_bytes(path.read_bytes().replace(b"last night", b"lost night"))
+    assert reload(folder) == [(Shelf.BATCH, 1, b"tasks")]
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        assert not database.execute("SELECT * FROM entries WHERE shelf = 13").fetchall()
 
 
 def test_no_damaged_byte_in_any_file_brings_back_an_older_row(journal, folder, tmp_path):

@@ -107,7 +107,10 @@ def build_parser() -> Parser:
     cancel = question("cancel", "cancel a job")
     report = question("report", "show what a job cost, by task group")
     for about_a_job in (cancel, report):
-        about_a_job.add_argument("job", metavar="JOB", help="from the JOB column of `status`")
+        about_a_job.add_argument(
+            "job", metavar="JOB", help="from the JOB column of `status` or `history`"
+        )
+    _add_search(question("history", "find past jobs, and total each user's slot time"))
 
     meaning = "issue, change, revoke or list users' tokens"
     user = question("user", meaning)
@@ -126,6 +129,21 @@ def build_parser() -> Parser:
 
     commands.add_parser("demo", help="run a nightly job on a local cluster, and check it")
     return parser
+
+
+def _add_search(history: Parser) -> None:
+    history.set_defaults(module="history")
+    history.add_argument("--user", default="", help="only this user's")
+    history.add_argument("--name", default="", help="a part of the name, or a pattern with *")
+    for flag, meaning in {
+        "--date": "that ran then, as in 2027-01-05, yesterday or last night",
+        "--since": "that ran then or later, as in 22:00, monday or 12h",
+        "--until": "that ran then or earlier",
+    }.items():
+        history.add_argument(flag, nargs="+", default=[], metavar="WHEN", help=meaning)
+    states = ["running", "finished", "failed", "cancelled"]
+    history.add_argument("--state", type=str.lower, choices=states)
+    history.add_argument("--limit", type=int, default=50, metavar="N", help="most jobs to list")
 
 
 def _add_settings(

@@ -39,7 +39,7 @@ def period_asked(
     start = _period(since or on, present)[0] if since or on else None
     end = _period(until or on, present)[1] if until or on else None
     if on and start is not None and start == end and _AGO.fullmatch(on.lower()):
-        if not on.lower().endswith("ago"):  # as in "last week"
+        if not on.lower().endswith("ago"):  # as in "last 7 days"
             return start, None
         return _period(datetime.fromtimestamp(start, zone).date().isoformat(), present)
     if start is not None and end is not None and start > end and _CLOCK.match(until.lower()):
@@ -72,7 +72,7 @@ def _read(words: str, now: datetime) -> Period:
         evening, morning = NIGHT
         eve = today - timedelta(1)
         return datetime.combine(eve, evening, zone), datetime.combine(today, morning, zone)
-    if ago := _AGO.fullmatch(words):
+    if (ago := _AGO.fullmatch(words)) and words not in ("last week", "last month"):
         count = float(ago[1]) if ago[1] and ago[1][0].isdigit() else 1
         then = datetime.fromtimestamp(now.timestamp() - count * _UNITS[ago[2]], zone)
         return then, then
@@ -104,8 +104,10 @@ def _days(words: str, today: date) -> tuple[date, int]:
     """The first, and how many. Without a year, the latest that has begun."""
     if words in _NEAR_DAYS:
         return today + timedelta(_NEAR_DAYS[words]), 1
-    if words == "this week":
-        return today - timedelta(today.weekday()), 7
+    if words in ("this week", "last week"):
+        return today - timedelta(today.weekday() + 7 * (words == "last week")), 7
+    if words in ("this month", "last month"):
+        words = f"{today - timedelta(today.day * (words == 'last month')):%Y-%m}"
     if weekday := re.fullmatch(f"(last )?{_WEEKDAY}", words):
         back = (today.weekday() - _WEEKDAYS.index(weekday[2])) % 7
         return today - timedelta(back or (7 if weekday[1] else 0)), 1
@@ -115,7 +117,6 @@ def _days(words: str, today: date) -> tuple[date, int]:
             raise _Ambiguous
         return date(year, min(one, other), max(one, other)), 1
     words = re.sub(rf"^{_WEEKDAY} |(?<=\d)(st|nd|rd|th)\b| of\b", "", words)
-    words = f"{today:%Y-%m}" if words == "this month" else words
     numeric = ("%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d.%m.%Y", "%d-%b-%Y")
     forms = [*numeric, *["%Y%m%d"] * (len(words) == 8), *(f"{each} %Y" for each in _WRITTEN)]
     for text in (words, f"{words} {today.year}", f"{words} {today.year - 1}"):
