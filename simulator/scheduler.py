@@ -112,7 +112,7 @@ class Scheduler(Process):
 
     def serve(self, transfer: Transfer) -> None:
         """Sends a literal or a tiny result, or relays one from a holder."""
-        source = self._handle(events.FindSource(transfer.key, transfer.checksum))
+        source = self.machine.source(transfer.key, transfer.checksum)
         if source is not None and (source.literal or source.data):
             self._send(transfer, source.size)
         elif source is not None and source.holders:
@@ -159,7 +159,7 @@ class Scheduler(Process):
         def copied(whole: bool) -> None:
             self.after(self.journal.sync_seconds, self._handle, events.Copied(key, whole))
 
-        source = self._handle(events.FindSource(key, checksum))
+        source = self.machine.source(key, checksum)
         if source is not None and source.holders:
             address = self.world.random.choice(source.holders)
             Transfer(self.world, self, self.host, key, checksum, copied).start(address)

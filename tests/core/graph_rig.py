@@ -112,7 +112,7 @@ class Rig:
         self.engine.failures.process_ended(Process(name, 1, 0))
 
     def hang_up(self, name):
-        self.engine.worker_left(self.cluster.workers[name])
+        self.engine.membership.link_closed(self.cluster.workers[name])
         self.settle()
 
     def freeze(self, name):

@@ -74,11 +74,11 @@ def test_a_silent_holder_keeps_its_lock_until_it_is_seen_to_have_ended():
     desk.worker("w")
     ann, bob = desk.client(1), desk.client(2, "bob")
     acquire(ann, 1), acquire(bob, 1)
-    assert not desk.handle(events.FindSuspects())
+    assert not desk.machine.suspects()
     desk.handle(events.Closed(ann.link))
     desk.wait(SILENT_SECONDS + 1)
     assert "ann's process 1 on host" in outcome(bob, 1).silent_holder
-    assert desk.handle(events.FindSuspects()) == {process(ann): ["w:1"]}
+    assert desk.machine.suspects() == {process(ann): ["w:1"]}
     desk = desk.restarted()
     bob = desk.client(2, "bob")
     assert acquire(bob, 2) is None
@@ -211,7 +211,7 @@ def test_a_tasks_client_is_ended_once_its_process_is_seen_to_be_gone():
     desk.client(1)
     desk.handle(events.ClientSpoke("link", [ClientHello(2, "", [], its)], TASK_TICKET + 1))
     desk.handle(events.Closed("link"))
-    assert list(desk.handle(events.FindSuspects())) == [its] and 2 in desk.cluster.sessions
+    assert list(desk.machine.suspects()) == [its] and 2 in desk.cluster.sessions
     desk.handle(events.ProcessEnded(its))
     assert 2 not in desk.cluster.sessions
 

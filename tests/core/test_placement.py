@@ -5,8 +5,10 @@ from itertools import count
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.placement import HOT_USES, tuning
+from slackwater.core.scheduler.placement import tuning
 from slackwater.core.scheduler.placement.dispatch import Placement
+from slackwater.core.scheduler.placement.locality import mark_much_used
+from slackwater.core.scheduler.placement.tuning import HOT_USES
 from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
@@ -103,7 +105,7 @@ def test_placement_assigns_a_task_but_leaves_its_state_to_the_caller():
     assert task.state == records.QUEUED
     assert scene.placement.assignments() == []
     scene.placement.remove(task)
-    assert not scene.placement.in_use and task.worker is None
+    assert not (scene.placement._shares.active or scene.placement._lanes) and task.worker is None
 
 
 def test_a_task_goes_to_the_worker_that_holds_most_of_its_inputs():
@@ -127,7 +129,7 @@ def test_a_hot_input_is_copied_to_its_tasks_and_does_not_draw_them():
     one, other = scene.workers
     table = scene.result(one, 100 * MIB, group="table")
     tasks = [scene.task(scene.result(other, MIB), table) for _ in range(HOT_USES)]
-    scene.placement.shared([table])
+    mark_much_used(scene.cluster, [table])
     assert table.hot
     assert scene.ready(tasks[0])[0].worker is other
 
@@ -136,7 +138,7 @@ def test_partitions_that_many_rounds_read_are_not_hot_until_a_crowd_is_ready_for
     scene = Scene()
     parts = [scene.result(scene.workers[0], MIB) for _ in range(10)]
     rounds = [[scene.task(part) for part in parts] for _ in range(100)]
-    scene.placement.shared(parts)
+    mark_much_used(scene.cluster, parts)
     assert not any(part.hot for part in parts)
     scene.ready(*(tasks[0] for tasks in rounds))
     assert [part.hot for part in parts] == [True] + [False] * 9

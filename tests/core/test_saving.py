@@ -3,7 +3,7 @@
 from core.desk import Desk
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.events import Copied, FindSource, WorkerSpoke
+from slackwater.core.scheduler.events import Copied, WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, basis_of
 
@@ -58,7 +58,7 @@ def test_a_saved_result_and_what_follows_it_outlive_the_scheduler_and_every_work
     desk.worker("b")
     desk.wait(1.5)
     assert [run.key for run in desk.heard("b", workers.Run)] == [loop.latest]
-    assert desk.handle(FindSource(saved, saved)).literal
+    assert desk.machine.source(saved, saved).literal
     assert desk.cluster.users["ann"].stored == loop.desk.cluster.users["ann"].stored
 
 

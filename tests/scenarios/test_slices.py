@@ -145,7 +145,7 @@ def test_a_key_map_agrees_with_a_dict(small_slices):
         if (choice := rng.random()) < 0.1:
             paged[key] = plain[key] = value
         elif choice < 0.2:
-            paged.add_all(several := dict.fromkeys(range(key, key + value % 4), value))
+            paged.update(several := dict.fromkeys(range(key, key + value % 4), value))
             plain |= several
         else:
             assert paged.pop(key, None) == plain.pop(key, None)
@@ -158,7 +158,7 @@ def test_a_key_map_agrees_with_a_dict(small_slices):
 def test_the_nearest_key_is_found_across_pages(small_slices, width):
     keys = set(random.Random(width).sample(range(200), 15))
     mapping = keymap.KeyMap()
-    mapping.add_all({key: key for key in keys})
+    mapping.update({key: key for key in keys})
     for key in range(240):
         near = [each for each in keys if key - width < each <= key]
         assert mapping.nearest(key, width) == max(near, default=None)

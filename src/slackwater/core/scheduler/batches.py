@@ -14,7 +14,8 @@ from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.placement import HOT_USES, Placement
+from slackwater.core.scheduler.placement.locality import mark_much_used
+from slackwater.core.scheduler.placement.tuning import HOT_USES
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.records import (
@@ -34,12 +35,11 @@ from slackwater.protocol.views import GroupReport
 
 MOST_GROUPS = 1_000  # of one job; tasks with further names share one group
 
-Find = Callable[[int], Result | None]
 _decode_roster = lru_cache(maxsize=64)(Decoder(Roster).decode)
 
 
-class _NewResults(dict[int, Result]):
-    """One batch's results. Most inputs are among them, and are found with no call in Python."""
+class _Results(dict[int, Result]):
+    """Those that one batch takes. Most are found again here, with no call in Python."""
 
     def __init__(self, cluster: Cluster) -> None:
         self._find = cluster.result
@@ -49,9 +49,6 @@ class _NewResults(dict[int, Result]):
             raise KeyError(key)
         self[key] = result
         return result
-
-    def find(self, key: int) -> Result | None:
-        return self.get(key) or self._find(key)
 
 
 def roster_of(tile: Tile) -> Roster:
@@ -66,29 +63,29 @@ def sources_of(key: int, tile: Tile | None) -> list[int]:
     return [roster.sources[place] for place in places]
 
 
-def inputs_of(key: int, tile: Tile, find: Find) -> tuple[Result, ...]:
+def inputs_of(key: int, tile: Tile, cluster: Cluster) -> tuple[Result, ...]:
     """The results that have what a tile's members take from outside it. Raises KeyError."""
     sources = dict.fromkeys(sources_of(key, tile))
-    outside = (each for each in sources if not key <= each < key + tile.members)
-    return tuple(dict.fromkeys(covering(each, find) for each in outside))
-
-
-def covering(key: int, find: Find) -> Result:
-    """A member's own result, or the bundle of the tile that it is in."""
-    result = next(filter(None, map(find, range(key, key - MOST_MEMBERS, -1))), None)
-    if result is None or key >= result.key + result.task.members:
+    found = [covering(each, cluster) for each in sources if not key <= each < key + tile.members]
+    if None in found:
         raise KeyError(key)
-    return result
+    return tuple(dict.fromkeys(filter(None, found)))
 
 
-def _inputs_of_new(spec: TaskSpec, tile: Tile, find: Find) -> tuple[Result, ...]:
+def covering(key: int, cluster: Cluster) -> Result | None:
+    """A member's own result, or the bundle of the tile that it is in."""
+    if result := cluster.result(key):
+        return result
+    task = cluster.tasks.nearest(key, MOST_MEMBERS)
+    return task.result if task and key < task.key + task.members else None
+
+
+def _inputs_of_new(spec: TaskSpec, tile: Tile, cluster: Cluster) -> tuple[Result, ...]:
     """The client has listed them, but it doesn't know which tiles have been cut."""
-    deps = []
-    for dep in map(find, spec.deps):
-        if dep is None or ((other := dep.task.tile) and other.members < other.count):
-            return inputs_of(spec.key, tile, find)
-        deps.append(dep)
-    return tuple(deps) if spec.members else inputs_of(spec.key, tile, find)
+    deps = tuple(filter(None, map(cluster.result, spec.deps)))
+    is_cut = any((each := dep.task.tile) and each.members < each.count for dep in deps)
+    is_listed = spec.members and len(deps) == len(spec.deps) and not is_cut
+    return deps if is_listed else inputs_of(spec.key, tile, cluster)
 
 
 class Batches:
@@ -101,7 +98,6 @@ class Batches:
         lifecycle: Lifecycle,
         failures: Failures,
         forgetting: Forgetting,
-        placement: Placement,
         gangs: Gangs,
     ) -> None:
         self._cluster = cluster
@@ -109,7 +105,6 @@ class Batches:
         self._lifecycle = lifecycle
         self._failures = failures
         self._forgetting = forgetting
-        self._placement = placement
         self._gangs = gangs
 
     def add(
@@ -141,19 +136,19 @@ class Batches:
         After a restart that is also so of a task that was saved, until the fact that says so is
         read.
         """
-        cluster, results = self._cluster, _NewResults(self._cluster)
-        find, tasks, shared, orphans = results.__getitem__, {}, set(), []
+        cluster, results = self._cluster, _Results(self._cluster)
+        find, tasks, shared, orphans = results.__getitem__, dict[int, Task](), set(), []
         for spec, tile in zip(specs, tiles, strict=True):
             try:
                 if tile is None:
                     deps = tuple(map(find, spec.deps)) if spec.deps else ()
                 else:
-                    deps = _inputs_of_new(spec, tile, results.find)
+                    deps = _inputs_of_new(spec, tile, cluster)
             except KeyError:
                 deps = ()
                 orphans.append(spec.key)
             key, group = spec.key, groups[spec.group]
-            task = tasks[key] = Task(
+            task = tasks[key] = cluster.tasks[key] = Task(
                 *(key, spec.name, group, batch, deps, spec.payload, spec.steps, spec.options),
                 *(NO_RESULT, tile),
             )
@@ -165,8 +160,7 @@ class Batches:
                     k: Result(k, task, group) for k in range(key + 1, key + len(spec.sections))
                 }
                 task.exchange = Exchange(spec.sections, [task.result, *further.values()])
-                results.update(further)
-                cluster.further_results.add_all(further)
+                cluster.further_results.update(further)
             elif (literal := spec.literal) is not None:
                 self._facts.assume(task.result, Fact.CHECKSUM, literal.checksum)
                 data = spec.payload if literal.size <= INLINE_BYTES else None
@@ -184,14 +178,13 @@ class Batches:
             group.live += 1
             group.last_key = max(key, group.last_key)
             job.received += spec.steps
-        cluster.tasks.add_all(tasks)
         batch.live += len(tasks)
         batch.keys.extend(tasks)
         job.live += len(tasks)
         job.session.tasks += len(tasks)
         for key in orphans:
             self._failures.orphan(tasks[key])
-        self._placement.shared(sorted(shared, key=attrgetter("key")))
+        mark_much_used(cluster, sorted(shared, key=attrgetter("key")))
         return list(tasks.values())
 
     def drop(self, batch: Batch) -> None:

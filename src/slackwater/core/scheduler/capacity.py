@@ -3,15 +3,15 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field
-from heapq import heappop, heappush
 from itertools import islice
 
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.kept_quota import KeptQuota, kept_growth
-from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment, Placement
 from slackwater.core.scheduler.placement.constraints import candidates, tied_to
+from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.scheduler.tuning import MOST_REFUSERS, NEARLY_FULL, RELIEF_SECONDS, SMALL_USER
@@ -43,20 +43,19 @@ class Capacity:
         self,
         cluster: Cluster,
         states: Transitions,
-        lifecycle: Lifecycle,
+        failures: Failures,
         placement: Placement,
         reservations: Reservations,
     ) -> None:
         self._cluster = cluster
         self._states = states
-        self._lifecycle = lifecycle
+        self._failures = failures
         self._placement = placement
         self._reservations = reservations
-        self._held_back: dict[Job, list[int]] = {}  # heaps of keys
+        self._held_back: dict[Job, Queue] = {}
         self._shortages: dict[Group, _Shortage] = {}
         self._next_look = self._next_failure = 0.0
         self._quota = KeptQuota(cluster)
-        self._spare: dict[Worker, int] = {}
 
     def hold_back(self, assignments: list[Assignment]) -> None:
         """Takes back those of these new assignments that there is no room for."""
@@ -66,14 +65,14 @@ class Capacity:
             limited = [each for each in limited if each[0].group.session.principal.kept_quota]
         if not limited:
             return
-        self._survey()
+        quota.survey()
         for task, _, _ in limited:
             if task.in_gang or quota.admits(task):
                 quota.count(task)
             else:
                 self._hold(task)
         for task, worker, _ in reversed(limited) if self._scarce else ():
-            if task.state == QUEUED and self._overfills(task, worker):
+            if task.state == QUEUED and self._is_limited(task) and quota.free_on(worker) < 0:
                 self._hold(task)
 
     def held_back(self, job: Job) -> int:
@@ -95,7 +94,7 @@ class Capacity:
 
     def tick(self) -> None:
         if self._held_back and self._cluster.now >= self._next_look:
-            self._survey()
+            self._quota.survey()
             self._next_look = self._quota.next_survey
             self._let_through()
 
@@ -148,9 +147,9 @@ class Capacity:
             if self._is_stranded(task):
                 short[task.group] = False
         if self._held_back:
-            self._survey()
+            quota.survey()
             relieving, least = self._relieving(), SMALL_USER * cluster.capacity
-            for task in filter(None, map(self._first, self._held_back.values())):
+            for task in filter(None, map(Queue.first, self._held_back.values())):
                 user, is_barred = task.group.session.principal, not quota.admits(task)
                 if user.kept_quota and is_barred:
                     relieved = any(job.session.principal is user for job in relieving)
@@ -159,35 +158,20 @@ class Capacity:
                 short[task.group] = relieved or (is_barred and quota.is_guessing(user))
         return short
 
-    def _survey(self) -> None:
-        if self._quota.survey():
-            self._spare = {}
-
     def _hold(self, task: Task) -> None:
         self._states.set_aside(task, HELD_BACK)
-        heappush(self._held_back.setdefault(task.group.job, []), task.key)
+        empty = Queue(self._cluster.tasks, None, HELD_BACK)
+        self._held_back.setdefault(task.group.job, empty).push(task)
 
     def _is_limited(self, task: Task) -> bool:
         small = self._quota.is_small(task.group.session.principal)
         return kept_growth(task) > 0 and not (small or task.in_gang)
 
-    def _overfills(self, task: Task, worker: Worker) -> bool:
-        if not self._is_limited(task):
-            return False
-        return sum(map(kept_growth, worker.assigned.values())) > self._free(worker)
-
-    def _free(self, worker: Worker) -> int:
-        """Counts further copies as free, since they are dropped before anything is refused."""
-        if worker not in self._spare:
-            hot = (result for key, result in self._cluster.hot.items() if key in worker.held)
-            self._spare[worker] = sum(r.size - r.size // max(len(r.holders or ()), 1) for r in hot)
-        return worker.capacity - worker.stored + self._spare[worker]
-
     def _let_through(self) -> None:
         """Users who keep least go first, and within a job the earliest tasks."""
         cluster, quota = self._cluster, self._quota
         opened = (worker for worker in cluster.workers.values() if worker.open)
-        free = {w: self._free(w) - sum(map(kept_growth, w.assigned.values())) for w in opened}
+        free = {w: quota.free_on(w) for w in opened}
         any_let_through = False
         for job in sorted(self._held_back, key=lambda job: quota.kept[job.session.principal]):
             waiting = self._held_back[job]
@@ -196,7 +180,7 @@ class Capacity:
                 self._states.chores.start(self._end_wait(waiting))
                 continue
             for _ in range(chores.INPUTS_AT_ONCE):
-                if (task := self._first(waiting)) is None or not quota.admits(task):
+                if (task := waiting.first()) is None or not quota.admits(task):
                     break
                 if self._scarce and self._is_limited(task):
                     able = filter(free.__contains__, candidates(cluster, task))
@@ -211,14 +195,6 @@ class Capacity:
         if any_let_through:
             quota.forget_counted()  # they are counted again as they are sent
 
-    def _first(self, waiting: list[int]) -> Task | None:
-        while waiting:
-            task = self._cluster.tasks.get(waiting[0])
-            if task is not None and task.state == HELD_BACK:
-                return task
-            heappop(waiting)
-        return None
-
     def _relieving(self) -> set[Job]:
         """The jobs that are running a task whose inputs can go afterwards."""
         return {
@@ -229,17 +205,17 @@ class Capacity:
             if any(dep.size > INLINE_BYTES and not dep.holds for dep in task.deps)
         }
 
-    def _end_wait(self, keys: list[int]) -> chores.Chore:
-        for piece in chores.consume(sorted(keys)):
-            for task in filter(None, map(self._cluster.tasks.get, piece)):
-                if task.state == HELD_BACK:
-                    self._states.wait_again(task)
-            yield
+    def _end_wait(self, waiting: Queue) -> chores.Chore:
+        for count, task in enumerate(iter(waiting.first, None), 1):
+            waiting.drop_first()
+            self._states.wait_again(task)
+            if not count % chores.TASKS_AT_ONCE:
+                yield
 
     def _fail(self, jobs: set[Job]) -> chores.Chore:
         """Fails those of their tasks that are held back, or have only full workers to go to."""
-        heads = filter(None, (self._first(self._held_back.get(job, [])) for job in jobs))
-        reasons = {task.group.job: self._quota.explain(task) for task in heads}
+        heads = (each.first() for job, each in self._held_back.items() if job in jobs)
+        reasons = {task.group.job: self._quota.explain(task) for task in heads if task}
         full = [w for w in self._cluster.workers.values() if w.health.out_of_room]
         all_full = 0 < len(full) == len(self._cluster.workers)
         stranded = (
@@ -250,13 +226,13 @@ class Capacity:
         for tasks in self._cluster.tasks.pages():
             for task in [task for task in tasks if task.group.job in jobs]:
                 if task.state == HELD_BACK and task.group.job in reasons:
-                    self._lifecycle.fail(task, Failure(Cause.NO_ROOM, reasons[task.group.job]))
+                    self._failures.fail(task, Failure(Cause.NO_ROOM, reasons[task.group.job]))
                 elif (
                     full
                     and task.state in (RESERVING, QUEUED)
                     and (all_full or self._is_stranded(task))
                 ):
-                    self._lifecycle.fail(task, Failure(Cause.NO_ROOM, stranded))
+                    self._failures.fail(task, Failure(Cause.NO_ROOM, stranded))
             yield
 
     def _is_stranded(self, task: Task) -> bool:
@@ -269,7 +245,7 @@ class Capacity:
         nested = (t for t in self._cluster.tasks.values() if _depth(t) and t.state == QUEUED)
         if deepest := max(nested, key=_depth, default=None):
             text = f"is nested in {_depth(deepest)} waiting tasks, which fill every worker's memory"
-            self._lifecycle.fail(deepest, Failure(Cause.MEMORY, text))
+            self._failures.fail(deepest, Failure(Cause.MEMORY, text))
         return deepest is not None
 
 

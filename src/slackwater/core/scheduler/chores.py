@@ -21,10 +21,6 @@ class Chores:
     def __init__(self) -> None:
         self.pending: deque[Chore] = deque()
 
-    @property
-    def busy(self) -> bool:
-        return bool(self.pending)
-
     def start(self, chore: Chore) -> None:
         """Does the first slice now, which is all that most have."""
         for _ in chore:

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import operator
+from collections.abc import Callable
 from itertools import islice
 from statistics import median
+from typing import Any
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.interface import Policy
@@ -79,10 +81,10 @@ class Engine:
         self.exchanges = states.exchanges = Exchanges(cluster, self)
         self.saving = saving = Saving(cluster, history, facts, lifecycle, generations)
         self.delivery = Delivery(cluster, history, facts, lifecycle, failures, generations)
-        self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, placement, gangs)
+        self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.tiles = tiles = Tiles(cluster, facts, states, lifecycle, self.batches)
         failures.opens_tiles = tiles.spares
-        self.capacity = capacity = Capacity(cluster, states, lifecycle, placement, reservations)
+        self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
         self.probes = Probes(cluster)
         self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
         self.recovery = Recovery(
@@ -103,7 +105,7 @@ class Engine:
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
         self.orders = Orders(cluster, history, arbiter, members)
-        self.outcomes = Outcomes(
+        self.outcomes = outcomes = Outcomes(
             cluster,
             history,
             states,
@@ -118,6 +120,26 @@ class Engine:
             saving,
             tiles,
         )
+        self._handlers: dict[type, Callable[[Worker, Any], object]] = {
+            workers.Done: outcomes.done,
+            workers.Cut: outcomes.cut,
+            workers.Erred: outcomes.erred,
+            workers.Returned: outcomes.returned,
+            workers.Seceded: outcomes.seceded,
+            workers.Describe: outcomes.describe,
+            workers.Spilled: outcomes.spilled,
+            workers.Damaged: outcomes.damaged,
+            workers.Declined: outcomes.fetch_ended,
+            workers.Fetched: self._fetched,
+            workers.Locate: self._locate,
+            workers.Offer: manager.offered,
+            workers.Vouched: arbiter.vouched,
+            workers.Health: members.heartbeat,
+            Spent: lambda _, spent: self.accounts.spent(spent),
+            SectionSizes: self.exchanges.measured,
+            Probed: self.probes.answered,
+            Output: outcomes.printed,
+        }
 
     @property
     def busy(self) -> bool:
@@ -133,59 +155,23 @@ class Engine:
             self.reservations.offered(worker)
         return worker
 
-    def worker_left(self, worker: Worker) -> None:
-        self.membership.link_closed(worker)
-
     def worker_said(self, worker: Worker, messages: list[workers.FromWorker]) -> None:
         if not worker.alive:
             return
-        outcomes = self.outcomes
         self.membership.hear(worker)
         if self.cluster.recovering:
             self.claims.withdraw(worker, messages)
         for message in messages:
-            if type(message) is workers.Done:  # most are, and a pattern takes far longer to match
-                outcomes.done(worker, message)
-                continue
-            match message:
-                case workers.Health():
-                    if message != worker.health or not worker.open:
-                        self.membership.health(worker, message)
-                case Spent():
-                    self.accounts.spent(message)
-                case workers.Locate():
-                    if not self.exchanges.locate(worker, message):
-                        self.reachability.locate(worker, message)
-                case workers.Fetched():
-                    outcomes.fetched(worker, message)
-                    self.copies_settled |= not self.arbiter.coming
-                case workers.Spilled():
-                    outcomes.spilled(worker, message)
-                case workers.Returned():
-                    outcomes.returned(worker, message)
-                case workers.Seceded():
-                    outcomes.seceded(worker, message)
-                case workers.Describe():
-                    outcomes.describe(worker, message.key)
-                case workers.Declined():
-                    outcomes.fetch_ended(worker, message.key)
-                case workers.Offer():
-                    self.manager.offered(worker, message)
-                case workers.Vouched():
-                    self.arbiter.vouched(worker, message)
-                case workers.Cut():
-                    outcomes.cut(worker, message)
-                case workers.Erred():
-                    outcomes.erred(worker, message)
-                case workers.Damaged():
-                    outcomes.damaged(worker, message)
-                case SectionSizes():
-                    self.exchanges.measured(worker, message)
-                case Probed():
-                    self.probes.answered(worker, message)
-                case Output():
-                    if printing := worker.task(message.key):
-                        self.cluster.reply(printing.group.session, message)
+            if handler := self._handlers.get(type(message)):
+                handler(worker, message)
+
+    def _fetched(self, worker: Worker, fetched: workers.Fetched) -> None:
+        self.outcomes.fetched(worker, fetched)
+        self.copies_settled |= not self.arbiter.coming
+
+    def _locate(self, worker: Worker, locate: workers.Locate) -> None:
+        if not self.exchanges.locate(worker, locate):
+            self.reachability.locate(worker, locate)
 
     def finish_exchange(self, task: Task, sizes: list[int]) -> None:
         self.generations.finish_exchange(task, sizes)

@@ -27,18 +27,13 @@ class Forgetting:
         self._history = history
         self._facts = facts
         self._states = states
-        self._candidates: deque[Task] = deque()
+        self.candidates: deque[Task] = deque()  # that may have lost their last reference
         self._compacting: set[Result] = set()
         self._may_have_run: set[Task] = set()
-        self.consider = self._candidates.append
-
-    @property
-    def busy(self) -> bool:
-        return bool(self._candidates)
 
     def advance(self) -> None:
-        if self._candidates:
-            for task in some_of(self._candidates):
+        if self.candidates:
+            for task in some_of(self.candidates):
                 if task.state not in (RUNNING, FORGOTTEN) and not task.referenced:
                     self._forget(task)
 
@@ -78,7 +73,7 @@ class Forgetting:
                 if dependents and len(dependents) > chores.TASKS_AT_ONCE:
                     self._throw_away(dependents)
                 if not (dep.refs or self._cluster.recovering):
-                    self._candidates.append(dep.task)
+                    self.candidates.append(dep.task)
             elif dep.dependents and len(dep.dependents) > 16 * dep.children + 64:
                 self._states.chores.start(self._compact(dep, dep.dependents))
 

@@ -21,15 +21,17 @@ from slackwater.core.scheduler.tuning import (
     TIMES_FREE,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import RUNNING, Task
+from slackwater.core.state.records import RUNNING, Task, Worker
 from slackwater.core.state.users import User
 
 
 def kept_growth(task: Task) -> int:
     """What running a task is expected to add to the bytes that are kept."""
-    if task.group.size <= INLINE_BYTES:
-        return 0
-    return max(task.group.size - sum(dep.size for dep in task.deps if dep.refs == 1), 0)
+    return _beyond_inputs(task, task.group.size) if task.group.size > INLINE_BYTES else 0
+
+
+def _beyond_inputs(task: Task, size: int) -> int:
+    return max(size - sum(dep.size for dep in task.deps if dep.refs == 1), 0)
 
 
 def _is_unknown(task: Task) -> bool:
@@ -47,6 +49,7 @@ class KeptQuota:
         self._guessed_since: dict[Task, float] = {}
         self._largest: Counter[User] = Counter()
         self._free = 0
+        self._spare: dict[Worker, int] = {}
         self._present: set[User] = set()
         self._working: set[User] = set()
         self.next_survey = float("-inf")
@@ -61,11 +64,12 @@ class KeptQuota:
     def is_small(self, user: User) -> bool:
         return self.kept[user] <= SMALL_USER * self._cluster.capacity
 
-    def survey(self) -> bool:
-        """False if the last count is still fresh."""
+    def survey(self) -> None:
+        """Counts again, unless the last count is still fresh."""
         cluster = self._cluster
         if cluster.now < self.next_survey:
-            return False
+            return
+        self._spare = {}
         records = len(cluster.jobs) + len(cluster.hot) + SURVEYED_A_SLOT * cluster.slots
         self.kept, self._coming = Counter(), Counter()
         self._guessed, self._largest = Counter(), Counter()
@@ -96,7 +100,14 @@ class KeptQuota:
                         self._guessed[task.group.session.principal] += self._guess(task)
         self._present = {each.principal for each in cluster.sessions.values()}
         self._free = cluster.capacity - self.kept.total() - self._coming.total()
-        return True
+
+    def free_on(self, worker: Worker) -> int:
+        """Once its window has run. Further copies count as free, as they are dropped first."""
+        if worker not in self._spare:
+            hot = (result for key, result in self._cluster.hot.items() if key in worker.held)
+            self._spare[worker] = sum(r.size - r.size // max(len(r.holders or ()), 1) for r in hot)
+        coming = sum(map(kept_growth, worker.assigned.values()))
+        return worker.capacity - worker.stored + self._spare[worker] - coming
 
     def forget_counted(self) -> None:
         self.next_survey = float("-inf")
@@ -117,8 +128,7 @@ class KeptQuota:
     def _guess(self, task: Task) -> int:
         user = task.group.session.principal
         size = self._largest[user] or user.kept_quota // max(self._cluster.slots, 1)
-        freed = sum(dep.size for dep in task.deps if dep.refs == 1)
-        return max(size - freed, 0)
+        return _beyond_inputs(task, size)
 
     def _fits(self, task: Task, size: int, other_bytes: int) -> bool:
         user = task.group.session.principal

@@ -56,7 +56,7 @@ class Lifecycle:
         states = self._states
         if states.unchecked or states.crowd or states.doomed or states.unneeded or self._ancestors:
             return True
-        return self._failures.busy or self._forgetting.busy or self.chores.busy
+        return self._failures.busy or bool(self._forgetting.candidates or self.chores.pending)
 
     @property
     def is_letting_go(self) -> bool:
@@ -299,7 +299,7 @@ class Lifecycle:
                     strike(result, worker)
                 states.release(task)
                 if not result.children:
-                    self._forgetting.consider(task)
+                    self._forgetting.candidates.append(task)
             else:
                 state = task.state
                 self._release(result)
@@ -315,7 +315,7 @@ class Lifecycle:
         if result.holders:
             self._cluster.strike_all(result)
         if result.literal:
-            self._states.unshare(result)
+            self._states.gone(result)
         elif task.state == RUNNING and task.worker is not None:
             self._release_running(task, asked=task in self._running_on)
             return
@@ -323,7 +323,7 @@ class Lifecycle:
             self._states.doubt_inputs(task)
             self._states.idle(task)
         if not result.children:
-            self._forgetting.consider(task)
+            self._forgetting.candidates.append(task)
 
     def _release_running(self, task: Task, asked: bool) -> None:
         """It may be writing a file, so only a cancellation or its client's end stops it."""

@@ -76,7 +76,7 @@ class Links:
         self._newcomers.pop(event.link, None)
         if worker := self.workers.get(event.link):
             if not event.by_own_fault:
-                self._engine.worker_left(worker)  # it may be kept on record for a while
+                self._engine.membership.link_closed(worker)  # it may be kept on record a while
         elif session := self.sessions.pop(event.link, None):
             del self._link_of[session]
             self._clients.leave(session)

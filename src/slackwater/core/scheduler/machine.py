@@ -57,7 +57,7 @@ class SchedulerMachine:
         self.cluster = cluster = Cluster(settings, now)
         self.history = history = History()
         self.engine = engine = Engine(cluster, history, policies, guard)
-        self.quota = quota = Quota(history)
+        self.quota = quota = Quota(history, cluster.users)
         self.durable = durable = Durable(engine, history, quota)
         self.names = names = Names(cluster, history, durable)
         self.reports = reports = Reports(engine, durable, quota)
@@ -76,15 +76,15 @@ class SchedulerMachine:
             events.StandbyState: lambda event: setattr(reports, "standbys", event.standbys),
             events.Replay: self._replay,
             events.Lead: self._lead,
-            events.FindSource: self._find_source,
-            events.FindOrphans: self._find_orphans,
-            events.FindLiterals: self._find_literals,
-            events.CountTasks: lambda _: len(cluster.tasks),
-            events.IsWorker: lambda event: event.address in cluster.addresses,
-            events.FindUser: lambda event: getattr(links.sessions.get(event.link), "user", ""),
-            events.CheckTicket: lambda event: self.clients.accepts(event.ticket),
+            events.FindSource: lambda event: self.source(event.key, event.checksum),
+            events.FindOrphans: lambda event: self.orphans(event.keys),
+            events.FindLiterals: lambda _: self.literals(),
+            events.CountTasks: lambda _: self.count_tasks(),
+            events.IsWorker: lambda event: self.is_worker(event.address),
+            events.FindUser: lambda event: self.user_of(event.link),
+            events.CheckTicket: lambda event: self.accepts(event.ticket),
+            events.FindSuspects: lambda _: self.suspects(),
             events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
-            events.FindSuspects: self._find_suspects,
             events.ProcessEnded: lambda event: self.clients.process_ended(event.process),
             events.HolderUnreadable: self._holder_unreadable,
             events.Copied: self._copied,
@@ -129,6 +129,48 @@ class SchedulerMachine:
         elif self._write_at < inf:
             ready.again_in = self._write_at - now
         return ready
+
+    # The driver may also look these up, which changes nothing.
+
+    def source(self, key: int, checksum: int) -> events.Source | None:
+        result = self.cluster.result(key)
+        if result is None or result.checksum != checksum or not (result.ready or result.holders):
+            return None
+        data = result.data or (result.task.payload if result.literal else None)
+        holders = [] if data else list(result.holders or ())
+        reachable = [worker for worker in holders if not worker.unreachable] or holders
+        addresses = [worker.address for worker in reachable]
+        return events.Source(result.size, data or None, result.literal, addresses)
+
+    def orphans(self, uploads: list[int]) -> list[int]:
+        """Those that no task refers to, and no client is about to."""
+        unknown = (key for key in uploads if self.cluster.result(key) is None)
+        return [key for key in unknown if session_of(key) not in self.cluster.sessions]
+
+    def literals(self) -> dict[int, int]:
+        """The checksum of each literal that has a file in the state folder, by its key."""
+        results = filter(None, map(self.cluster.result, self.quota.literals()))
+        return {result.key: result.checksum for result in results}
+
+    def suspects(self) -> dict[Process, list[str]]:
+        """The processes that may have ended, each with the workers on its host."""
+        workers = self.cluster.workers.values()
+        return {
+            process: [worker.address for worker in workers if worker.host == process.host]
+            for process in self.clients.suspects()
+        }
+
+    def accepts(self, ticket: int) -> bool:
+        return self.clients.accepts(ticket)
+
+    def user_of(self, link: events.Link) -> str:
+        return session.user if (session := self.links.sessions.get(link)) else ""
+
+    def is_worker(self, address: str) -> bool:
+        return address in self.cluster.addresses
+
+    def count_tasks(self) -> int:
+        return len(self.cluster.tasks)
 
     def _next_write(self, now: float) -> Write | None:
         history = self.history
@@ -197,34 +239,6 @@ class SchedulerMachine:
             self._swept = self.cluster.now
             for version in self.durable.files.unused():
                 self.durable.commit(Shelf.FILE, version, None)
-
-    def _find_source(self, event: events.FindSource) -> events.Source | None:
-        result = self.cluster.result(event.key)
-        if result is None or result.checksum != event.checksum:
-            return None
-        if not (result.ready or result.holders):
-            return None
-        data = result.data or (result.task.payload if result.literal else None)
-        holders = [] if data else list(result.holders or ())
-        reachable = [worker for worker in holders if not worker.unreachable] or holders
-        addresses = [worker.address for worker in reachable]
-        return events.Source(result.size, data or None, result.literal, addresses)
-
-    def _find_orphans(self, event: events.FindOrphans) -> list[int]:
-        cluster = self.cluster
-        unknown = (key for key in event.keys if cluster.result(key) is None)
-        return [key for key in unknown if session_of(key) not in cluster.sessions]
-
-    def _find_literals(self, _: events.FindLiterals) -> dict[int, int]:
-        results = filter(None, map(self.cluster.result, self.quota.literals()))
-        return {result.key: result.checksum for result in results}
-
-    def _find_suspects(self, _: events.FindSuspects) -> dict[Process, list[str]]:
-        workers = self.cluster.workers.values()
-        return {
-            process: [worker.address for worker in workers if worker.host == process.host]
-            for process in self.clients.suspects()
-        }
 
     def _holder_unreadable(self, event: events.HolderUnreadable) -> None:
         if worker := self.cluster.addresses.get(event.address):

@@ -121,10 +121,12 @@ class Membership:
         self._claims.runs(worker, hello.running, hello.seceded)
         if worker.process in self._told_to_retire:
             self.retire(worker, "it was retiring when its link broke")
-        self.health(worker, hello.health)
+        self.heartbeat(worker, hello.health)
         return worker
 
-    def health(self, worker: Worker, health: link.Health) -> None:
+    def heartbeat(self, worker: Worker, health: link.Health) -> None:
+        if worker.open and health == worker.health:
+            return
         cluster, totals = self._cluster, self._cluster.totals
         before = self._counted.pop(worker.process, health)
         totals.bytes_spilled += health.spilled - before.spilled

@@ -67,9 +67,7 @@ class Outcomes:
         if assignments:
             self._capacity.hold_back(assignments)
         for task, worker, urgent in assignments:
-            if task.state != QUEUED or (task.may_cut and self._tiles.opens_for(task, worker)):
-                continue
-            if task.tile is not None and self._tiles.trims(task):
+            if task.state != QUEUED or (task.tile and self._tiles.reshapes(task, worker)):
                 continue
             if cluster.speeds.slow:
                 remake_stranded(cluster, self._lifecycle, task)
@@ -93,9 +91,9 @@ class Outcomes:
                 self._states.wait_again(task)
         self.start(assignments)
 
-    def describe(self, worker: Worker, key: int) -> None:
+    def describe(self, worker: Worker, describe: link.Describe) -> None:
         """Always answers, as the worker's whole queue waits behind it."""
-        task = worker.assigned.get(key)
+        task = worker.assigned.get(key := describe.key)
         run = task and run_of(task, True, self._cluster, whole=True)
         self._cluster.tell(worker, run or link.Recall([key], stop=task is None))
 
@@ -167,6 +165,10 @@ class Outcomes:
         if (task := worker.assigned.get(seceded.key)) is not None:
             self._states.secede(task, worker)
 
+    def printed(self, worker: Worker, output: Output) -> None:
+        if task := worker.task(output.key):
+            self._cluster.reply(task.group.session, output)
+
     def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
         cluster, key = self._cluster, fetched.key
         result, size = cluster.result(key), fetched.size
@@ -180,11 +182,11 @@ class Outcomes:
             if key not in worker.asked:
                 cluster.note("add", result, worker, "a task there takes it")
         self._claims.holds(worker, link.Held(key, fetched.copy, size, fetched.checksum, -1, False))
-        self.fetch_ended(worker, key)
+        self.fetch_ended(worker, fetched)
 
-    def fetch_ended(self, worker: Worker, key: int) -> None:
-        self._transfers.end(worker, key)
-        self._arbiter.answered(worker, key)
+    def fetch_ended(self, worker: Worker, end: link.Fetched | link.Declined) -> None:
+        self._transfers.end(worker, end.key)
+        self._arbiter.answered(worker, end.key)
 
     def spilled(self, worker: Worker, spilled: link.Spilled) -> None:
         cluster = self._cluster

@@ -9,7 +9,7 @@ from __future__ import annotations
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.scheduler.tuning import TIMES_FREE
 from slackwater.core.state.history import History
-from slackwater.core.state.users import User
+from slackwater.core.state.users import User, Users
 
 RESERVED_BYTES = 8 * MIB  # for the journal's log, and for what it records of accepted work
 LEAST_QUOTA = 256 * KIB  # so that small jobs go on while something else fills the disk
@@ -19,15 +19,17 @@ LITERAL = 0  # in a shelf's place, for what a literal's own file costs its user
 class Quota:
     """Knows what each stored thing costs its user, and the disk's latest state."""
 
-    def __init__(self, history: History) -> None:
+    def __init__(self, history: History, users: Users) -> None:
         self.free = 1 << 62
         self.error = ""  # why the journal can't be written, while it can't
         self.refused = 0  # bytes that the disk had no room for, until the driver is told
         self._history = history
+        self._users = users
         self._charges: dict[tuple[int, int], tuple[User, int]] = {}
 
-    def charge(self, shelf: int, name: int, user: User, size: int) -> None:
+    def charge(self, shelf: int, name: int, owner: str, size: int) -> None:
         self.refund(shelf, name)
+        user = self._users.named(owner)
         self._charges[shelf, name] = user, size
         user.stored += size
 

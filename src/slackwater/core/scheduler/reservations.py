@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
-from heapq import heappop, heappush, heapreplace
-from itertools import chain, islice
+from functools import partial
+from heapq import heappop, heapreplace
+from itertools import islice
 from typing import NamedTuple
 
 from slackwater.core.scheduler.placement import Placement
@@ -20,14 +21,11 @@ from slackwater.core.scheduler.placement.constraints import (
     tied_to,
 )
 from slackwater.core.scheduler.placement.estimate import ending
-from slackwater.core.scheduler.placement.queues import priority, rank
+from slackwater.core.scheduler.placement.queues import Queue, drop_empty, priority
 from slackwater.core.scheduler.tuning import RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RESERVING, Task, Worker
 from slackwater.core.state.users import User
-from slackwater.protocol.base import KEY_MASK
-
-__all__ = ["Reservations", "keepers", "tied_to"]
 
 LEAST_CLASS = -10  # so amounts below a thousandth share one queue
 ROUNDING = 1e-9  # so that ten tasks of 0.1 fit in 1
@@ -59,9 +57,10 @@ class Reservations:
         self.booked: dict[Task, Worker] = {}
         self._by_worker: dict[Worker, list[Task]] = {}
         self._by_user: Counter[User] = Counter()
-        self._queues: dict[_Demand, list[int]] = {}  # heaps of ranks; stale entries are skipped
+        queue = partial(Queue, cluster.tasks, None, RESERVING)
+        self._queues = defaultdict[_Demand, Queue](queue)
         # The same tasks again, by the worker that holds their largest input.
-        self._near: dict[tuple[_Demand, Worker], list[int]] = {}
+        self._near = defaultdict[tuple[_Demand, Worker], Queue](queue)
         self._left: list[Task] = []  # to that worker alone, until the next tick
         self._untried: set[_Demand] = set()  # any worker may suit these
         self._freed: dict[Worker, None] = {}  # only these may suit the rest
@@ -80,9 +79,9 @@ class Reservations:
         demand = _Demand(task.group.session.principal, resources, tuple(workers), is_possible)
         if not self._queues.get(demand):
             self._untried.add(demand)
-        heappush(self._queues.setdefault(demand, []), rank(task))
+        self._queues[demand].push(task)
         if home := self._home(task):
-            heappush(self._near.setdefault((demand, home), []), rank(task))
+            self._near[demand, home].push(task)
 
     def offered(self, worker: Worker) -> None:
         """A worker with resources has joined. If it is like another, the next tick will do."""
@@ -93,12 +92,13 @@ class Reservations:
         """Sorts the waiting tasks again if a worker with resources has come or gone."""
         offering = [each for each in self._cluster.workers.values() if each.resources]
         if offering != self._offering:
-            self._offering, self._near = offering, {}
+            self._offering, self._untried = offering, set()
             self._kinds = list({str(each.resources): each for each in offering}.values())
-            queues, self._queues, self._untried = self._queues, {}, set()
-            for entry in chain.from_iterable(queues.values()):
-                if (task := self._cluster.tasks.get(entry & KEY_MASK)) and task.state == RESERVING:
-                    self.add(task)
+            waiting = [task for queue in self._queues.values() for task in queue.tasks()]
+            self._queues.clear()
+            self._near.clear()
+            for task in waiting:
+                self.add(task)
 
     def fits(self, task: Task, worker: Worker, beside: Iterable[Task] = ()) -> bool:
         others = [*self._by_worker.get(worker, ()), *beside]
@@ -149,21 +149,21 @@ class Reservations:
             if each.state == RESERVING:
                 self.add(each)
         self._review()
-        self._queues = {each: queue for each, queue in self._queues.items() if self._first(queue)}
-        self._near = {each: queue for each, queue in self._near.items() if self._first(queue)}
+        drop_empty(self._queues)
+        drop_empty(self._near)
         self._untried = set(self._queues)
         stranded = []
         for demand in [each for each in self._queues if not self._pool(each, None)]:
-            while (task := self._first(self._queues[demand])) and any(d.stays for d in task.deps):
+            while (task := self._queues[demand].first()) and any(d.stays for d in task.deps):
                 if tuple(each.name for each in keepers(task)) == demand.workers:
                     break
-                heappop(self._queues[demand])
+                self._queues[demand].drop_first()
                 stranded.append(task)
         return stranded
 
     def parked(self) -> list[Task]:
         """The first task of each queue that no open worker could ever run."""
-        heads = filter(None, map(self._first, self._queues.values()))
+        heads = filter(None, map(Queue.first, self._queues.values()))
         return [t for t in heads if not any(each.open for each in candidates(self._cluster, t))]
 
     def _pool(self, demand: _Demand, among: list[Worker] | None) -> dict[Worker, None]:
@@ -172,31 +172,24 @@ class Reservations:
         workers = self._cluster.workers.values() if among is None else among
         return dict.fromkeys(worker for worker in workers if worker.alive)
 
-    def _first(self, queue: list[int]) -> Task | None:
-        while queue:
-            task = self._cluster.tasks.get(queue[0] & KEY_MASK)
-            if task is not None and task.state == RESERVING and task not in self.booked:
-                return task
-            heappop(queue)
-        return None
-
     def _match(self, demand: _Demand, pool: dict[Worker, None]) -> tuple[Task, Worker] | None:
         """A task goes away from its inputs only if it would end sooner for that. [resources]"""
         queue, cluster = self._queues[demand], self._cluster
-        head = self._first(queue)
+        head = queue.first()
         for worker in islice(pool, WORKERS_COMPARED) if self._near else ():
-            own = self._first(self._near.get((demand, worker), []))
+            own = near.first() if (near := self._near.get((demand, worker))) else None
             if own and self._takes(own, worker) and not (head and self._precedes(head, own)):
                 return own, worker
-        while (head := self._first(queue)) and (taker := self._choose(head, pool)):
+        while (head := queue.first()) and (taker := self._choose(head, pool)):
             home = self._home(head)
             if home is None or home is taker or not (booked := self._by_worker.get(home)):
                 return head, taker
-            near = self._near.setdefault((demand, home), [])
+            near = self._near[demand, home]
             there = ending(cluster, head, home, home.slots * (1 + len(near) / len(booked)))
             if ending(cluster, head, taker, 0) < there:
                 return head, taker
-            heappush(near, heappop(queue))
+            queue.drop_first()
+            near.push(head)
             self._left.append(head)
         return None
 

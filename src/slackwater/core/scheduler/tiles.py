@@ -16,8 +16,8 @@ from itertools import chain, islice
 
 from msgspec.structs import replace
 
-from slackwater.config.limits import MOST_MEMBERS, TILE_SHARE
-from slackwater.core.scheduler.batches import Batches, inputs_of, roster_of, sources_of
+from slackwater.config.limits import TILE_SHARE
+from slackwater.core.scheduler.batches import Batches, covering, inputs_of, roster_of, sources_of
 from slackwater.core.scheduler.chores import Chore, some_of
 from slackwater.core.scheduler.generations import derived_from
 from slackwater.core.scheduler.lifecycle import Lifecycle
@@ -91,7 +91,7 @@ class Tiles:
         if kept := [n for n in range(1, tile.members) if basis_of(checksums, n) == basis]:
             self.cut(task, kept[0])
             return True
-        own = inputs_of(task.key, replace(tile, members=1), self._cluster.result)
+        own = inputs_of(task.key, replace(tile, members=1), self._cluster)
         is_other = own != task.deps or tile.members > 1
         if was_opened := is_other and basis_of([dep.checksum for dep in own], 1) == basis:
             self.open(task)
@@ -99,9 +99,8 @@ class Tiles:
 
     def find_member(self, key: int) -> Task | None:
         """The task of this key. If a tile has it as a later member, it must have been cut."""
-        task = self._cluster.tasks.nearest(key, MOST_MEMBERS)
-        if task is not None and task.key < key < task.key + task.members and task.may_cut:
-            self.cut(task, key - task.key)
+        if (bundle := covering(key, self._cluster)) and bundle.key < key and bundle.task.may_cut:
+            self.cut(bundle.task, key - bundle.key)
         return self._cluster.tasks.get(key)
 
     def apply(self, task: Task, members: int) -> None:
@@ -142,19 +141,16 @@ class Tiles:
             self._connect(user)
         self._lifecycle.added([task, *parts])
 
-    def opens_for(self, task: Task, worker: Worker) -> bool:
-        """Opens a tile that is about to be sent, if its members are better off apart."""
-        is_unsuited = task.group.job.unsuited_tiles >= UNSUITED_TILES
-        if opens := is_unsuited or task.reserves or _has_awkward_inputs(task, worker):
-            self.open(task)
-        return opens
-
-    def trims(self, task: Task) -> bool:
-        """A tile that was cut as it ran has kept all its inputs. To run again it takes its own."""
-        tile = task.tile
-        if tile is None or task.key != tile.first or tile.members == tile.count:
-            return False
-        if is_trimmed := task.deps != inputs_of(task.key, tile, self._cluster.result):
+    def reshapes(self, task: Task, worker: Worker) -> bool:
+        """Whether a tile that is about to be sent has been changed, and so must start over."""
+        tile, is_unsuited = task.tile, task.group.job.unsuited_tiles >= UNSUITED_TILES
+        assert tile is not None
+        if task.may_cut and (is_unsuited or task.reserves or _has_awkward_inputs(task, worker)):
+            self.open(task)  # its members are better off apart
+            return True
+        # One that was cut as it ran kept all its inputs, which that run's basis names.
+        was_cut = task.key == tile.first and tile.members < tile.count
+        if is_trimmed := was_cut and task.deps != inputs_of(task.key, tile, self._cluster):
             self._connect(task)
         return is_trimmed
 
@@ -206,7 +202,7 @@ class Tiles:
             task.group.live += 1
             task.group.last_key = max(task.group.last_key, task.key)
         try:
-            before, task.deps = task.deps, inputs_of(task.key, task.tile, self._cluster.result)
+            before, task.deps = task.deps, inputs_of(task.key, task.tile, self._cluster)
         except KeyError:  # as the journal is read back: it has been forgotten, with an input
             return
         if group is not None and task.failure is not None:  # that input was another member's

@@ -86,11 +86,11 @@ class Transitions:
         reservations: Reservations,
         gone: Callable[[Result], None],
     ) -> None:
-        """`gone` is told when a result stops being ready."""
+        """`gone` is told when a result stops being ready, or a literal loses its copies."""
         self._cluster = cluster
         self._placement = placement
         self._reservations = reservations
-        self._gone = gone
+        self.gone = gone
         self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
         self.chores = Chores()
         self.unchecked: deque[Task] = deque()  # waiting tasks whose inputs may all be ready
@@ -234,10 +234,6 @@ class Transitions:
             self._leave(task)  # only a literal is still finished by now
         task.state = _TO[FORGOTTEN][task.state]
 
-    def unshare(self, literal: Result) -> None:
-        """A literal has lost its copies on workers, though it stays ready."""
-        self._gone(literal)
-
     def notify(self, result: Result) -> None:
         """Tells a result's watchers, once, that it is ready or never will be."""
         watchers, result.watchers = result.watchers, None
@@ -278,7 +274,7 @@ class Transitions:
 
     def _withdraw(self, result: Result) -> None:
         result.ready, result.data = False, None
-        self._gone(result)
+        self.gone(result)
         if self._exchanges_of:
             for exchange in list(self._exchanges_of.get(result, ())):
                 self.wait_again(exchange)

@@ -57,13 +57,6 @@ class KeyMap(MutableMapping[int, V]):
     def __bool__(self) -> bool:
         return bool(self._pages)
 
-    def add_all(self, items: dict[int, V]) -> None:
-        if items and (number := min(items) >> PAGE_BITS) == max(items) >> PAGE_BITS:
-            self._pages.setdefault(number, {}).update(items)
-        else:
-            for key, value in items.items():
-                self[key] = value
-
     def has_any(self, keys: set[int]) -> bool:
         numbers = {key >> PAGE_BITS for key in keys}
         return not all(self._pages.get(number, {}).keys().isdisjoint(keys) for number in numbers)

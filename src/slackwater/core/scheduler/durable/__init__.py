@@ -13,7 +13,7 @@ from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.quota import LITERAL, Quota
 from slackwater.core.state.history import History
-from slackwater.core.state.records import Batch, Result, Session
+from slackwater.core.state.records import Batch, Session
 from slackwater.core.state.stored import (
     Record,
     Row,
@@ -48,12 +48,12 @@ class Durable:
         self.folder = StoredFolder()
         self.holds = Holds(engine, history, quota)
         self.files = Files(engine.cluster)
-        self.shared = Shared(engine, quota)
+        self.shared = Shared(self.holds, quota)
         self._engine = engine
         self._cluster = engine.cluster
         self._history = history
         self._quota = quota
-        self._published: dict[int, tuple[str, list[Result]]] = {}  # by the row's name
+        self._published: dict[int, str] = {}  # the name of the dataset in each row
 
     def commit(self, shelf: Shelf, name: int, value: object) -> None:
         self._history.replace(shelf, name, value)
@@ -152,9 +152,9 @@ class Durable:
         batch = self.batches[key] = Batch(key, files=submit.files)
         self._engine.batches.add(session, submit, batch, partial(self.holds.hold, session))
         self.files.batch_added(key, submit, session.jobs[submit.job])
-        self._quota.charge(Shelf.BATCH, key, session.principal, size)
+        self._quota.charge(Shelf.BATCH, key, session.principal.name, size)
         for literal, length in uploaded_literals(submit):
-            self._quota.charge(LITERAL, literal, session.principal, length)
+            self._quota.charge(LITERAL, literal, session.principal.name, length)
 
     def _drop_batch(self, key: int) -> None:
         if (batch := self.batches.pop(key, None)) and batch.live:
@@ -163,30 +163,21 @@ class Durable:
         self._quota.refund(Shelf.BATCH, key)
 
     def _set_dataset(self, row: int, dataset: StoredDataset | None) -> None:
-        lifecycle = self._engine.lifecycle
-        name, former = self._published.pop(row, (None, []))
+        name = self._published.pop(row, None)
         if name is not None and self.datasets[name][0] == row:
             del self.datasets[name]
         self._quota.refund(Shelf.DATASET, row)
         if dataset is not None:
-            results = list(filter(None, map(self._cluster.result, dataset.keys)))
-            self._published[row] = dataset.name, results
-            self.datasets[dataset.name] = row, dataset
-            for result in results:
-                lifecycle.hold(result)
-                lifecycle.activate(result)
-            user = self._cluster.users.named(dataset.user)
-            self._quota.charge(Shelf.DATASET, row, user, len(dataset.description))
-        for result in former:
-            lifecycle.let_go(result)
+            self._published[row], self.datasets[dataset.name] = dataset.name, (row, dataset)
+            self._quota.charge(Shelf.DATASET, row, dataset.user, len(dataset.description))
+        self.holds.hold_for_row(Shelf.DATASET, row, dataset.keys if dataset else ())
 
     def _set_file(self, version: int, file: StoredFile | None) -> None:
         self.files.apply(version, file)
         if file is None:
             self._quota.refund(Shelf.FILE, version)
         else:
-            user = self._cluster.users.named(file.user)
-            self._quota.charge(Shelf.FILE, version, user, len(file.content))
+            self._quota.charge(Shelf.FILE, version, file.user, len(file.content))
 
     def _set_user(self, stored: StoredUser) -> None:
         user = self._cluster.users.named(stored.name)

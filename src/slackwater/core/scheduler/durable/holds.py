@@ -1,6 +1,8 @@
-"""What keeps results alive: sessions' holds, and tasks that were fired and forgotten."""
+"""What keeps results alive: sessions, stored rows, and tasks that were fired and forgotten."""
 
 from __future__ import annotations
+
+from collections.abc import Sequence
 
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.engine import Engine
@@ -24,6 +26,7 @@ class Holds:
         self._tiles = engine.tiles
         self._tiles.hold = self.hold
         self.detached: dict[int, Result] = {}
+        self._by_row: dict[tuple[int, int], list[Result]] = {}
 
     def commit(self, result: Result, fact: int, value: int) -> None:
         self._history.fact(result, fact, value)
@@ -32,7 +35,7 @@ class Holds:
     def apply(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
         if fact == Fact.SAVED and isinstance(value, int):
             self._lifecycle.save(result, value)
-            self._quota.charge(LITERAL, result.key, result.group.session.principal, value)
+            self._quota.charge(LITERAL, result.key, result.group.session.principal.name, value)
         elif fact == Fact.CUT and isinstance(value, int):
             self._tiles.apply(result.task, value)
         elif not isinstance(value, int) or not Fact.HELD <= fact <= Fact.DETACHED:
@@ -64,6 +67,16 @@ class Holds:
         if wanted:
             session.wanted[result.key] = result
             self._delivery.report_end(session, result)
+
+    def hold_for_row(self, shelf: int, name: int, keys: Sequence[int]) -> None:
+        """A dataset, item or receipt holds these, in place of any that it held."""
+        former = self._by_row.pop((shelf, name), ())
+        for result in filter(None, map(self._cluster.result, keys)):
+            self._by_row.setdefault((shelf, name), []).append(result)
+            self._lifecycle.hold(result)
+            self._lifecycle.activate(result)
+        for result in former:
+            self._lifecycle.let_go(result)
 
     def let_go_of_all(self, session: Session) -> Chore:
         for results in session.held.pages():

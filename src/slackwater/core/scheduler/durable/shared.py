@@ -5,9 +5,8 @@ from __future__ import annotations
 from bisect import insort
 from collections import deque
 
-from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.durable.holds import Holds
 from slackwater.core.scheduler.quota import Quota
-from slackwater.core.state.records import Result
 from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
 from slackwater.protocol.base import session_of
 
@@ -17,17 +16,16 @@ ROW_BYTES = 64  # that an item costs its user, beside its name and data
 class Shared:
     """An item that has been taken keeps its row until the receipt for it is settled."""
 
-    def __init__(self, engine: Engine, quota: Quota) -> None:
+    def __init__(self, holds: Holds, quota: Quota) -> None:
         self.items: dict[int, StoredItem] = {}  # by row; a later one has a higher row
         self.last_row = 0
         self.lists: dict[str, deque[int]] = {}  # the rows of each name's items, but for those taken
         self.receipts: dict[int, dict[int, StoredReceipt]] = {}  # by session, then by number
         self.leases: dict[str, dict[int, StoredReceipt]] = {}  # by name, then by number
-        self._engine = engine
+        self._holds = holds
         self._quota = quota
         self.listed: set[int] = set()
         self._taken: set[int] = set()
-        self._held: dict[tuple[Shelf, int], list[Result]] = {}
 
     def receipt(self, number: int) -> StoredReceipt | None:
         return self.receipts.get(session_of(number), {}).get(number)
@@ -39,13 +37,13 @@ class Shared:
             self.items[row], self.last_row = item, max(self.last_row, row)
             if row not in self._taken:  # a row that was written again is read after its receipt
                 self._list(row)
-            self._hold(Shelf.ITEM, row, item.keys)
+            self._holds.hold_for_row(Shelf.ITEM, row, item.keys)
             size = ROW_BYTES + len(item.name) + len(item.data)
-            self._quota.charge(Shelf.ITEM, row, self._engine.cluster.users.named(item.user), size)
+            self._quota.charge(Shelf.ITEM, row, item.user, size)
         elif row in self.items:
             self._unlist(row)
             del self.items[row]
-            self._let_go(Shelf.ITEM, row)
+            self._holds.hold_for_row(Shelf.ITEM, row, ())
             self._quota.refund(Shelf.ITEM, row)
 
     def apply_receipt(self, number: int, receipt: StoredReceipt | None) -> None:
@@ -61,7 +59,6 @@ class Shared:
             for row in former.taken:
                 self._taken.discard(row)
                 self._list(row)
-            self._let_go(Shelf.RECEIPT, number)
         if receipt is not None:
             self.receipts.setdefault(session, {})[number] = receipt
             for name in receipt.leased:
@@ -69,7 +66,8 @@ class Shared:
             for row in receipt.taken:
                 self._taken.add(row)
                 self._unlist(row)
-            self._hold(Shelf.RECEIPT, number, receipt.read.keys if receipt.read else [])
+        read = receipt and receipt.read
+        self._holds.hold_for_row(Shelf.RECEIPT, number, read.keys if read else ())
 
     def _list(self, row: int) -> None:
         if item := self.items.get(row):
@@ -87,14 +85,3 @@ class Shared:
             self.lists[item.name].remove(row)
             if not self.lists[item.name]:
                 del self.lists[item.name]
-
-    def _hold(self, shelf: Shelf, name: int, keys: list[int]) -> None:
-        if results := list(filter(None, map(self._engine.cluster.result, keys))):
-            self._held[shelf, name] = results
-            for result in results:
-                self._engine.lifecycle.hold(result)
-                self._engine.lifecycle.activate(result)
-
-    def _let_go(self, shelf: Shelf, name: int) -> None:
-        for result in self._held.pop((shelf, name), ()):
-            self._engine.lifecycle.let_go(result)

@@ -15,6 +15,5 @@ that scenario in brackets, and journal/placement.md has the figures.
 """
 
 from slackwater.core.scheduler.placement.dispatch import Assignment, Placement
-from slackwater.core.scheduler.placement.tuning import HOT_USES
 
-__all__ = ["HOT_USES", "Assignment", "Placement"]
+__all__ = ["Assignment", "Placement"]

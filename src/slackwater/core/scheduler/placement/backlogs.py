@@ -53,7 +53,7 @@ class Backlogs(dict[Worker, Backlog]):
 
     def empty(self, worker: Worker) -> list[Task]:
         queues = self[worker].queues
-        tasks = [task for queue in queues.values() for task in reversed(queue.last(len(queue)))]
+        tasks = [task for queue in queues.values() for task in queue.tasks()]
         queues.clear()
         for task in tasks:
             task.worker = None

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Iterable
 from itertools import islice
 
 from slackwater.core.scheduler.placement import locality
@@ -26,7 +25,7 @@ from slackwater.core.scheduler.placement.tuning import (
 from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.scheduler.placement.windows import window
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import QUEUED, Result, Session, Task, Worker
+from slackwater.core.state.records import QUEUED, Session, Task, Worker
 
 Assignment = tuple[Task, Worker, bool]  # true if the task jumps that worker's own queue
 
@@ -60,11 +59,6 @@ class Placement:
         return bool(self._new or self._backlogs.changed or self._turns)
 
     @property
-    def in_use(self) -> bool:
-        """Whether any client still has tasks out at workers, or in lanes."""
-        return bool(self._shares.active or self._lanes)
-
-    @property
     def idle_workers(self) -> int:
         return len(self._backlogs.idle)
 
@@ -86,10 +80,6 @@ class Placement:
         """The first tasks that wait for particular workers to open."""
         self._parked = [task for task in self._parked if task.state == QUEUED and not task.worker]
         return self._parked[: 3 * SAMPLE]
-
-    def shared(self, results: Iterable[Result]) -> None:
-        """These results have gained users, which may make them hot."""
-        locality.mark_much_used(self._cluster, results)
 
     def home(self, task: Task) -> Worker | None:
         return locality.home(task, self._backlogs)

@@ -1,15 +1,15 @@
-"""The queue that backlogs and lanes are made of."""
+"""The one queue of tasks: in backlogs and lanes, and for resources or room."""
 
 from __future__ import annotations
 
 from heapq import heappop, heappush
+from typing import Any
 
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.records import QUEUED, Task, Worker
 from slackwater.protocol.base import KEY_MASK
 
-# A rank is a key, less twice this for each step of priority. It is less by this as well if the
-# task is hurried, because its input is about to spill.
+# An entry packs (-priority, not hurried, key) into one integer, for the heap.
 _HURRIED = KEY_MASK + 1
 
 
@@ -23,16 +23,17 @@ def priority(task: Task) -> int:
 
 
 class Queue:
-    """Tasks that wait for one worker, or for any if that is None, in order of rank.
+    """Tasks in one state that wait for one worker, or for any if that is None, in order of rank.
 
     It is never searched. A task that is cancelled or moved leaves its entry behind, which is
     skipped when it comes up, so the length may be too high.
     """
 
-    __slots__ = ("_ranks", "_tasks", "_worker")
+    __slots__ = ("_ranks", "_state", "_tasks", "_worker")
 
-    def __init__(self, tasks: KeyMap[Task], worker: Worker | None) -> None:
+    def __init__(self, tasks: KeyMap[Task], worker: Worker | None, state: int = QUEUED) -> None:
         self._tasks = tasks
+        self._state = state
         self._worker = worker
         self._ranks: list[int] = []  # a heap
 
@@ -58,6 +59,9 @@ class Queue:
     def drop_first(self) -> None:
         heappop(self._ranks)
 
+    def tasks(self) -> list[Task]:
+        return self.last(len(self))[::-1]
+
     def last(self, count: int) -> list[Task]:
         """Up to `count` tasks, the last first. Those that are pushed elsewhere have left."""
         self._ranks.sort()
@@ -73,6 +77,11 @@ class Queue:
 
     def _waiting(self, entry: int) -> Task | None:
         task, worker = self._tasks.get(entry & KEY_MASK), self._worker
-        if task is None or task.state != QUEUED or task.worker is not worker:
+        if task is None or task.state != self._state or task.worker is not worker:
             return None
         return None if worker is not None and task.key in worker.assigned else task
+
+
+def drop_empty(queues: dict[Any, Queue]) -> None:
+    for name in [name for name, queue in queues.items() if queue.first() is None]:
+        del queues[name]

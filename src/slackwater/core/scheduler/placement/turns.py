@@ -13,24 +13,17 @@ from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state.records import Worker
 
 
-class Turns:
-    """Workers that wait to be filled, first come, first served. True while there are any."""
-
-    def __init__(self) -> None:
-        self._waiting: OrderedDict[Worker, float] = OrderedDict()  # since when
-
-    def __bool__(self) -> bool:
-        return bool(self._waiting)
+class Turns(OrderedDict[Worker, float]):
+    """Workers that wait to be filled, first come, first served, each with since when."""
 
     def longest_wait(self, now: float) -> float:
-        return next((now - since for since in self._waiting.values()), 0.0)
+        return next((now - since for since in self.values()), 0.0)
 
     def admit(self, asking: dict[Worker, None], now: float, behind: bool) -> dict[Worker, None]:
         """Those whose turn it is, of these and of the ones that asked earlier."""
-        waiting = self._waiting
         most = tuning.WORKERS_WHEN_BEHIND if behind else tuning.WORKERS_AT_ONCE
-        if not waiting and len(asking) <= most:
+        if not self and len(asking) <= most:
             return asking
         for worker in asking:
-            waiting.setdefault(worker, now)
-        return {waiting.popitem(last=False)[0]: None for _ in range(min(most, len(waiting)))}
+            self.setdefault(worker, now)
+        return {self.popitem(last=False)[0]: None for _ in range(min(most, len(self)))}
