@@ -5,14 +5,15 @@ from __future__ import annotations
 import gc
 import os
 import pickle
-import time
 from functools import partial
 from typing import NoReturn
 
+from slackwater import program
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.libraries import Import
 from slackwater.protocol.live import Stale
+from slackwater.protocol.observing import timed
 from slackwater.protocol.slots import Execute, Forget, Fork, Idle, Prepare, Raised, Result, Shrink
 from slackwater.system.linux import trim_heap
 from slackwater.task import forking, staying, worker
@@ -132,7 +133,10 @@ class Slot:
         self._stopper.stopped = False
         self._console.begin_task()
         self._imports.reset()
-        link.task, link.seconds_waited, started = order.key, 0.0, time.perf_counter()
+        link.task, link.seconds_waited, imports = order.key, 0.0, self._imports
+        program.laps.start(
+            lambda: link.seconds_waited + max(allowance.seconds_waited, imports.seconds)
+        )
         self._prefaulter.begin_task()
         if order.sets_up:
             self._setup.begin()
@@ -150,8 +154,9 @@ class Slot:
             link.send(unforkable)
         if self._stopper.stopped:  # whatever it made of the exception is not its result
             outcome = Failure(Cause.CANCELLED, "was cancelled")
-        waited = link.seconds_waited + max(allowance.seconds_waited, self._imports.seconds)
-        seconds = max(time.perf_counter() - started - waited, 0.0)
+        seconds = program.laps.stop()
+        if notable := timed(*program.laps.slowest, imports.seconds):
+            link.send(notable)
         # An exception from outside can leave any library half-way through a change.
         tainted = not kit.inputs.let_go() or (self._stopper.stopped and not staying.has_results())
         if tainted and staying.has_results():  # so this process can't be ended

@@ -17,6 +17,7 @@ from types import FrameType
 
 import msgspec
 
+from slackwater import program
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import Output
 from slackwater.protocol.observing import (
@@ -150,7 +151,7 @@ class _Sampler:
 
     def _send(self) -> None:
         if self._seconds:
-            self._link.send(Sampled(self._seconds))
+            self._link.send(Sampled(self._seconds, *program.laps.current))
             self._seconds.clear()
 
 

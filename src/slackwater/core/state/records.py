@@ -19,6 +19,7 @@ from slackwater.core.state.users import User
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
 from slackwater.protocol.coordination import Process
+from slackwater.protocol.observing import Sighting
 from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
 
@@ -63,6 +64,7 @@ class Result(Struct, gc=False, eq=False):
     refs: int = 0  # who needs it: its holds unless it is cancelled, and its active dependents
     holds: int = 0  # by sessions and names
     children: int = 0  # dependents that still take it
+    reads: int = 0  # users' tasks that ever have
     dependents: list[Task] | None = None  # one with no deps has been forgotten, or saved
     waiters: list[Task] | None = None  # waiting tasks that are checked once it is ready
     watchers: list[Watcher] | None = None
@@ -245,9 +247,9 @@ class Group:
     seconds: float = UNKNOWN_SECONDS  # of one task: a moving mean
     longest: float = 0.0
     size: int = 0  # of one result: a decaying maximum, and 0 until one has finished
-    scratch: int = 0  # memory that one task needed: a decaying maximum
     needs: Needs = field(default_factory=Needs)
     writes_inputs: bool = False
+    long_running: dict[Worker, tuple[float, Sighting]] = field(default_factory=dict)  # as of when
 
     def learn(self, seconds: float, size: int) -> None:
         if not self.report.tasks:  # what it knows is an earlier job's, which only shared its name
@@ -255,10 +257,9 @@ class Group:
         if self.size:
             seconds = 0.75 * self.seconds + 0.25 * seconds
         self.seconds = seconds
+        self.report.runs += 1
         if size != self.size:
             self.size = max(size, self.size - (self.size >> 3))
-        if self.scratch:
-            self.scratch -= self.scratch >> 8  # one giant must not slow its siblings for ever
 
 
 @dataclass(slots=True, eq=False, repr=False)
@@ -284,6 +285,8 @@ class Job:
     unsuited_tiles: int = 0
     slowed_by: dict[str, str] = field(default_factory=dict)  # machines, with what was slow there
     groups: dict[str, Group] = field(default_factory=dict)
+    parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`
+    much_read: dict[int, Result] = field(default_factory=dict)
 
     @property
     def held(self) -> int:
@@ -359,6 +362,7 @@ class Worker:
     slow: Slowness | None = None  # see `core.state.speeds`, which keeps the next two as well
     pace: float = 1.0  # its latest tasks' time over their siblings',
     pace_lapses: float = 0.0  # and until when that is held against it
+    computing: float = 0.0  # the share of its running tasks that lately wanted a core
     fetched_far: bool = False  # from another machine, so its network rate is that of the link
     seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
@@ -373,6 +377,11 @@ class Worker:
 
     def has_on_slow_disk(self, result: Result) -> bool:
         return self.slow is not None and self.slow.disk > 1 and result.key in self.on_disk
+
+    @property
+    def slowness_text(self) -> str:
+        is_cpu = self.slow and self.slow.tasks > 1 and self.computing > 0.5
+        return f"its CPU is slow or shared: {self.slow}" if is_cpu else str(self.slow or "")
 
     @property
     def stored(self) -> int:

@@ -67,7 +67,7 @@ class Pausing:
         if health.paused:
             health.paused_seconds += store.now - self._counted_until
         self._counted_until = store.now
-        if not (health.paused or blocked):
+        if not (health.paused or (blocked and store.leaving)):
             self._since, self._spilled_before = store.now, store.spilled
         past = False
         if self.excess_to_spill > 0:
