@@ -8,9 +8,8 @@ import errno
 import os
 import random
 from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from io import BufferedReader
-from typing import Protocol, TypeVar
 
 import xxhash
 from msgspec.msgpack import Decoder
@@ -18,6 +17,7 @@ from msgspec.msgpack import Decoder
 from slackwater.config.limits import MIB, PUT_RUN_BYTES
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.events import Event, Source
+from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.net.blobs import REQUEST_BYTES, announced_size, is_coming, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool
@@ -33,18 +33,19 @@ from slackwater.runtime.uploads import Uploads
 
 PIECE_BYTES = MIB
 STANDBY_SECONDS = 8.0  # for which a damaged literal waits for a standby that has it to join
-T = TypeVar("T")
 _REQUEST: Decoder[Get | GetSections | Put] = Decoder(Get | GetSections | Put)
-
-
-class Handle(Protocol):
-    def __call__(self, event: Event[T], /) -> T: ...
 
 
 class Relay:
     def __init__(
-        self, handle: Handle, journal: Journal, token: str, leading: Leading | None = None
+        self,
+        machine: SchedulerMachine,
+        handle: Callable[[Event[None]], None],
+        journal: Journal,
+        token: str,
+        leading: Leading | None = None,
     ) -> None:
+        self._machine = machine
         self._handle = handle
         self._journal = journal
         self._uploads = Uploads(journal)
@@ -64,7 +65,7 @@ class Relay:
 
         while True:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
-            if not self._handle(events.CheckTicket(channel.ticket)):
+            if not self._machine.accepts(channel.ticket):
                 return
             joins_run = isinstance(request, Put) and 0 <= request.size <= PUT_RUN_BYTES - run_bytes
             if unanswered and not joins_run:
@@ -88,7 +89,7 @@ class Relay:
     async def save(self, key: int, checksum: int) -> None:
         """Copies a result into the state folder, as a literal's file."""
         whole, literals = False, self._journal.literals
-        source = self._handle(events.FindSource(key, checksum))
+        source = self._machine.source(key, checksum)
         if source is not None and source.data:
             blob = key, checksum, bytearray(source.data)
             with contextlib.suppress(OSError):
@@ -102,10 +103,10 @@ class Relay:
         await keep_checking(self._mending.check, due)
 
     def expected(self) -> dict[int, int]:
-        return self._handle(events.FindLiterals())
+        return self._machine.literals()
 
     async def restore(self, key: int, checksum: int) -> bool:
-        if (source := self._handle(events.FindSource(key, checksum))) is None:
+        if (source := self._machine.source(key, checksum)) is None:
             return False
         if self._leading and await self._leading.fetch(key, source.size, checksum):
             return True
@@ -129,11 +130,11 @@ class Relay:
     def sweep(self) -> None:
         """Deletes uploads that no task refers to, and whose client has gone."""
         with contextlib.suppress(OSError):  # the next sweep will do
-            if orphans := self._handle(events.FindOrphans(self._journal.literals.stored())):
+            if orphans := self._machine.orphans(self._journal.literals.stored()):
                 self._journal.delete_literals(orphans)
 
     async def _send(self, channel: Channel, key: int, checksum: int) -> None:
-        if (source := self._handle(events.FindSource(key, checksum))) is None:
+        if (source := self._machine.source(key, checksum)) is None:
             channel.send(Blob(ABSENT))
         elif data := source.data or self._uploads.fresh(key, checksum):
             channel.send(Blob(len(data)))
@@ -180,7 +181,7 @@ class Relay:
 
         async def parts() -> AsyncGenerator[memoryview, None]:
             nonlocal size
-            if self._handle(events.IsWorker(request.holder)):
+            if self._machine.is_worker(request.holder):
                 async with self._reading(request.holder, [k for k, _ in request.blocks]) as holder:
                     holder.send(request)
                     if (size := await announced_size(holder)) == 0:

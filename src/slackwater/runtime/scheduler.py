@@ -89,7 +89,7 @@ class Scheduler:
         self._loop = asyncio.get_running_loop()
         self._listening: asyncio.Future[None] = self._loop.create_future()
         self._recent = Recent(settings.state_dir)
-        self._relay = Relay(self._handle, journal, token, leading)
+        self._relay = Relay(machine, self._handle, journal, token, leading)
         if leading is not None:
             leading.confirm = self._written
         self._errands = Errands()
@@ -141,7 +141,7 @@ class Scheduler:
             listener.divert = self._workers.divert
             self._errands.start(
                 watch_for_ended(
-                    partial(self._handle, events.FindSuspects()),
+                    self._machine.suspects,
                     lambda process: self._handle(events.ProcessEnded(process)),
                     self._token,
                 )
@@ -173,7 +173,7 @@ class Scheduler:
             if purpose is Purpose.PROBE:  # and then it may go on as a control link
                 channel.send(self._name)
             if purpose is Purpose.SIDECAR:
-                if self._handle(events.CheckTicket(channel.ticket)):
+                if self._machine.accepts(channel.ticket):
                     await serve_sidecar(channel)
                 return
             if purpose is Purpose.STANDBY:
@@ -210,7 +210,7 @@ class Scheduler:
             channel.send([Ping(self._schedulers)])
         try:
             await self._hear_client(channel, [hello])
-            user = self._handle(events.FindUser(channel))
+            user = self._machine.user_of(channel)
             turn = self._turns.setdefault(user, asyncio.Lock())
             while not self._stopped.done():
                 messages = await channel.receive(clients.FROM_CLIENT)
@@ -326,7 +326,7 @@ class Scheduler:
             gc.collect(0)  # frees cancel out of the threshold, so the young could pile up unseen
             if number % round(SWEEP_SECONDS / TICK_SECONDS) == 1:
                 self._relay.sweep()
-                if self._handle(events.CountTasks()) < FEW_TASKS:
+                if self._machine.count_tasks() < FEW_TASKS:
                     gc.collect()
         finally:
             self._loop.call_later(TICK_SECONDS, self._tick, now() + TICK_SECONDS, number + 1)
