@@ -31,6 +31,7 @@ LIST = 5  # items...
 SUBGRAPH = 6  # body, arguments...; a body is a list of (position, expression, positions to free)
 CONSTANT = 7  # a tuple of immutable values
 INDIRECT = 8  # an expression that gives the expression, when that is too large for a payload
+UNPACKED = 9  # packs, length, expression: those inputs are lists of so many of the expression's
 
 CACHED_PICKLES = 256
 
@@ -178,6 +179,9 @@ def _evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -
         return expression[1]
     if operation == FRESH:
         return _load_fresh(expression[1])
+    if operation == UNPACKED:
+        packs = (enumerate(values[at], at * expression[2]) for at in expression[1])
+        return _evaluate(expression[3], carried, dict(itertools.chain.from_iterable(packs)))
     parts = [_evaluate(part, carried, values) for part in expression[1:]]
     if operation == LIST:
         return parts
