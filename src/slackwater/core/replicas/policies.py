@@ -147,10 +147,10 @@ class Relieve(Policy):
 
     def _moves(self, view: View) -> Iterator[Suggestion]:
         targets = (node for node in _roomy(view, self.ROOMY) if node.idle)
-        if (target := next(targets, None)) is None:
+        if not (sources := self._sources(view)) or (target := next(targets, None)) is None:
             return
         spare = (self.RELIEVED - target.load) * target.room
-        for node in self._sources(view):
+        for node in sources:
             excess, reason = (
                 (node.load - self.RELIEVED) * node.room,
                 f"{node.name} is about to spill",

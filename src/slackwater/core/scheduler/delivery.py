@@ -11,7 +11,7 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
 from slackwater.core.state.history import History
-from slackwater.core.state.records import FORGOTTEN, Result, Session
+from slackwater.core.state.records import FAILED, Result, Session
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, basis_of
 
@@ -148,7 +148,7 @@ class Delivery:
         """Looks at every result again, since any may have been lost or redone meanwhile."""
         session, request, results = collection.session, collection.request, collection.results
         unfinished = dict.fromkeys(r for r in results if not r.ready or r.cancelled)
-        ended = next((r for r in unfinished if r.error or r.task.state == FORGOTTEN), None)
+        ended = next((r for r in unfinished if r.cancelled or r.task.state >= FAILED), None)
         if ended is not None:
             del self._open[session][request]
             failure = ended.error or _RELEASED

@@ -18,7 +18,7 @@ Link = Any  # hashable: whatever the driver uses for one connection
 
 
 class Event(Generic[T]):
-    """`handle` returns a T for it. Only lookups return anything, and they change nothing."""
+    """`handle` returns a T for it. Only Inspect returns anything."""
 
     __slots__ = ()
 
@@ -60,9 +60,7 @@ class ClientSpoke(Event[None]):
 @dataclass(slots=True)
 class Closed(Event[None]):
     link: Link
-    by_own_fault: bool = (
-        False  # the driver lost it, so its worker is only silent until it calls again
-    )
+    by_own_fault: bool = False  # the driver lost it, so its worker is silent until it calls again
 
 
 @dataclass(slots=True)
@@ -104,54 +102,11 @@ class Source:
 
 
 @dataclass(slots=True)
-class FindSource(Event[Source | None]):
-    key: int
-    checksum: int
-
-
-@dataclass(slots=True)
-class FindOrphans(Event[list[int]]):
-    """Which of these uploads no task refers to, and no client is about to."""
-
-    keys: list[int]
-
-
-@dataclass(slots=True)
-class FindLiterals(Event[dict[int, int]]):
-    """The checksum of each literal that has a file in the state folder, by its key."""
-
-
-@dataclass(slots=True)
-class CountTasks(Event[int]):
-    pass
-
-
-@dataclass(slots=True)
-class IsWorker(Event[bool]):
-    address: str
-
-
-@dataclass(slots=True)
-class FindUser(Event[str]):
-    link: Link
-
-
-@dataclass(slots=True)
-class CheckTicket(Event[bool]):
-    ticket: int
-
-
-@dataclass(slots=True)
 class Inspect(Event[Any]):
     """An operator's question that can be answered at once."""
 
     verb: str
     arguments: dict[str, Any]
-
-
-@dataclass(slots=True)
-class FindSuspects(Event[dict[Process, list[str]]]):
-    """The holders of locks that may have ended, each with the workers on its host."""
 
 
 @dataclass(slots=True)

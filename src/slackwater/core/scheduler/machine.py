@@ -76,14 +76,6 @@ class SchedulerMachine:
             events.StandbyState: lambda event: setattr(reports, "standbys", event.standbys),
             events.Replay: self._replay,
             events.Lead: self._lead,
-            events.FindSource: lambda event: self.source(event.key, event.checksum),
-            events.FindOrphans: lambda event: self.orphans(event.keys),
-            events.FindLiterals: lambda _: self.literals(),
-            events.CountTasks: lambda _: self.count_tasks(),
-            events.IsWorker: lambda event: self.is_worker(event.address),
-            events.FindUser: lambda event: self.user_of(event.link),
-            events.CheckTicket: lambda event: self.accepts(event.ticket),
-            events.FindSuspects: lambda _: self.suspects(),
             events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
             events.ProcessEnded: lambda event: self.clients.process_ended(event.process),
             events.HolderUnreadable: self._holder_unreadable,
@@ -210,6 +202,7 @@ class SchedulerMachine:
 
     def _disk_state(self, event: events.DiskState) -> None:
         self.quota.free, self.quota.error = event.free, event.error
+        self.engine.accounts.settle(self.quota.spare())
 
     def _tick(self, event: events.Tick) -> None:
         cluster = self.cluster

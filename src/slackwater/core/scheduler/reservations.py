@@ -148,7 +148,8 @@ class Reservations:
         for each in left:
             if each.state == RESERVING:
                 self.add(each)
-        self._review()
+        if self._offering:  # the first of them is `offered`
+            self._review()
         drop_empty(self._queues)
         drop_empty(self._near)
         self._untried = set(self._queues)

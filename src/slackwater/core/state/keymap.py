@@ -42,6 +42,15 @@ class KeyMap(MutableMapping[int, V]):
         except KeyError:
             self._pages[key >> PAGE_BITS] = {key: value}
 
+    def take(self, key: int) -> V | None:
+        """Removes a key, if it is there, and returns its value."""
+        if not (page := self._pages.get(key >> PAGE_BITS)):
+            return None
+        value = page.pop(key, None)
+        if not page:
+            del self._pages[key >> PAGE_BITS]
+        return value
+
     def __delitem__(self, key: int) -> None:
         page = self._pages[key >> PAGE_BITS]
         del page[key]

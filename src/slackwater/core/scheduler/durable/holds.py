@@ -13,6 +13,8 @@ from slackwater.core.state.history import History
 from slackwater.core.state.records import Result, Session
 from slackwater.protocol.base import Failure
 
+_APPLIED_HERE = {Fact.HELD, Fact.WANTED, Fact.RELEASED, Fact.DETACHED, Fact.SAVED, Fact.CUT}
+
 
 class Holds:
     """Applies facts. It is the only writer of a session's `held` and `wanted`."""
@@ -33,16 +35,16 @@ class Holds:
         self.apply(result, fact, value)
 
     def apply(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
-        if fact == Fact.SAVED and isinstance(value, int):
-            self._lifecycle.save(result, value)
-            self._quota.charge(LITERAL, result.key, result.group.session.principal.name, value)
-        elif fact == Fact.CUT and isinstance(value, int):
-            self._tiles.apply(result.task, value)
-        elif not isinstance(value, int) or not Fact.HELD <= fact <= Fact.DETACHED:
+        if not isinstance(value, int) or fact not in _APPLIED_HERE:
             facts.apply(self._cluster, result, fact, value)
         elif fact == Fact.RELEASED:
             if session := self._cluster.sessions.get(value):
                 self._let_go(session, result)
+        elif fact == Fact.SAVED:
+            self._lifecycle.save(result, value)
+            self._quota.charge(LITERAL, result.key, result.group.session.principal.name, value)
+        elif fact == Fact.CUT:
+            self._tiles.apply(result.task, value)
         elif fact != Fact.DETACHED:
             self.hold(self.session(value), result, fact == Fact.WANTED)
             self._lifecycle.activate(result)
@@ -90,8 +92,6 @@ class Holds:
             self.commit(result, Fact.DETACHED, 0)
 
     def _let_go(self, session: Session, result: Result) -> None:
-        if result.key in session.held:
-            del session.held[result.key]
-            if result.key in session.wanted:
-                del session.wanted[result.key]
+        if session.held.take(result.key):
+            session.wanted.take(result.key)
             self._lifecycle.let_go(result)

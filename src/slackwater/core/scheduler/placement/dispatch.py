@@ -96,7 +96,8 @@ class Placement:
         if worker is None or worker.assigned.pop(task.key, None) is None:
             return
         self._shares.returned(task)
-        self._pacing.ended(task)
+        if self._pacing.waits:
+            self._pacing.ended(task)
         self._backlogs[worker].urgent.pop(task.key, None)
         self._backlogs.changed[worker] = None
 
@@ -125,9 +126,7 @@ class Placement:
         if self._new:
             new, self._new = self._new, []
             locality.mark_wanted_at_once(self._cluster, new)
-            for task in new:
-                if task.state == QUEUED and task.worker is None:
-                    self._route(task, is_alone=len(new) == 1)
+            self._route_all(new)
         workers, backlogs.changed = backlogs.changed, {}
         workers = self._turns.admit(workers, self._cluster.now, behind)
         workers.update(dict.fromkeys(self._pacing.woken()))
@@ -172,21 +171,37 @@ class Placement:
         if self._shares.any_nested:
             self._backlogs.changed.update(dict.fromkeys(self._backlogs))
 
-    def _route(self, task: Task, is_alone: bool) -> None:
-        """Puts a ready task where it is to wait, or sends it at once if it is urgent."""
+    def _route_all(self, tasks: list[Task]) -> None:
+        """A task that is just like the one before it follows that into its lane."""
+        lane, last = None, tasks[0]
+        any_diverted = self._cluster.steered or self._stealing.recalled
+        for task in tasks:
+            if task.state != QUEUED or task.worker is not None:
+                continue
+            is_alike = task.group is last.group and task.deps == last.deps
+            if lane is not None and is_alike and task.options == last.options and not any_diverted:
+                lane.push(task)
+            else:
+                lane, last = self._route(task, is_alone=len(tasks) == 1), task
+
+    def _route(self, task: Task, is_alone: bool) -> Lane | None:
+        """Puts a ready task where it is to wait, or sends it at once. Returns its lane, if any."""
         cluster, backlogs = self._cluster, self._backlogs
         options, share, worker = task.options, self._shares.of(task), None
         if self._stealing.recalled and (worker := self._stealing.thief_of(task)):
-            return backlogs.add(task, share, worker)
+            backlogs.add(task, share, worker)
+            return None
         if options is not None or task.key in cluster.steered:
             share.has_priorities |= bool(priority(task))
             wished = preferred(cluster, task)
             if wished and options and options.sets_up:  # it takes no slot, so nothing holds it up
-                return self._assign(task, share, backlogs[wished[0]], urgent=True)
+                self._assign(task, share, backlogs[wished[0]], urgent=True)
+                return None
             is_steered = task.key in cluster.steered
             waited_for = (w for w in wished if w.open or (is_steered and w.worth_waiting_for))
             if (worker := backlogs.soonest(task, waited_for)) is None and tied_to(task):
-                return self._parked.append(task)
+                self._parked.append(task)
+                return None
         if worker is None and (worker := locality.home(task, backlogs)) is not None:
             if backlogs.idle and self._by_memory and worker.load > FILLING:
                 worker = locality.emptier(cluster, task, worker, backlogs)
@@ -204,14 +219,16 @@ class Placement:
             self._assign(task, share, backlogs[taker], urgent=False)
             backlogs.put_last(taker)
         elif worker is None:
-            self._lanes.add(task, share)
-            if share.depth:
-                backlogs.changed.update(dict.fromkeys(backlogs.sample(1)))
+            lane = self._lanes.add(task, share)
+            if not share.depth:
+                return lane
+            backlogs.changed.update(dict.fromkeys(backlogs.sample(1)))
         elif urgent and worker.open:
             backlogs[worker].urgent[task.key] = task.group.seconds / worker.slots
             self._assign(task, share, backlogs[worker], urgent=True)
         else:
             backlogs.add(task, share, worker, follows_input(task, worker))
+        return None
 
     def _soonest_free(self, task: Task) -> Worker | None:
         """Of a sample of workers, the one where it would end first if it went ahead. [small-job]"""
@@ -259,6 +276,7 @@ class Placement:
         in_key_order = len(backlog.queues) == 1 and not share.has_priorities  # as pacing assumes
         no_other_waits = in_key_order and not lanes.has_others_than(share)
         from_lanes = from_lanes and share in lanes
+        any_step = from_lanes and lanes.first_step(share) is not None
         group, most, rival = None, worker.slots, None
         whole_window &= not (
             worker in self._stealing.stuck or (worker.slow and worker.slow.tasks > 1)
@@ -272,7 +290,8 @@ class Placement:
             if worker.slow and (rival := self._relief(task, share, worker, rival)):
                 self._backlogs.add(task, share, rival)
                 continue
-            if from_lanes and lanes.take_earlier_step(task, share, worker):
+            may_yield = any_step or (from_lanes and task.options is not None)
+            if may_yield and lanes.take_earlier_step(task, share, worker):
                 continue
             hurried = queue.is_first_hurried()  # urgent at the worker, but no part of a burst
             if in_key_order and not hurried and self._pacing.delays(task, share, worker):

@@ -56,7 +56,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         self._turns: dict[UserShare, dict[Share, None]] = {}
         self._nested: dict[int, dict[Share, None]] = {}
 
-    def add(self, task: Task, share: Share) -> None:
+    def add(self, task: Task, share: Share) -> Lane:
         hot = tuple([dep for dep in task.deps if dep.hot and dep.size >= LANE_INPUT])
         if (lanes := self.get(share)) is None:
             lanes = self[share] = {}
@@ -66,6 +66,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
             lane = lanes[hot] = Lane(self._cluster, share, hot)
         lane.push(task)
         self.grown[lane] = None
+        return lane
 
     def tick(self) -> None:
         """Has lanes offered again, since one that was not worth joining may be by now."""
@@ -116,6 +117,12 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         rivals = (each for each in islice(holders, SAMPLE) if each.open)
         return all(ending(cluster, head, w, len(w.assigned) + part) >= here for w in rivals)
 
+    def first_step(self, share: Share) -> Task | None:
+        """The first task that takes no large input, if it follows on from others."""
+        lane = self.get(share, {}).get(())
+        task = lane.first() if lane else None
+        return task if task and not all(dep.hot for dep in task.deps) else None
+
     def take_earlier_step(self, own: Task, share: Share, worker: Worker) -> bool:
         """Takes a task of tiny inputs that precedes a worker's own. [prefix-scan]
 
@@ -125,11 +132,8 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         if choice is not None and rank(choice[1]) < rank(own):
             self.take_run(choice[0], worker)
             return True
-        if (lane := self.get(share, {}).get(())) is None or (task := lane.first()) is None:
+        if (task := self.first_step(share)) is None or rank(task) > rank(own):
             return False
-        if rank(task) > rank(own) or all(dep.hot for dep in task.deps):
-            return False
-        lane.drop_first()
         self._backlogs.add(task, share, worker)
         return True
 

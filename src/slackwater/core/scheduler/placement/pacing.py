@@ -94,9 +94,8 @@ class Pacing:
         self._unchecked.pop(worker, None)
 
     def ended(self, task: Task) -> None:
-        if self.waits:
-            session, earliest = task.group.session, self._earliest_ended
-            earliest[session] = min(task.key, earliest.get(session, task.key))
+        session, earliest = task.group.session, self._earliest_ended
+        earliest[session] = min(task.key, earliest.get(session, task.key))
 
     def woken(self) -> list[Worker]:
         """Waiting workers that have lost their patience, or may have lost a result."""

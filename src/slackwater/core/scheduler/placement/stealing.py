@@ -61,15 +61,16 @@ class Stealing:
         """Recalls what is queued behind tasks that take far too long. [stuck-worker]"""
         cluster, earlier, self.stuck = self._cluster, self.stuck, set()
         for worker in self._backlogs.long:
-            if (
-                not worker.assigned
-                or (busy := cluster.now - worker.busy_since) < LEAST_STUCK_SECONDS
-            ):
+            busy, running = cluster.now - worker.busy_since, worker.assigned.values()
+            if busy < LEAST_STUCK_SECONDS or not running:
                 continue
-            sent = list(worker.assigned.values())
-            if all(0 < STUCK_TIMES * task.group.longest < busy for task in sent[: worker.slots]):
+            for task in islice(running, worker.slots):
+                if not 0 < STUCK_TIMES * task.group.longest < busy:
+                    break
+            else:
                 self.stuck.add(worker)
-                keys = [t.key for t in sent[worker.slots :] if not (t.reserves or _gathers(t))]
+                queued = islice(running, worker.slots, None)
+                keys = [t.key for t in queued if not (t.reserves or _gathers(t))]
                 if keys and worker not in earlier:
                     cluster.tell(worker, Recall(keys))
 
