@@ -10,10 +10,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 NATIVE = Path(__file__).with_name("native")
+# A compiler may have been set up to target a newer CPU than the first of its kind.
+_BASELINES = {"x86_64": ["-march=x86-64"], "aarch64": ["-march=armv8-a"]}
+CC = ("cc", *_BASELINES.get(os.uname().machine, []))
 _FLAGS = ("-O2", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden", "-Wl,-z,now")
 
 
-def library(name: str, compiler: Sequence[str] = ("cc",)) -> Path:
+def library(name: str, compiler: Sequence[str] = CC) -> Path:
     """Its file is named after its source, so a checkout whose C has changed builds it again."""
     sources = sorted((NATIVE / name).glob("*.[ch]"))
     built = NATIVE / f"{name}-{zlib.crc32(b''.join(map(Path.read_bytes, sources))):08x}.so"
