@@ -110,3 +110,57 @@ def test_dask_settings_reach_local_workers(monkeypatch, tmp_path):
     ):
         seen = client.submit(lambda names: list(map(dask.config.get, names)), list(settings))
         assert seen.result() == [2, str(tmp_path), False]
+
+
+class Orchestrator(distributed.Client):
+    def __init__(self, where, **options):
+        super().__init__(where, set_as_default=False, **options)
+        self.tag = "night"
+
+    def submit(self, *args, **options):
+        future = super().submit(*args, **options)
+        future.tag = self.tag
+        return future
+
+
+@pytest.mark.parametrize("way", ["cluster", "address", "file", "config"])
+def test_a_subclass_of_its_client_reaches_us(cluster, client, tmp_path, monkeypatch, way):
+    client.write_scheduler_file(tmp_path / "file")
+    monkeypatch.setattr("slackwater.client.defaults.everyone", set())  # so it has to ask
+    where = {"cluster": cluster, "address": cluster.scheduler_address}.get(way)
+    options = {"scheduler_file": tmp_path / "file"} if way == "file" else {}
+    settings = {"scheduler-address": cluster.scheduler_address} if way == "config" else {}
+    with dask.config.set(settings), Orchestrator(where, **options) as theirs:
+        future = theirs.submit(neg, 1)
+        assert (future.result(), future.tag) == (-1, "night")
+        assert all(isinstance(theirs, each) for each in (Orchestrator, distributed.Client, Client))
+        with distributed.Client.as_current(theirs):
+            assert distributed.get_client() is theirs
+    assert theirs.status == "closed"
+
+
+def test_each_client_tells_the_two_schedulers_apart(caplog):
+    options = {"n_workers": 0, "processes": False, "protocol": "tcp", "host": "127.0.0.1"}
+    with distributed.LocalCluster(**options, dashboard_address="127.0.0.1:0") as real:
+        with Orchestrator(real.scheduler_address) as theirs:
+            assert theirs.scheduler_info()["id"] == real.scheduler.id
+        assert not [each for each in caplog.records if each.levelname != "INFO"]
+        with pytest.raises(ConnectionError, match=r"is dask\.distributed, not Slackwater"):
+            Client(real.scheduler_address, token="any")
+
+
+@pytest.mark.parametrize("form", ["variable", "config"])
+def test_a_client_follows_the_address_that_is_set_for_dask(cluster, monkeypatch, form):
+    monkeypatch.delenv("SLACKWATER_ADDRESS", raising=False)
+    if form == "variable":
+        monkeypatch.setenv("DASK_SCHEDULER_ADDRESS", f" {cluster.scheduler_address}\n")
+    settings = {"scheduler_address": cluster.scheduler_address} if form == "config" else {}
+    with dask.config.set(settings), Client() as client:
+        assert client.cluster is None and client.is_at(cluster.scheduler_address)
+
+
+def test_the_log_names_a_plain_client_of_dask(capfd):
+    with LocalCluster(n_workers=0) as cluster:
+        code = f"import distributed; distributed.Client({cluster.scheduler_address!r})"
+        assert subprocess.run([sys.executable, "-c", code], capture_output=True).returncode
+    assert "runs a client or worker of dask.distributed" in capfd.readouterr().err

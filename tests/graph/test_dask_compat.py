@@ -4,7 +4,6 @@ import re
 import tomllib
 from pathlib import Path
 
-import dask
 import pytest
 
 from slackwater.dask_compat import version
@@ -25,7 +24,6 @@ def test_the_declared_versions_are_the_checked_ones():
 
 
 @pytest.mark.parametrize("found", ["2025.12.0", "2099.1.0", "0+unknown.1"])
-def test_another_version_is_refused_by_name(monkeypatch, found):
-    monkeypatch.setattr(dask, "__version__", found)
-    with pytest.raises(ImportError, match=re.escape(found)):
-        version.check_version(dask)
+def test_another_version_is_refused(found):
+    with pytest.raises(ValueError, match="pip install"):
+        version.check_version(found)

@@ -9,14 +9,15 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Callable, Iterable, Iterator
-from functools import partial
+from functools import cache, partial, wraps
+from operator import attrgetter
 from typing import Any
 
 import slackwater
 from slackwater import unsupported
-from slackwater.bridge import boosting
+from slackwater.bridge import boosting, optuna
 from slackwater.dask_compat.diverting import divert, divert_class, divert_context, stand_in_for
-from slackwater.system.imports import after_import
+from slackwater.system.imports import Change, after_import, refuse_unknown_versions
 
 Original = Callable[..., Any]
 
@@ -25,36 +26,61 @@ _CLASSES = ("Event", "Lock", "MultiLock", "Queue", "Semaphore", "Variable", "per
 _REFUSED = ("get_task_metadata", "get_task_stream")
 
 
+@cache
 def install() -> None:
     after_import("dask.base", _divert_dask)
-    after_import("distributed", _divert_distributed)
-    after_import("joblib.parallel", _register_backends)
-    after_import("xarray.backends.locks", _divert_xarray)
-    after_import("xgboost.dask", boosting.change_xgboost)
-    after_import("lightgbm.dask", boosting.change_lightgbm)
+    for change in _changes_to_distributed():
+        after_import("distributed", change, needed_by="distributed")
+    after_import("joblib", _register_backends, needed_by="joblib")
+    after_import("xarray", _divert_xarray, needed_by="xarray.backends")
+    after_import("xgboost.dask", boosting.change_xgboost, needed_by="xgboost")
+    after_import("lightgbm.dask", boosting.change_lightgbm, needed_by="lightgbm")
+    after_import("optuna_integration.dask", optuna.change_optuna, needed_by="optuna_integration")
 
 
 def _divert_dask(base: Any) -> None:
     divert(base.get_scheduler, _get_scheduler)
 
 
-def _divert_distributed(distributed: Any) -> None:
-    divert(distributed.fire_and_forget, _fire_and_forget)
-    divert(distributed.futures_of, _futures_of)
-    divert(distributed.wait, _wait)
-    divert(distributed.progress, _progress)
-    divert(distributed.default_client, _default_client)
-    divert(distributed.get_client, _get_client)
-    divert(distributed.Client.current.__func__, _current)
-    divert_context(distributed.worker_client, _worker_client)
-    divert_class(distributed.as_completed, _as_completed)
-    for name in _IN_TASKS:
-        divert(getattr(distributed, name), partial(_for_tasks, name))
-    for name in _CLASSES:
-        divert_class(getattr(distributed, name), partial(_make, name))
-    for name in _REFUSED:
-        divert_class(getattr(distributed, name), partial(_refuse, name))
-    after_import("slackwater.client", _pass_for_distributed)
+def _changes_to_distributed() -> Iterator[Change]:
+    """One for each name, so that if one does not fit, the others can say so when they are used."""
+
+    def change(how: Callable[[Any, Any], None], name: str, route: Original) -> Change:
+        def make(distributed: Any) -> None:
+            if hasattr(distributed, name.partition(".")[0]):  # or else nothing can call it
+                how(attrgetter(name)(distributed), route)
+
+        return make
+
+    yield change(divert, "fire_and_forget", _fire_and_forget)
+    yield change(divert, "futures_of", _futures_of)
+    yield change(divert, "wait", _wait)
+    yield change(divert, "progress", _progress)
+    yield change(divert, "default_client", _default_client)
+    yield change(divert, "get_client", _get_client)
+    yield change(divert, "Client.current.__func__", _current)
+    yield change(divert_context, "Client.as_current", _as_current)
+    yield change(divert_context, "worker_client", _worker_client)
+    yield change(divert_class, "as_completed", _as_completed)
+    yield from (change(divert, name, partial(_for_tasks, name)) for name in _IN_TASKS)
+    yield from (change(divert_class, name, partial(_make, name)) for name in _CLASSES)
+    yield from (change(divert_class, name, partial(_refuse, name)) for name in _REFUSED)
+    yield _divert_clients
+    yield lambda _: after_import("slackwater.client", _pass_for_distributed, "distributed")
+
+
+def _divert_clients(distributed: Any) -> None:
+    real, original = distributed.Client, distributed.Client.__init__
+
+    @wraps(original)
+    def connect(client: Any, *args: Any, **kwargs: Any) -> None:
+        if sys._getframe(1).f_globals.get("__name__", "").startswith("distributed."):
+            return original(client, *args, **kwargs)  # type: ignore[no-any-return]
+        from slackwater.bridge import clients
+
+        clients.connect(original, real, client, args, kwargs)
+
+    real.__init__ = connect
 
 
 def _pass_for_distributed(ours: Any) -> None:
@@ -65,15 +91,20 @@ def _pass_for_distributed(ours: Any) -> None:
     ours.KilledWorker.__bases__ = ours.ClusterError, distributed.KilledWorker  # for `except`
 
 
-def _divert_xarray(locks: Any) -> None:
-    divert(locks.get_dask_scheduler, _xarray_scheduler)
+def _divert_xarray(xarray: Any) -> None:
+    locks = xarray.backends.locks
+    before_2025_9 = getattr(locks, "_get_scheduler", None)
+    divert(before_2025_9 or locks.get_dask_scheduler, _xarray_scheduler)
     divert(locks.get_write_lock, _xarray_lock)
 
 
 def _default() -> Any:
     """Our default client, unless one of dask.distributed's has become the default since."""
     defaults = sys.modules.get("slackwater.client.defaults")
-    return None if defaults is None or _real_is_default() else defaults.current()
+    if defaults is None or (client := defaults.current()) is None or _real_is_default():
+        return None
+    refuse_unknown_versions()
+    return client
 
 
 def _real_is_default() -> bool:
@@ -120,8 +151,9 @@ def _client_for_caller() -> Any:
 def _get_scheduler(
     original: Original, get: Any = None, scheduler: Any = None, *args: Any, **kwargs: Any
 ) -> Any:
+    ours = _default()  # which refuses a library's unknown version before it builds a graph
     named = isinstance(scheduler, str) and scheduler.lower() in ("distributed", "dask.distributed")
-    if named and not get and _is_ours_to_answer():
+    if named and not get and (ours or _is_ours_to_answer()):
         return slackwater.get_client().get
     return original(get, scheduler, *args, **kwargs)
 
@@ -132,6 +164,14 @@ def _default_client(original: Original, c: Any = None) -> Any:
 
 def _current(original: Original, cls: Any, allow_global: bool = True) -> Any:
     return (allow_global and _client_for_caller()) or original(cls, allow_global)
+
+
+def _as_current(original: Original, client: Any) -> Iterator[None]:
+    if isinstance(client, slackwater.Client):
+        with slackwater.Client.as_current(client):
+            yield
+    else:
+        yield from original(client)
 
 
 def _get_client(original: Original, address: str | None = None, *args: Any, **kwargs: Any) -> Any:
@@ -204,7 +244,7 @@ def _as_completed(futures: Iterable[Any] | None = None, *args: Any, **kwargs: An
     return slackwater.as_completed(futures, *args, **kwargs) if ours else None
 
 
-def _register_backends(parallel: Any) -> None:
+def _register_backends(joblib: Any) -> None:
     def ours(*args: Any, **options: Any) -> Any:
         from slackwater.client.joblib_backend import Backend
 
@@ -218,8 +258,8 @@ def _register_backends(parallel: Any) -> None:
             return ours(*args, **options)
         return distributed_joblib_backend()(*args, **options)
 
-    parallel.register_parallel_backend("slackwater", ours)
-    parallel.register_parallel_backend("dask", either)
+    joblib.register_parallel_backend("slackwater", ours)
+    joblib.register_parallel_backend("dask", either)
 
 
 def _is_dask_scheduler() -> bool:

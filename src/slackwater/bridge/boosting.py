@@ -61,6 +61,7 @@ def _import_xgboost() -> None:
 
 def change_lightgbm(module: Any) -> None:
     train = module._train
+    _ = module._train_part, module._acquire_port  # ranks are recognised by these names
 
     def training_evenly(*, client: Any, **options: Any) -> Any:
         if isinstance(client, slackwater.Client):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import asyncio
+import contextlib
 import logging
 import os
 import time
@@ -13,13 +14,13 @@ from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSe
 from slackwater.deploy import machine
 from slackwater.deploy.sources import load
 from slackwater.net import scheduler_file
-from slackwater.net.addresses import first_port, normal_addresses
+from slackwater.net.addresses import address_from_environment, first_port, normal_addresses
 from slackwater.net.links import (
     WrongToken,
     WrongVersion,
     format_address,
 )
-from slackwater.net.schedulers import Schedulers
+from slackwater.net.schedulers import Schedulers, giving_up_after
 from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token
 from slackwater.runtime import StartError
 
@@ -31,7 +32,7 @@ QUIET_SECONDS = 5.0
 
 def scheduler_address(given: str | None, config: str | None = None) -> str:
     """As "host:port", or several. By default, as this machine's settings have it."""
-    text = given or os.environ.get("SLACKWATER_ADDRESS", "").strip()
+    text = given or address_from_environment()
     if not text:
         settings = load(SchedulerSettings, {}, config)
         text = format_address(machine.reachable_name(settings.host), settings.port)
@@ -66,15 +67,27 @@ def kept_token(state_dir: str) -> str:
 
 def find_scheduler(options: argparse.Namespace, settings: WorkerSettings) -> tuple[str, str]:
     """The address and the token, for workers. It waits for whichever a scheduler must write."""
-    if settings.scheduler_file and not options.address:
-        try:
-            address, token = scheduler_file.read(settings.scheduler_file, QUIET_SECONDS)
-        except TimeoutError:
-            log.warning("waiting for a scheduler to write %s", settings.scheduler_file)
-            address, token = scheduler_file.read(settings.scheduler_file)
-        return scheduler_address(address), token
-    address = scheduler_address(options.address, options.config)
-    return address, given_token() or asyncio.run(_published_token(address))
+
+    async def find() -> tuple[str, str]:
+        async with giving_up_after(settings.death_timeout):
+            if settings.scheduler_file and not options.address:
+                return await _written(settings.scheduler_file)
+            address = scheduler_address(options.address, options.config)
+            return address, given_token() or await _published_token(address)
+
+    return asyncio.run(find())
+
+
+async def _written(path: str) -> tuple[str, str]:
+    warn_at = time.monotonic() + QUIET_SECONDS
+    while True:
+        with contextlib.suppress(TimeoutError):
+            address, token = scheduler_file.read(path, 0)
+            return scheduler_address(address), token
+        if time.monotonic() > warn_at:
+            log.warning("waiting for a scheduler to write %s", path)
+            warn_at = float("inf")
+        await asyncio.sleep(scheduler_file.POLL_SECONDS)
 
 
 async def _published_token(address: str) -> str:

@@ -11,13 +11,17 @@ from dataclasses import replace
 
 from slackwater.cli.locate import find_scheduler, given_token, kept_token
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
+from slackwater.config.versions import versions
+from slackwater.dask_compat.version import check_version
 from slackwater.deploy import machine
 from slackwater.deploy.outcome import Outcome
 from slackwater.deploy.sources import load
 from slackwater.net import scheduler_file
 from slackwater.net.addresses import contact_of
 from slackwater.net.interfaces import listening_host
+from slackwater.net.schedulers import NoScheduler
 from slackwater.net.tokens import TOKEN_VARIABLE, published_token
+from slackwater.runtime import StartError
 
 
 def scheduler(options: argparse.Namespace) -> None:
@@ -60,6 +64,11 @@ def worker(options: argparse.Namespace) -> None:
     settings = replace(settings, host=listening_host(settings.host))
     from slackwater.runtime.worker import run_worker
 
+    if found := versions().get("dask"):
+        try:
+            check_version(found)
+        except ValueError as error:
+            raise StartError(f"Slackwater can't work with dask {found} ({error})") from None
     machine.raise_file_limit()
     if not settings.memory_limit:
         settings = replace(settings, memory_limit=machine.memory_limit())
@@ -69,4 +78,10 @@ def worker(options: argparse.Namespace) -> None:
             from slackwater.deploy.scratch import scratch_folder
 
             settings = replace(settings, spill_dir=str(stack.enter_context(scratch_folder())))
-        run_worker(address, settings, token)
+        try:
+            run_worker(address, settings, token)
+        except NoScheduler as error:
+            if not options.outcome_file:
+                raise
+            # Its supervisor would start it again after any status but 0.
+            logging.getLogger(__name__).warning("%r is stopping: %s", settings.name, error)

@@ -12,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property, partial
 from typing import Any, Self
 
+import dask
+
 from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, refuse, seconds
 from slackwater.client.asynchronous import MaybeAsynchronous, in_thread, outcome, start_thread
@@ -21,10 +23,11 @@ from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.config.versions import versions
 from slackwater.dask_compat.result_order import keep_collections_in_order
 from slackwater.net import scheduler_file as files
-from slackwater.net.addresses import normal_addresses, parse_address
+from slackwater.net.addresses import address_from_environment, normal_addresses, parse_address
 from slackwater.observe.access import link_with_key
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Cancel
+from slackwater.system.imports import refuse_unknown_versions
 
 CONNECT_SECONDS = 30.0
 _CLIENT_ARGUMENTS = (
@@ -55,10 +58,12 @@ class Connection(MaybeAsynchronous):
     ) -> None:
         """Connects to an address or a cluster, waiting up to `timeout` for its scheduler.
 
-        With neither, it uses SLACKWATER_ADDRESS, or else starts a LocalCluster with `kwargs`.
+        With neither, it uses SLACKWATER_ADDRESS or Dask's `scheduler-address`, or else starts a
+        LocalCluster with `kwargs`.
         Slots and memory are shared out by `name`, which is the login name by default.
         A user's own token sets the name. An `asynchronous` client serves any `loop`.
         """
+        refuse_unknown_versions()
         refuse("Client", kwargs, _CLIENT_ARGUMENTS)
         limit = seconds(timeout)
         self.timeout = float("inf") if limit is None else limit
@@ -66,7 +71,7 @@ class Connection(MaybeAsynchronous):
             address, found = files.read(scheduler_file, self.timeout)
             token = token or found
         if address is None:
-            address = os.environ.get("SLACKWATER_ADDRESS", "").strip() or None
+            address = address_from_environment() or dask.config.get("scheduler-address", "") or None
         if address is not None and kwargs:
             raise TypeError(
                 f"Client does not support the argument {next(iter(kwargs))!r} "
@@ -123,6 +128,7 @@ class Connection(MaybeAsynchronous):
         """Take it once for each operation: it is replaced if the scheduler loses its state."""
         if os.getpid() != self.link.pid:
             raise RuntimeError("a client can't be used after a fork; make a new one in the child")
+        refuse_unknown_versions()
         session = self.link.session
         session.check()
         return session

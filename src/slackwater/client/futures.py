@@ -43,7 +43,8 @@ log = logging.getLogger(__name__)
 class Future(Handle, StandIn, Remote, Generic[T]):
     """A result on the cluster, which is kept for as long as a future refers to it."""
 
-    __slots__ = ("__weakref__", "_lease", "client", "session")
+    # Libraries such as Prefect put attributes of their own on futures.
+    __slots__ = ("__dict__", "__weakref__", "_lease", "client", "session")
 
     def __init__(self, key: Hashable, lease: Lease, session: Session, client: Connection) -> None:
         self.key = key

@@ -74,7 +74,7 @@ class Link:
         self._token, self._user, self._timeout = token, user, timeout
         self._instances: list[int] = []  # of the schedulers that it has met
         self._channel: Channel | None = None
-        self._sidecar: Channel | None = None
+        self._sidecars: dict[bool, Channel] = {}  # by whether all clients share the process
         self._sidecar_in_use = asyncio.Lock()
         self._uploading: dict[int, asyncio.Task[None]] = {}  # by the id of their Outgoing
         self._full_until = 0.0  # shared, or each of many uploads would wait in its turn
@@ -106,22 +106,26 @@ class Link:
         finally:
             reply.cancel()
 
-    async def call_sidecar(self, call: bytes) -> bytes:
+    async def call_sidecar(self, call: bytes, shared: bool) -> bytes:
         async with self._sidecar_in_use:
+            channel = self._sidecars.get(shared)
             try:
-                if self._sidecar is None or self._sidecar.closed:
-                    self._sidecar = await connect(self.leader, self.token, Purpose.SIDECAR)
-                self._sidecar.send(call)
-                return await self._sidecar.receive(_BYTES)
+                if channel is None or channel.closed:
+                    channel = await connect(self.leader, self.token, Purpose.SIDECAR)
+                    self._sidecars[shared] = channel
+                    channel.send(shared)
+                channel.send(call)
+                return await channel.receive(_BYTES)
             except BaseException as error:
-                self._end_sidecar()
+                if channel is not None:
+                    channel.abort()
                 if isinstance(error, OSError):
                     raise ClusterError("the process beside the scheduler ended mid-call") from error
                 raise
 
-    def _end_sidecar(self) -> None:
-        if self._sidecar is not None:
-            self._sidecar.abort()
+    def _end_sidecars(self) -> None:
+        for channel in self._sidecars.values():
+            channel.abort()
 
     def close(self) -> None:
         with contextlib.suppress(RuntimeError):  # the loop has already closed
@@ -151,7 +155,7 @@ class Link:
         finally:
             self.session.end(error)
             self.transfers.close()
-            self._end_sidecar()
+            self._end_sidecars()
             if not self._connected.done():
                 self._connected.set_exception(error)
 
@@ -206,7 +210,7 @@ class Link:
             channel.abort()
             raise
         if frame[0].instance not in self._instances:
-            self._end_sidecar()  # its scheduler may be gone without a word
+            self._end_sidecars()  # their scheduler may be gone without a word
         self.token, self.host = token, channel.local_host
         self.transfers.use(channel.address, token)
         return channel, frame

@@ -28,11 +28,20 @@ class RunningOnScheduler(Connection):
                 "Slackwater's run_on_scheduler has no dask_scheduler to pass, since functions run "
                 "in a process of their own; use scheduler_info, who_has or has_what"
             )
+        return self._run_in_sidecar(False, function, args, kwargs)
+
+    def run_in_shared_sidecar(self, function: Callable[..., T], *args: Any) -> T:
+        """For state that tasks share. All clients' calls take turns, so each must be brief."""
+        return self._run_in_sidecar(True, function, args, {})
+
+    def _run_in_sidecar(
+        self, shared: bool, function: Callable[..., T], args: Any, kwargs: dict[str, Any]
+    ) -> T:
         call = cloudpickle.dumps((function, args, kwargs))
         if len(call) > MAX_SIDECAR_BYTES:
             raise LimitExceeded(f"this call takes {len(call):,} bytes, past {MAX_SIDECAR_BYTES:,}")
         self.ask("datasets")  # which waits for a scheduler, if there is none just now
-        result, raised = pickle.loads(self.link.run(self.link.call_sidecar(call), None))
+        result, raised = pickle.loads(self.link.run(self.link.call_sidecar(call, shared), None))
         if raised:
             raise unpack_exception(*raised)
         return result  # type: ignore[no-any-return]

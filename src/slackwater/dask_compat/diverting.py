@@ -13,9 +13,9 @@ def divert(function: Any, route: Callable[..., Any]) -> None:
     """From now on `function(...)` is `route(original, ...)`. It must not be a closure."""
     original = FunctionType(function.__code__, function.__globals__, function.__name__)
     original.__defaults__, original.__kwdefaults__ = function.__defaults__, function.__kwdefaults__
-    function.__wrapped__ = original  # which keeps its signature
-    function.__kwdefaults__ = {"_route": partial(route, original)}
     function.__code__, function.__defaults__ = _call_route.__code__, None
+    function.__kwdefaults__ = {"_route": partial(route, original)}
+    function.__wrapped__ = original  # which keeps its signature
 
 
 def divert_class(kind: Any, route: Callable[..., Any]) -> None:
@@ -54,6 +54,17 @@ def stand_in_for(kind: type, ours: type[StandIn]) -> None:
             return [cls, kind, object]
 
     ours._seen_as = WithoutBases(kind.__name__, (kind,), {"__module__": ours.__module__})
+
+
+def with_base_replaced(kind: type, base: type, other: type) -> Any:
+    """A subclass of `kind` whose ancestry has `other` in place of `base`."""
+    own = [each for each in kind.__mro__ if each not in (*base.__mro__, *other.__mro__)]
+
+    class Replacing(type(kind)):  # type: ignore[misc]
+        def mro(cls) -> list[type]:
+            return [cls, *own, *other.__mro__]
+
+    return Replacing(kind.__name__, (kind, other), {"__module__": kind.__module__})
 
 
 def by_name(original: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[str, Any]:

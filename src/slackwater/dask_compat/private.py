@@ -7,9 +7,16 @@ from collections.abc import Hashable
 from typing import Any
 
 import dask
-from dask._expr import Expr, HLGExpr, SingletonExpr
-from dask._task_spec import Dict, List, Set, Tuple, convert_legacy_task
-from dask._task_spec import _execute_subgraph as execute_subgraph
+
+from slackwater.system.imports import refuse_unknown_versions
+
+try:
+    from dask._expr import Expr, HLGExpr, SingletonExpr
+    from dask._task_spec import Dict, List, Set, Tuple, convert_legacy_task
+    from dask._task_spec import _execute_subgraph as execute_subgraph
+except ImportError:
+    refuse_unknown_versions()  # which names the cause
+    raise
 
 __all__ = [
     "Dict",

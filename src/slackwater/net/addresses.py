@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ipaddress
+import os
 import re
 
 _HOST_NAME = re.compile(r"[\w-]{1,63}(\.[\w-]{1,63})*\.?")
@@ -40,6 +41,11 @@ def normal_addresses(text: str) -> str:
     """Reads one address, or a scheduler's and its standbys' with commas between them."""
     found = [each for each in text.split(",") if each.strip()] or [text]
     return ",".join(dict.fromkeys(format_address(*parse_address(each)) for each in found))
+
+
+def address_from_environment() -> str:
+    names = "SLACKWATER_ADDRESS", "DASK_SCHEDULER_ADDRESS"
+    return next(filter(None, (os.environ.get(name, "").strip() for name in names)), "")
 
 
 def contact_of(contact: str, host: str, port: int) -> str:

@@ -21,6 +21,7 @@ import struct
 from enum import IntEnum, IntFlag
 
 from slackwater.config.limits import PROTOCOL_VERSION
+from slackwater.net import strangers
 from slackwater.net.channel import Channel
 from slackwater.net.tls import Certificate, TlsSession
 from slackwater.net.tokens import ticket_of, user_token
@@ -86,6 +87,8 @@ async def introduce(
     channel.write(preamble)
     greeting = await channel.receive_exactly(GREETING.size)
     magic, version, verdict, _ = GREETING.unpack(greeting)
+    if strangers.is_dask(greeting):
+        raise WrongVersion(f"what listens at {address} is dask.distributed, not Slackwater")
     if magic != MAGIC:
         raise ConnectionError(f"what listens at {address} is not Slackwater")
     if version != PROTOCOL_VERSION:
@@ -121,6 +124,14 @@ class Applicant:
             raise WrongVersion(
                 f"{channel.peer_host} runs {release_of(version)} and this process runs "
                 f"{release_of(PROTOCOL_VERSION)}"
+            )
+        if preamble == strangers.QUESTION:
+            channel.write(strangers.ANSWER)
+        if strangers.is_dask(preamble):
+            raise WrongVersion(
+                f"{channel.peer_host} runs a client or worker of dask.distributed, and this is "
+                "Slackwater. A program needs `import slackwater` before it connects, and a worker "
+                "is started with `slackwater worker`"
             )
         if magic != MAGIC or purpose not in list(Purpose):
             raise ConnectionError(f"{channel.peer_host} is not Slackwater")

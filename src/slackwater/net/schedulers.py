@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator
 from functools import partial
 
 from msgspec.msgpack import Decoder
@@ -18,6 +19,23 @@ CROWD_SECONDS = 10.0  # more for a handshake with a new leader, which everyone c
 MOST_LEARNT = 8
 
 _NAME = Decoder(str)
+
+
+class NoScheduler(TimeoutError):
+    """A worker's `death_timeout` has passed."""
+
+    def __init__(self, seconds: float) -> None:
+        super().__init__(f"no scheduler was reached for {seconds:g} s, which is the death_timeout")
+
+
+@contextlib.asynccontextmanager
+async def giving_up_after(death_timeout: float) -> AsyncIterator[None]:
+    """Around tries to reach a scheduler. With 0, they go on for ever."""
+    try:
+        async with asyncio.timeout(death_timeout or None):
+            yield
+    except TimeoutError:
+        raise NoScheduler(death_timeout) from None
 
 
 class Schedulers:
