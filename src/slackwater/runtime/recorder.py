@@ -27,6 +27,7 @@ from slackwater.protocol.observing import (
 from slackwater.protocol.slots import Raised
 from slackwater.protocol.tasks import Run
 from slackwater.runtime.serving import Errands
+from slackwater.runtime.sightings import Running
 
 LOG_BYTES = 128 * KIB
 LONGEST_LINE = 8 * KIB
@@ -42,8 +43,7 @@ Entry = tuple[float, int, str]
 
 
 class Recorder(logging.Handler):
-    def __init__(self, cap: int, running: Callable[[], list[tuple[int, int]]]) -> None:
-        """`running` gives the key and the process id of each task that has a slot."""
+    def __init__(self, cap: int, running: Callable[[], list[Running]]) -> None:
         super().__init__(logging.INFO)
         self._running = running
         self._errands = Errands()
@@ -126,12 +126,15 @@ class Recorder(logging.Handler):
                 if seconds := sum(each for at, each in pairs if stop <= now - at <= start):
                     yield seconds, group, stack
 
+    def _tasks(self) -> set[tuple[int, int]]:
+        return {(each.key, each.pid) for each in self._running()}
+
     async def _stacks(self) -> list[Entry]:
         """Only a process whose sampler is silent is signalled, as its task must be deep in C.
 
         A signal that comes in the middle of a Python call can crash the interpreter.
         """
-        unanswered = {task: path for task in self._running() if (path := _stacks_file(task[1]))}
+        unanswered = {task: path for task in self._tasks() if (path := _stacks_file(task[1]))}
         for path in unanswered.values():
             with contextlib.suppress(OSError):
                 path.write_bytes(STACK_WANTED)
@@ -140,7 +143,7 @@ class Recorder(logging.Handler):
             if not unanswered:
                 break
             await asyncio.sleep(LOOK_SECONDS)
-            running = set(self._running())
+            running = self._tasks()
             for (key, pid), path in list(unanswered.items()):
                 if (key, pid) not in running:
                     del unanswered[key, pid]

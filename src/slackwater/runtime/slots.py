@@ -22,6 +22,7 @@ from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Allow, Halt, Halted, NeedMemory, Recount, ToGate
+from slackwater.protocol.observing import Timed
 from slackwater.protocol.slots import (
     INTERRUPT_SIGNAL,
     Access,
@@ -41,6 +42,7 @@ from slackwater.runtime.gate import Gate
 from slackwater.runtime.measures import anonymous_memory
 from slackwater.runtime.processes import Command, TaskProcess, reap_orphans
 from slackwater.runtime.recorder import Recorder
+from slackwater.runtime.sightings import Running, Sightings
 from slackwater.runtime.spill import SpillFile
 from slackwater.runtime.watchdog import Watchdog
 from slackwater.task.environment import task_environment
@@ -67,6 +69,7 @@ class SlotDriver:
         congested: Callable[[], bool],
         schedulers: Schedulers,
         token: str,
+        sightings: Sightings,
     ) -> None:
         self._machine = machine
         self._arena = arena
@@ -74,6 +77,7 @@ class SlotDriver:
         self._settings = settings
         self._step = step
         self._congested = congested
+        self._sightings = sightings
         self._schedulers, self._token = schedulers, token
         self._loop = asyncio.get_running_loop()
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
@@ -111,6 +115,7 @@ class SlotDriver:
         self._watchdog.compare_with_cgroup(held)
         held += overhead - self._watchdog.slack + machine.ledger.heap
         machine.health.peak = max(machine.health.peak, held)
+        self._sightings.look(self._running())
 
     def before_step(self) -> None:
         has_freed = self._machine.ledger.heap < self._measured_heap - MIB  # it may be resident yet
@@ -132,9 +137,12 @@ class SlotDriver:
             case effects.Uninstall():
                 shutil.rmtree(self._files / effect.folder, ignore_errors=True)
 
-    def _running(self) -> list[tuple[int, int]]:
-        slots = [(slot.task, self._processes.get(slot.index)) for slot in self._machine.slots.all]
-        return [(task.run.key, each.pid) for task, each in slots if task and each and each.is_up]
+    def _running(self) -> list[Running]:
+        return [
+            Running(task.run.key, task.run.group, each.gate.member, slot.started, each.pid)
+            for slot in self._machine.slots.all
+            if (task := slot.task) and (each := self._processes.get(slot.index)) and each.is_up
+        ]
 
     def _report(self, event: Any) -> None:
         self._machine.handle(event, time.monotonic())
@@ -180,7 +188,10 @@ class SlotDriver:
             token = task_token(self._token, session_of(slot.task.run.key))
             process.tell(Access(",".join(self._schedulers.addresses), token, slot.task.run.depth))
             return
-        if self.recorder.heard(message, slot.task.run if slot.task else None):
+        run = slot.task.run if slot.task else None
+        if run is not None:
+            self._sightings.heard(message, run.key, run.group, slot.started)
+        if isinstance(message, Timed) or self.recorder.heard(message, run):
             return
         if isinstance(message, Result | Raised | Idle | NeedInputs | NeedOutput | Loaded):
             self._report(events.SlotSaid(index, process.gate.lower()))

@@ -42,6 +42,7 @@ from slackwater.runtime.gathering import Gathering, count_links
 from slackwater.runtime.peers import Peers
 from slackwater.runtime.sections import Sections
 from slackwater.runtime.serving import listen_or_refuse, stop_on_error
+from slackwater.runtime.sightings import Sightings
 from slackwater.runtime.slots import SlotDriver
 from slackwater.runtime.spill import SpillFile, batches
 from slackwater.system.liveness import this_process
@@ -91,7 +92,8 @@ class Worker:
         self._spill = spill = SpillFile(settings, arena)
         self._machine = machine = WorkerMachine(settings, overhead=0, span=arena.span)
         self._slots = SlotDriver(
-            machine, arena, spill, settings, self._step, self._is_congested, schedulers, token
+            *(machine, arena, spill, settings, self._step, self._is_congested, schedulers, token),
+            Sightings(self._send_later),
         )
         self._sections = sections = Sections(
             settings.memory_limit, arena, spill, machine.find, self._report, self._step
@@ -193,6 +195,11 @@ class Worker:
     def _answer_probe(self, answer: Probed) -> None:
         self._unsent.append(answer)
         self._send()
+
+    def _send_later(self, message: link.FromWorker) -> None:
+        """With the next report or heartbeat."""
+        if self._channel is not None:
+            self._unsent.append(message)
 
     async def _keep_time(self) -> None:
         heard = silent_ticks = 0.0

@@ -17,11 +17,16 @@ class Laps:
         self._waited = waited
         self._started = self._began = perf_counter()
         self._step = ""
-        self.slowest = "", 0.0  # of the steps that have ended: its name and its seconds
+        self._slowest = "", 0.0
+
+    @property
+    def slowest(self) -> tuple[str, float]:
+        """Of the steps that have ended: its name and its seconds."""
+        return _sendable(self._slowest[0]), self._slowest[1]
 
     @property
     def current(self) -> tuple[str, float]:
-        return self._step, perf_counter() - self._waited() - self._began
+        return _sendable(self._step), perf_counter() - self._waited() - self._began
 
     def begin(self, step: str) -> None:
         if self._step:
@@ -36,5 +41,9 @@ class Laps:
     def _end_step(self) -> None:
         seconds = perf_counter() - self._waited() - self._began
         self._began += seconds
-        if seconds > self.slowest[1]:
-            self.slowest = self._step, seconds
+        if seconds > self._slowest[1]:
+            self._slowest = self._step, seconds
+
+
+def _sendable(name: str) -> str:
+    return name.encode(errors="backslashreplace").decode()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections import Counter, deque
 from collections.abc import Callable, Generator
 from heapq import nlargest
@@ -14,6 +15,7 @@ from msgspec.structs import asdict
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.replicas.orders import Order, OrderFailed
 from slackwater.core.scheduler.accounts import is_running, job_view
+from slackwater.core.scheduler.accounts.outlook import Outlook
 from slackwater.core.scheduler.batches import roster_of
 from slackwater.core.scheduler.chores import consume
 from slackwater.core.scheduler.demand import Demand
@@ -30,7 +32,9 @@ SHOWN_RUNNING = 100  # jobs
 SHOWN_ENDED = 20  # of each kind: failed, holding the most, and latest
 SHOWN_DECISIONS = 50
 SILENT_SECONDS = 4 * HEARTBEAT_SECONDS
-_PUNCTUATION = str.maketrans("", "", "()[]'\" ")
+_PUNCTUATION = str.maketrans("", "", "()[]'\"\u2018\u2019\u201c\u201d \t\r\n\N{NO-BREAK SPACE}")
+_LEFT_OUT = re.compile(r"…|\.\.\.")  # where a page has cut a key short
+_OUTPUT = re.compile(r"\[\d+\]$")  # of an exchange, after its name
 
 
 class Reports:
@@ -50,7 +54,7 @@ class Reports:
         largest = dict(cluster.largest)
         for worker in islice(cluster.workers.values(), 32):
             largest.update(islice(worker.held.items(), SHOWN))
-        hot = [each for each in islice(reversed(cluster.hot.values()), 500) if each.holders]
+        outlook, account = Outlook(cluster), self._engine.accounts.account
         latest = list(islice(reversed(cluster.decisions), SHOWN_DECISIONS))[::-1]
         return views.Status(
             cluster.now,
@@ -61,9 +65,9 @@ class Reports:
             [type(policy).__name__ for policy in self._engine.manager.policies],
             cluster.totals,
             [self._worker_view(worker) for worker in cluster.workers.values()],
-            [job_view(job, cluster) for job in self._notable_jobs()],
+            [outlook.view(account(job)) for job in self._notable_jobs()],
             [self._result_view(t) for t in nlargest(SHOWN, largest.values(), lambda t: t.size)],
-            [self._result_view(t) for t in nlargest(SHOWN, hot, lambda t: t.waiter_count)],
+            list(map(self._result_view, self._hottest())),
             [views.Decision(*decision) for decision in latest],
             cluster.longest_cycle,
             cluster.longest_stall,
@@ -139,6 +143,16 @@ class Reports:
             )
         )
 
+    def _hottest(self) -> list[Result]:
+        """The hot results that most tasks wait for, and then those that most have read."""
+        cluster = self._cluster
+        found = dict.fromkeys(islice(reversed(cluster.hot.values()), 500))
+        for job in cluster.jobs.values():
+            if job.much_read and job.live:
+                found |= dict.fromkeys(job.much_read.values())
+        exist = (each for each in found if each.holders or (each.ready and each.holds))
+        return nlargest(SHOWN, exist, lambda each: (each.hot * each.waiter_count, each.reads))
+
     def _storage(self) -> views.Storage:
         quota, datasets = self._quota, self._durable.datasets
         users = nlargest(1, self._cluster.users.values(), key=lambda user: user.stored)
@@ -154,39 +168,61 @@ class Reports:
     def explain(self, name: str, partial: bool) -> Order:
         """Takes a key as people type it: `('x', 0)`, `("x",0)` and `x,0` are the same.
 
-        With `partial`, if no key is that, those that contain it will do.
+        It may be cut short with an ellipsis, as pages show it. With `partial`, if no key is that,
+        those that contain it will do.
         """
-        wanted = name.strip().translate(_PUNCTUATION)
-        stem = wanted.partition(",")[0]
+        search = _Search(name)
+        stem = search.stem
         exact: deque[tuple[Task, str]] = deque(maxlen=SHOWN)
         near: list[tuple[Task, str]] = []
 
         def visit(tasks: list[Task]) -> None:
-            named = [(task, task.name) for task in tasks if stem in task.name or task.name == name]
+            named = [(task, task.name) for task in tasks if stem in task.name]
             for task in tasks:
                 if (tile := task.tile) and tile.members > 1 and stem.encode() in tile.roster:
                     named += [(task, each) for each in roster_of(tile).names[1 : tile.members]]
             for task, each in named:
-                if (bare := each.translate(_PUNCTUATION)) == wanted:
+                if search.is_key(each, task.exchange is not None):
                     exact.append((task, each))
-                elif partial and len(near) < SHOWN and wanted in bare:
+                elif partial and len(near) < SHOWN and search.is_in(each):
                     near.append((task, each))
 
         yield from self.scan(visit)
         decided: dict[str, list[views.Decision]] = {}
         for each in self._cluster.decisions:
-            if each[2] and (stem in each[2] or each[2] == name):
+            if each[2] and stem in each[2]:
                 decided.setdefault(each[2], []).append(views.Decision(*each))
         known = self._cluster.tasks
         found = [each for each in exact if each[0].key in known]
-        forgotten = [each for each in decided if each.translate(_PUNCTUATION) == wanted]
+        forgotten = list(filter(search.is_key, decided))
+        if not found and (steps := self._steps(search)):
+            return steps
         if partial and not (found or forgotten):
             found = [each for each in near if each[0].key in known]
-            forgotten = [each for each in decided if wanted in each.translate(_PUNCTUATION)]
+            forgotten = list(filter(search.is_in, decided))
         return [_explanation(*each, decided) for each in found] or [
             views.Explanation(each, "", "", "forgotten", 0, [], 0, [], decided[each])
             for each in forgotten[-SHOWN:]
         ]
+
+    def _steps(self, search: _Search) -> list[views.Explanation]:
+        """The tasks that reports name, which may be forgotten, or fused into another's chain."""
+        found, outlook = [], Outlook(self._cluster)
+        for job in self._cluster.jobs.values():
+            groups = (g for g in job.groups.values() if g.long_running or g.report.slowest)
+            named = {
+                each.name: ("running" if each.running else "finished", "")
+                for group in groups
+                for each in outlook.slowest(group)
+            }
+            for each in [job.error, *job.error.others] if job.error else ():
+                named[each.task] = "failed", f"{each.task}: {each.text}"
+            found += [
+                views.Explanation(name, job.session.user, job.id, state, 0, [], 0, [], [], 0, error)
+                for name, (state, error) in named.items()
+                if search.stem in name and search.is_key(name)
+            ]
+        return found[-SHOWN:]
 
     def scan(self, visit: Callable[[list[Task]], None]) -> Generator[None, None, None]:
         """Shows every task to `visit`, as a chore."""
@@ -235,13 +271,42 @@ class Reports:
             health.paused_seconds,
             health.unclaimed,
             silent,
-            str(worker.slow or ""),
+            worker.slowness_text,
         )
 
     @staticmethod
     def _result_view(result: Result) -> views.ResultView:
         user, copies = result.group.session.user, len(result.holders or ())
-        return views.ResultView(result.name, user, result.size, copies, result.waiter_count)
+        waiters = result.waiter_count
+        return views.ResultView(result.name, user, result.size, copies, waiters, result.reads)
+
+
+class _Search:
+    def __init__(self, typed: str) -> None:
+        whole = _OUTPUT.sub("", typed.strip())
+        self.stem = max(re.findall(r"[\w-]+", whole), key=len, default="")  # in every match
+        self._pieces, self._exchange = (
+            _LEFT_OUT.split(each.translate(_PUNCTUATION)) for each in (typed, whole)
+        )
+
+    def is_key(self, name: str, is_exchange: bool = False) -> bool:
+        pieces = self._exchange if is_exchange else self._pieces
+        bare = name.translate(_PUNCTUATION)
+        if len(pieces) == 1:
+            return bare == pieces[0]
+        return bare.startswith(pieces[0]) and bare.endswith(pieces[-1]) and _has(bare, pieces)
+
+    def is_in(self, name: str) -> bool:
+        return _has(name.translate(_PUNCTUATION), self._pieces)
+
+
+def _has(text: str, pieces: list[str]) -> bool:
+    """Whether it has them all, in this order."""
+    for piece in pieces:
+        if piece not in text:
+            return False
+        text = text.partition(piece)[2] if piece else text
+    return True
 
 
 def _explanation(

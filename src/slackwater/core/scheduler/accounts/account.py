@@ -3,17 +3,23 @@
 from __future__ import annotations
 
 import math
+from copy import deepcopy
+from itertools import zip_longest
+from statistics import fmean
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.accounts.jobs import is_running
 from slackwater.core.scheduler.accounts.timelines import Timelines
 from slackwater.core.state.records import Group, Job
 from slackwater.core.state.stored import StoredAccount
 from slackwater.protocol.observing import GroupTime
 
-REPORTED = ("running", "memory", "disk", "copies", "starting")  # by workers
+AT_WORK = ("running", "memory", "disk", "copies")  # what its later tasks will spend time on too
+REPORTED = (*AT_WORK, "starting")  # by workers
+RECENT_SHARE, RECENT_SECONDS = 0.1, 3.0  # of a job's time: the longer one shows its present pace
 WHOLE_JOB = 0  # in a group number's place
 
 
@@ -37,6 +43,7 @@ class Account:
         self.series = Timelines()
         self.levels: Levels | None = None  # None while the job is not running
         self.blocked = self.unserved = 0.0  # as in Report
+        self.served = -math.inf  # when one of its tasks was last known to have a slot
         self.changed = True  # since it was saved
         self.saved: float | None = None  # when
         self._since = job.started  # up to when its levels are in its series
@@ -64,10 +71,20 @@ class Account:
         for name in REPORTED:
             add((WHOLE_JOB, name), share * getattr(spent, name), *span)
         if spent.group:
+            self.served = max(self.served, spent.ended)
             add((spent.group, "running"), spent.running, *span)
             waited = spent.memory + spent.disk + spent.copies + spent.starting
             add((spent.group, "waiting"), waited, *span)
         self.changed = True
+
+    def recent_slots(self, now: float) -> float:
+        """How many it has lately had at work, as far as workers must have reported by now."""
+        age, step = now - HEARTBEAT_SECONDS - self.job.started, self.series.step
+        first = int(max(age - max(RECENT_SHARE * age, RECENT_SECONDS), 0) / step)
+        last = max(int(age / step), first)
+        columns = (self.series.get((WHOLE_JOB, name))[first:last] for name in AT_WORK)
+        busy = list(filter(None, map(sum, zip_longest(*columns, fillvalue=0.0))))
+        return fmean(busy) / step if busy else 0.0
 
     def stored(self, now: float) -> StoredAccount:
         job = self.job
@@ -81,19 +98,21 @@ class Account:
             finished=job.finished,
             outcome=job.outcome,
             failed=job.failed,
-            error=job.error,
+            error=deepcopy(job.error),
             peak=job.peak,
             groups={group.number: replace(group.report) for group in job.groups.values()},
             blocked=self.blocked,
             unserved=self.unserved,
             step=self.series.step,
             series=self.series.packed(),
+            slowed_by=job.slowed_by,
         )
 
     def restore(self, stored: StoredAccount, restarted: float) -> None:
         job = self.job
         job.started, job.peak = stored.started, max(job.peak, stored.peak)
         job.outcome, job.error = job.outcome or stored.outcome, stored.error or job.error
+        job.slowed_by = stored.slowed_by | job.slowed_by
         job.failed = max(job.failed, stored.failed)
         # The journal drops batches that are over, so it alone would count too few.
         dropped = max(stored.received - job.received, stored.finished - job.finished, 0)

@@ -11,25 +11,28 @@ from msgspec.structs import astuple
 
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.accounts.account import REPORTED, WHOLE_JOB, Account, Levels
-from slackwater.core.scheduler.accounts.jobs import job_view, plain_name
+from slackwater.core.scheduler.accounts.jobs import plain_name
+from slackwater.core.scheduler.accounts.outlook import Outlook
 from slackwater.core.scheduler.accounts.timelines import Timelines
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Group, Job
+from slackwater.protocol.observing import MOST_SLOWEST
 from slackwater.protocol.views import GroupReport, Report, SlotTime
 
 DRAWN_GROUPS = 40  # those with the most slot time have a timeline in the report
 SUMMED = (
-    *("tasks", "seconds", "recomputed", "restarts"),
-    *("bytes_copied", "bytes_spilled", "bytes_exchanged"),
+    *("tasks", "seconds", "recomputed", "restarts", "runs", "starting"),
+    *("bytes_copied", "bytes_spilled", "bytes_exchanged", "looks", "on_full_cores"),
 )
 
 
 def report_of(account: Account, cluster: Cluster) -> Report:
-    job, series, view = account.job, account.series, job_view(account.job, cluster)
+    job, series, outlook = account.job, account.series, Outlook(cluster)
+    view = outlook.view(account)
     view.error = job.error
     account.catch_up(cluster.now)
     series.reach(view.seconds)
-    groups = _by_name(job, series)
+    groups = _by_name(job, series, outlook)
     # What workers have yet to report must not pass for time in which nothing ran.
     finished = sum(max(each.seconds - each.slot_time.running, 0.0) for each in groups)
     wanted = account.levels.wanted if account.levels and view.state == "running" else 0
@@ -45,7 +48,7 @@ def _averages(amounts: tuple[float, ...] | list[float], step: float) -> list[flo
     return [round(amount / step, 3) for amount in amounts]
 
 
-def _by_name(job: Job, series: Timelines) -> list[GroupReport]:
+def _by_name(job: Job, series: Timelines, outlook: Outlook) -> list[GroupReport]:
     """Adds up the groups of layers that have one name. Only the costliest get timelines."""
     layers: dict[str, list[Group]] = {}
     for name, group in job.groups.items():
@@ -56,6 +59,8 @@ def _by_name(job: Job, series: Timelines) -> list[GroupReport]:
             add_up(report, group.report, SUMMED)
             add_up(report.slot_time, group.report.slot_time, REPORTED)
             report.peak_bytes = max(report.peak_bytes, group.report.peak_bytes)
+            slowest = report.slowest + outlook.slowest(group)
+            report.slowest = nlargest(MOST_SLOWEST, slowest, lambda each: each.seconds)
     for report in nlargest(DRAWN_GROUPS, reports.values(), lambda r: sum(astuple(r.slot_time))):
         for use in ("running", "waiting"):
             parts = (series.get((group.number, use)) for group in layers[report.name])

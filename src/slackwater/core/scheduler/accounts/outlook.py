@@ -1,0 +1,146 @@
+"""How a job is getting on: its work left, and what holds it up. Worked out only when asked."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from functools import cached_property
+from itertools import islice
+
+from msgspec.msgpack import decode
+
+from slackwater.core.scheduler.accounts.account import AT_WORK, Account
+from slackwater.core.scheduler.accounts.jobs import job_view
+from slackwater.core.scheduler.placement.constraints import has_resources, resources_of, tied_to
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import QUEUED, RESERVING, Group, Job, Task, Worker
+from slackwater.protocol.clients import Roster
+from slackwater.protocol.views import JobView, Obstacle, Straggler, TaskTime
+
+STRAGGLING = 4  # times as long as the tasks like it
+STALE_SECONDS = 2.0  # for what a worker last said of a job's tasks
+MOST_DEMANDS = 32  # of one job, that are looked at for one that can't be met
+LEAST_LOOKS = 2
+
+
+class Outlook:
+    """For one answer, whose jobs share what it finds of the workers."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+
+    def view(self, account: Account) -> JobView:
+        job, view = account.job, job_view(account.job, self._cluster)
+        reports = [group.report for group in job.groups.values()]
+        if (looks := sum(each.looks for each in reports)) >= LEAST_LOOKS:
+            view.on_full_cores = sum(each.on_full_cores for each in reports) / looks
+        found = filter(None, (self._straggler(group) for group in job.groups.values()))
+        view.straggler = max(found, key=lambda s: (s.task.running, s.task.seconds), default=None)
+        view.done = view.finished / max(view.tasks, 1)
+        if view.state == "running":
+            self._foresee(account, view)
+        return view
+
+    def slowest(self, group: Group) -> list[TaskTime]:
+        """Slowest first, with those that are still running."""
+        found = [*self._running(group), *group.report.slowest]
+        return sorted(found, key=lambda each: -each.seconds)
+
+    def _running(self, group: Group) -> Iterator[TaskTime]:
+        for worker, (when, seen) in list(group.long_running.items()):
+            age = self._cluster.now - when
+            if (task := worker.task(seen.key)) is None or age > STALE_SECONDS:
+                del group.long_running[worker]
+                continue
+            name = seen.step or _member_name(task, seen.member)
+            if not any(each.name == name for each in group.report.slowest) or task.made:
+                yield TaskTime(name, worker.name, seen.seconds + age, running=True)
+
+    def _straggler(self, group: Group) -> Straggler | None:
+        """A task that is alone in its group is held against the job's others."""
+        if not (group.long_running or group.report.slowest) or not (found := self.slowest(group)):
+            return None
+        slow = [each for each in found if 2 * each.seconds >= found[0].seconds]
+        ended = [each.seconds for each in slow if not each.running]
+        is_alone = group.report.tasks + group.active <= 1
+        like = [each.report for each in (group.job.groups.values() if is_alone else [group])]
+        others = sum(each.tasks for each in like) - len(ended)
+        kinds = 1 + group.report.name.count("+")  # fused, of which one may have all the time
+        if others < kinds * len(slow):
+            return None
+        usual = max(sum(each.seconds for each in like) - sum(ended), 0.0) / others
+        if found[0].seconds < STRAGGLING * kinds * usual:
+            return None
+        return Straggler(next((each for each in slow if each.running), slow[0]), others, usual)
+
+    def _foresee(self, account: Account, view: JobView) -> None:
+        job, now = account.job, self._cluster.now
+        is_served = now - account.served < STALE_SECONDS
+        if obstacle := self._obstacle(job):
+            view.obstacle, obstacle.stops_job = obstacle, not is_served
+        spent, to_do = _work(job, self._cluster)
+        if not to_do:
+            return
+        work = sum(tasks * each for tasks, each in to_do)
+        view.done = spent / (spent + work)
+        is_unknown = obstacle or (view.straggler and view.straggler.task.running)
+        if is_served and not is_unknown and (slots := account.recent_slots(now)):
+            view.left = max(work / slots, max(each for _, each in to_do) / 2)
+
+    def _obstacle(self, job: Job) -> Obstacle | None:
+        for demand, keys in list(islice(job.parked.items(), MOST_DEMANDS)):
+            if (task := self._last_parked(keys)) is None:
+                del job.parked[demand]
+                continue
+            names, needs = tied_to(task), resources_of(task)
+            pool = self._cluster.find_workers(names) if names else self._offers
+            if not any(has_resources(task, worker) for worker in pool):
+                most = {n: max((w.resources.get(n, 0) for w in pool), default=0) for n in needs}
+                return Obstacle(task.name, needs, names, most if pool else None)
+        return None
+
+    def _last_parked(self, keys: dict[int, None]) -> Task | None:
+        while keys:
+            task = self._cluster.tasks.get(next(reversed(keys)))
+            if task and task.state in (RESERVING, QUEUED) and task.worker is None:
+                return task
+            keys.popitem()
+        return None
+
+    @cached_property
+    def _offers(self) -> list[Worker]:
+        """One worker for each different set of resources."""
+        workers = self._cluster.workers.values()
+        return list({tuple(each.resources.items()): each for each in workers}.values())
+
+
+def _work(job: Job, cluster: Cluster) -> tuple[float, list[tuple[float, float]]]:
+    """Slot-seconds in finished tasks; and for each group, its tasks left and the seconds of each.
+
+    One with no finished task is taken to be like the job's costliest so far, by slot time.
+    """
+    costs: dict[Group, float] = {}
+    for group in job.groups.values():
+        if (report := group.report).runs:
+            slot_time = sum(getattr(report.slot_time, name) for name in AT_WORK)
+            # What running tasks have taken so far is in that too.
+            unfinished = min(group.active, job.runnable, cluster.slots) / 2
+            with_waits = (slot_time - report.starting) / (report.runs + unfinished)
+            costs[group] = max(report.seconds / report.runs, with_waits)
+    if not (spent := sum(group.report.runs * each for group, each in costs.items())):
+        return 0.0, []
+    usual = costs[max(costs, key=lambda group: group.report.runs * costs[group])]
+    to_do = [
+        (float(group.active), costs.get(group, usual))
+        for group in job.groups.values()
+        if group.active and not ((task := cluster.tasks.get(group.last_key)) and task.exchange)
+    ]
+    if (unsent := job.declared - job.received) > 0:
+        to_do.append((unsent, spent / sum(group.report.tasks for group in costs)))
+    return spent, to_do
+
+
+def _member_name(task: Task, member: int) -> str:
+    if (tile := task.tile) is None:
+        return task.name
+    place = task.key - tile.first + min(member, tile.members - 1)
+    return decode(tile.roster, type=Roster).names[place]

@@ -1,0 +1,98 @@
+"""Looks at a worker's running tasks, and tells the scheduler which are slow or short of cores."""
+
+from __future__ import annotations
+
+import random
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from slackwater.protocol.live import Loaded
+from slackwater.protocol.observing import (
+    LONG_SECONDS,
+    MOST_SLOWEST,
+    Sampled,
+    Seen,
+    Sighting,
+    Timed,
+)
+from slackwater.runtime.measures import process_tree
+from slackwater.system.cgroups import usable_cores
+from slackwater.system.cores import Cores, CoreTimes
+
+LOOK_SECONDS = 0.4  # at least, between looks
+STALE_SECONDS = 2.0  # for the cores' counters, and for what a task process said of its step
+MOST_SAMPLED = 8  # tasks whose threads are looked at in one look
+REMEMBERED_GROUPS = 256
+
+
+class Running(NamedTuple):
+    key: int
+    group: int
+    member: int  # of a tile
+    started: float
+    pid: int
+
+
+class Sightings:
+    def __init__(self, send: Callable[[Seen | Timed], None]) -> None:
+        self._send = send
+        self._cores = Cores()
+        self._times: tuple[float, CoreTimes] | None = None  # with when they were read
+        self._looked = 0.0
+        self._began: dict[tuple[int, int, float], float] = {}  # the running members of tiles
+        self._steps: dict[int, tuple[str, float, float]] = {}  # by key: since when, and said when
+        self._slowest: dict[int, list[float]] = {}  # by group: the longest times that were sent
+
+    def heard(self, message: object, key: int, group: int, started: float) -> None:
+        """Takes what the process of a running task said."""
+        if type(message) is Sampled and message.step:
+            now = time.monotonic()
+            self._steps[key] = message.step, now - message.step_seconds, now
+        elif type(message) is Loaded:
+            self._send(Timed("", 0.0, time.monotonic() - started, group))
+        elif type(message) is Timed:
+            slowest = self._slowest.pop(group, [0.0] * MOST_SLOWEST)
+            if message.starting or message.seconds > slowest[0]:
+                message.group = group
+                self._send(message)
+            self._slowest[group] = sorted([*slowest, message.seconds])[1:]
+            if len(self._slowest) > REMEMBERED_GROUPS:
+                del self._slowest[next(iter(self._slowest))]
+
+    def look(self, running: list[Running]) -> None:
+        now = time.monotonic()
+        if now - self._looked < LOOK_SECONDS:
+            return
+        self._looked = now
+        self._steps = {k: step for k, step in self._steps.items() if now - step[2] < STALE_SECONDS}
+        earlier, self._began = self._began, {}
+        groups = {each.group: Sighting(each.group) for each in running}
+        for each in running:
+            member = each.key, each.member, each.started
+            if each.member and member not in earlier:  # what was said may be of an earlier one
+                self._steps.pop(each.key, None)
+            began = self._began[member] = earlier.get(member, now if each.member else each.started)
+            step, began, _ = self._steps.get(each.key, ("", began, now))
+            if now - began > max((seen := groups[each.group]).seconds, LONG_SECONDS):
+                seen.key, seen.member, seen.step = each.key, each.member, step
+                seen.seconds = now - began
+        sample = random.sample(running, min(len(running), MOST_SAMPLED))
+        computing = [e for e in sample if any(map(self._cores.is_computing, process_tree(e.pid)))]
+        is_full = bool(computing) and self._are_full(
+            now, len(computing) * len(running) / len(sample)
+        )
+        for each in sample if is_full is not None else ():
+            groups[each.group].looks += 1
+            groups[each.group].computing += each in computing
+        if groups:
+            self._send(Seen(list(groups.values()), bool(is_full)))
+
+    def _are_full(self, now: float, computing: float) -> bool | None:
+        """None if that can't be told until the next look."""
+        earlier, self._times = self._times, (now, self._cores.times())
+        if computing >= usable_cores():
+            return True
+        if earlier is None or now - earlier[0] > STALE_SECONDS:
+            return None
+        return self._times[1].were_full_since(earlier[1])
