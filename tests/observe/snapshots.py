@@ -77,7 +77,7 @@ def make_status(workers, text="nightly"):
 
 
 @contextlib.contextmanager
-def serving(current_status, host="127.0.0.1"):
+def serving(current_status=None, host="127.0.0.1", ask=None, port=0):
     """Yields the dashboard's port."""
     loop = uvloop.new_event_loop()
     thread = threading.Thread(target=loop.run_forever)
@@ -86,12 +86,13 @@ def serving(current_status, host="127.0.0.1"):
     def run(coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, loop).result(30)
 
-    def ask(verb, arguments):
+    def ask_for_status(verb, arguments):
         assert (verb, arguments) == ("status", {})
         return current_status()
 
     try:
-        dashboard = run(serve_dashboard(SchedulerSettings(host, state_dir=os.devnull), TOKEN, ask))
+        settings = SchedulerSettings(host, state_dir=os.devnull, dashboard_port=port)
+        dashboard = run(serve_dashboard(settings, TOKEN, ask or ask_for_status))
         try:
             yield dashboard.port
         finally:

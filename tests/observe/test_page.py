@@ -17,11 +17,8 @@ from slackwater import Client, performance_report, wait
 from slackwater.observe.access import dashboard_key, dashboard_link
 from tests.deploy.processes import eventually, free_port
 from tests.observe import work
+from tests.observe.pages import job_row, search
 from tests.observe.snapshots import AWKWARD, TOKEN, make_status, serving
-
-
-def job_row(page, client):
-    return page.locator(f"#jobs tr[data-key='{client.report()['job']['id']}']")
 
 
 @contextlib.contextmanager
@@ -91,9 +88,7 @@ def test_a_result_is_found_by_a_click_or_a_search(ana, visit):
     found = page.locator("#explanations")
     expect(found).to_contain_text(re.compile("9.0 MiB.*Held by 2.*add"))
     for typed, shown in [("nothing", "knows no key like nothing"), ("cdef, 17", "Held by 2")]:
-        page.get_by_role("searchbox", name="A result's key").fill(typed)
-        page.keyboard.press("Enter")
-        expect(found).to_contain_text(shown)
+        expect(search(page, typed)).to_contain_text(shown)
 
 
 def test_figures_go_on_under_a_selection_and_a_focus(ana, visit, tmp_path):

@@ -38,6 +38,19 @@ def hold(folder, name):
     return name
 
 
+def hold_one(folder, number):
+    """The call with 13 leaves its worker's name, and is held."""
+    from slackwater import get_worker
+
+    return len(hold(folder, get_worker().name)) if number == 13 else number
+
+
+def parse(number):
+    if number == 3:
+        return {}[number]
+    return invert(number - 5)
+
+
 def keep_the_lock(folder):
     """The match would take years, and never lets another thread run."""
     Path(folder, "matching").touch()

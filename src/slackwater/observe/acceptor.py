@@ -24,13 +24,9 @@ class Acceptor:
         self, host: str, port: int, saved: SavedEndpoint, protocol: Callable[[], asyncio.Protocol]
     ) -> None:
         """Port 0 is the one that it had last time or, if that is taken, any free one."""
-        try:
-            self._socket = _listen(host, port or saved.last_port())
-        except OSError:
-            self._socket = _listen(host, port)
+        self._socket = _take(host, port, saved)
         self._socket.setblocking(False)
         self.port: int = self._socket.getsockname()[1]
-        saved.save_port(self.port)
         self._saved = saved
         self._protocol = protocol
         self._connections: list[asyncio.Task[asyncio.Transport | None]] = []
@@ -71,6 +67,22 @@ class Acceptor:
             )
             return transport
         return None
+
+
+def plan_port(host: str, state_dir: str) -> int:
+    """The port that a standby's Acceptor will take, so that open pages can be told beforehand."""
+    saved = SavedEndpoint(state_dir)
+    with _take(host, 0, saved) as taken:
+        return int(taken.getsockname()[1])
+
+
+def _take(host: str, port: int, saved: SavedEndpoint) -> socket.socket:
+    try:
+        taken = _listen(host, port or saved.last_port())
+    except OSError:
+        taken = _listen(host, port)
+    saved.save_port(taken.getsockname()[1])
+    return taken
 
 
 def _listen(host: str, port: int) -> socket.socket:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import defaultdict
 
+from slackwater.observe.job_notes import obstacle_text
 from slackwater.observe.text import count_text, seconds_text, size_text
 from slackwater.protocol.views import Status, WorkerView
 
@@ -22,7 +23,7 @@ def problems(status: Status) -> list[str]:
         found.append("The scheduler has restarted, and is waiting for its workers to return.")
     elif not status.workers:
         found.append("No worker is connected.")
-    found += _silences(status) + _storage(status) + _standbys(status)
+    found += _silences(status) + _storage(status) + _standbys(status) + _obstacles(status)
     if status.totals.policy_errors:
         failures = count_text(status.totals.policy_errors, "time")
         found.append(f"Policies have failed {failures}; see the scheduler's log.")
@@ -43,6 +44,14 @@ def remarks(status: Status) -> list[str]:
             "so far went to workers that had dropped it: hot results may not fit together."
         )
     return found
+
+
+def _obstacles(status: Status) -> list[str]:
+    stuck = [(job, job.obstacle) for job in status.jobs if job.obstacle and status.workers]
+    lines = [f"Job {job.id} of {job.user}: {obstacle_text(each)}" for job, each in stuck]
+    if others := len(lines[MOST_REASONS:]):
+        lines[MOST_REASONS:] = [f"Tasks of {count_text(others, 'more job')} can't start either."]
+    return lines
 
 
 def _storage(status: Status) -> list[str]:

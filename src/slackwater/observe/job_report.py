@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import asdict, astuple
 
 from slackwater.observe.causes import elapsed_by_cause, main_cause
+from slackwater.observe.job_notes import errors, failed_text, progress_text, state_text
 from slackwater.observe.text import (
     count_text,
     printable,
@@ -16,7 +17,7 @@ from slackwater.observe.text import (
     size_text,
     table_text,
 )
-from slackwater.protocol.views import GroupReport, Report
+from slackwater.protocol.views import GroupReport, Report, TaskTime
 
 USES = {  # field of SlotTime: label
     "running": "running",
@@ -31,6 +32,7 @@ USES = {  # field of SlotTime: label
     "idle": "no task ready",
 }
 MOST_GROUPS = 40
+MOST_TASKS = 5
 LONGEST_NAME = 48
 TIMELINE_WIDTH = 32
 _BLOCKS = " ▁▂▃▄▅▆▇█"
@@ -108,6 +110,11 @@ def shown_groups(report: Report) -> list[GroupReport]:
     return sorted((group for group in report.groups if id(group) in costliest), key=start)
 
 
+def slowest_tasks(report: Report) -> list[TaskTime]:
+    tasks = (each for group in report.groups for each in group.slowest)
+    return sorted(tasks, key=lambda each: -each.seconds)[:MOST_TASKS]
+
+
 def group_columns(groups: list[GroupReport]) -> dict[str, list[str]]:
     """A column of zeros is left out."""
     columns: dict[str, tuple[Any, list[float]]] = {
@@ -135,10 +142,12 @@ def _text(report: Report) -> str:
     job, groups = report.job, shown_groups(report)
     shares = ", ".join(f"{share:.0%} {USES[use]}" for use, share in slot_shares(report).items())
     lines = [
-        f"Job {job.id} ({job.name}) of {job.user}: {job.state}, "
-        f"{job.finished:,} of {count_text(job.tasks, 'task')} in {seconds_text(job.seconds)}",
+        f"Job {job.id} ({job.name}) of {job.user}: {state_text(job)}, "
+        f"{job.finished:,} of {count_text(job.tasks, 'task')} in {seconds_text(job.seconds)}"
+        + f"; {progress_text(job)}"
+        * (job.state == "running"),
         main_cause(report)[1],
-        *(job.error.traceback.splitlines() if job.error else ()),
+        *_error_lines(report),
         "",
         *[f"Slot time: {shares}"] * bool(shares),
         ", ".join(f"{value} {name}" for name, value in figures(report).items()),
@@ -155,7 +164,22 @@ def _text(report: Report) -> str:
     )
     hidden = len(report.groups) - len(groups)
     more = [f"{count_text(hidden, 'smaller group')} not shown."] * bool(hidden)
-    return "\n".join([*map(printable, lines), "", table, *more])
+    slowest = table_text(
+        ["SLOWEST TASK", "WORKER", ">TIME", ""],
+        (
+            [each.name, each.worker, seconds_text(each.seconds), "so far" * each.running]
+            for each in slowest_tasks(report)
+        ),
+    )
+    return "\n".join([*map(printable, lines), "", table, *more, *["", slowest] * bool(slowest)])
+
+
+def _error_lines(report: Report) -> list[str]:
+    found, lines = errors(report.job), []
+    for each in found:
+        lines += ["", f"{each.task}: {each.text} ({failed_text(each)})"] * (len(found) > 1)
+        lines += each.traceback.splitlines()
+    return lines
 
 
 def _shortened(name: str) -> str:

@@ -14,7 +14,7 @@ from itertools import accumulate, zip_longest
 
 import jinja2
 
-from slackwater.observe import job_report, text
+from slackwater.observe import job_notes, job_report, text
 from slackwater.observe.causes import main_cause
 from slackwater.observe.profiles import Profile
 from slackwater.protocol.views import Report
@@ -56,6 +56,7 @@ def _environment() -> jinja2.Environment:
     )
     environment.filters.update(seconds=text.seconds_text, count=text.count_text, hue=_hue)
     environment.globals.update(
+        job_notes=job_notes,
         job_report=job_report,
         main_cause=main_cause,
         stacked=_stacked,

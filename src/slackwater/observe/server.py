@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import hmac
 import logging
 import time
 from collections.abc import Callable
@@ -23,7 +22,10 @@ from slackwater.observe.access import dashboard_key
 from slackwater.observe.endpoint import SavedEndpoint
 from slackwater.observe.findings import problems, remarks
 from slackwater.observe.history import COARSE_SECONDS, History
+from slackwater.observe.job_notes import notes_on
+from slackwater.observe.past_jobs import search_history
 from slackwater.observe.profiles import Profile
+from slackwater.protocol.viewers import viewer_of
 from slackwater.protocol.views import Status
 
 log = logging.getLogger(__name__)
@@ -40,12 +42,14 @@ ASSETS = {
     "/icon.svg": ("icon.svg", "image/svg+xml"),
     **{
         f"/{name}.js": (f"{name}.js", "text/javascript")
-        for name in ("page", "overview", "results", "tables", "charts", "map", "text")
+        for name in ("page", "overview", "history", "results", "tables", "charts", "map", "text")
     },
 }
 HEADERS = {
     "Cache-Control": "no-store",
-    "Content-Security-Policy": "default-src 'self'; base-uri 'none'; frame-ancestors 'none'",
+    # It may connect elsewhere, to find the standby that has taken over.
+    "Content-Security-Policy": "default-src 'self'; connect-src *; base-uri 'none'; "
+    "frame-ancestors 'none'",
     "Referrer-Policy": "no-referrer",
     "X-Content-Type-Options": "nosniff",
 }
@@ -64,8 +68,9 @@ class Snapshot:
         return msgspec.json.encode(self.status)
 
     @cached_property
-    def findings(self) -> dict[str, list[str]]:
-        return {"problems": problems(self.status), "remarks": remarks(self.status)}
+    def findings(self) -> dict[str, object]:
+        notes = {job.id: notes_on(job) for job in self.status.jobs}
+        return {"problems": problems(self.status), "remarks": remarks(self.status), "notes": notes}
 
     @cached_property
     def metrics(self) -> bytes:
@@ -74,7 +79,7 @@ class Snapshot:
 
 class Pages:
     def __init__(self, token: str, ask: Ask) -> None:
-        self._authorization = f"Bearer {dashboard_key(token)}".encode()
+        self._key = dashboard_key(token)
         self._ask = ask
         self._snapshot: Snapshot | None = None
         self._history = History()
@@ -87,6 +92,7 @@ class Pages:
         application.router.add_get("/api/job", self._job)
         application.router.add_get("/api/profile", self._profile)
         application.router.add_get("/api/explain", self._explain)
+        application.router.add_get("/api/history", self._past_jobs)
         application.router.add_get("/metrics", self._metrics)
         for path in ASSETS:
             application.router.add_get(path, self._asset)
@@ -103,16 +109,21 @@ class Pages:
 
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        offered = request.headers.get("Authorization", "").encode(errors="surrogateescape")
-        is_open = request.path == "/health" or request.path in ASSETS
-        if not is_open and not hmac.compare_digest(offered, self._authorization):
-            raise web.HTTPUnauthorized(
-                text="This needs the dashboard key, which `slackwater status` shows.\n",
-                headers={"WWW-Authenticate": "Bearer"},
-            )
+        if request.path != "/health" and request.path not in ASSETS:
+            self._viewer(request)
         response = await handler(request)
         response.headers.update(HEADERS)
         return response
+
+    def _viewer(self, request: web.Request) -> str | None:
+        scheme, _, key = request.headers.get("Authorization", "").partition(" ")
+        try:
+            return viewer_of(self._key, key if scheme == "Bearer" else "")
+        except ValueError:
+            raise web.HTTPUnauthorized(
+                text="This needs the dashboard key, which `slackwater status` shows.\n",
+                headers={"WWW-Authenticate": "Bearer"},
+            ) from None
 
     def _current(self) -> Snapshot:
         if not self._snapshot or time.monotonic() - self._snapshot.taken_at >= SNAPSHOT_SECONDS:
@@ -155,6 +166,9 @@ class Pages:
     async def _explain(self, request: web.Request) -> web.Response:
         found = await self._answer("explain", name=request.query.get("name", ""), partial=True)
         return web.Response(body=msgspec.json.encode(found), content_type="application/json")
+
+    async def _past_jobs(self, request: web.Request) -> web.Response:
+        return await search_history(self._answer, request, self._viewer(request))
 
     async def _answer(self, verb: str, **arguments: Any) -> Any:
         deadline = time.monotonic() + PATIENCE_SECONDS

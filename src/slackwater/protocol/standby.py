@@ -26,6 +26,7 @@ class Follow(Message):
     address: str
     head: tuple[int, int, int] = (0, 0, 0)
     acknowledged: tuple[int, int, int] = (0, 0, 0)
+    dashboard: str = ""  # the address that it will serve that at, if it comes to lead
 
 
 class Parted(Message):

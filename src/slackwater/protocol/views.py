@@ -167,6 +167,7 @@ class Standbys(Struct):
     behind: list[str]
     etcd_down: list[str] = []  # members that don't answer, or are another etcd's
     parted: list[str] = []  # schedulers that have acknowledged writes that the leader lacks
+    dashboards: list[str] = []  # where each standby would serve its dashboard
 
 
 class Status(Struct):

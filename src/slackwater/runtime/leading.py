@@ -60,6 +60,7 @@ class Leading:
         self._stop = stop
         self._loop = asyncio.get_running_loop()
         self._standbys: dict[Channel, Shipping] = {}
+        self._dashboards: dict[Channel, str] = {}
         self._parted: set[str] = set()
         self._moved = asyncio.Event()
         self._closed = threading.Event()
@@ -97,6 +98,7 @@ class Leading:
     def view(self) -> Standbys:
         view = self._term.view()
         view.etcd_down, view.parted = self._unhealthy, sorted(self._parted)
+        view.dashboards = sorted(set(self._dashboards.values()))
         return view
 
     def write(self, number: int, rows: list[Row]) -> None:
@@ -137,11 +139,13 @@ class Leading:
         self._parted.discard(hello.address)
         self._term.joined(channel, hello.address, Head(*hello.head))
         shipping = self._standbys[channel] = Shipping(channel, self._journal, theirs, expected)
+        self._dashboards[channel] = hello.dashboard
         self.standby_joined.set()
         try:
             await channel.pump(_FROM_STANDBY, hear)
         finally:
             self._standbys.pop(channel).close()
+            del self._dashboards[channel]
             self._term.left(channel)
             self._moved.set()
             if not self._closed.is_set():

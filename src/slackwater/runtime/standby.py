@@ -30,6 +30,7 @@ from slackwater.core.scheduler.succession import (
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
+from slackwater.observe.acceptor import plan_port
 from slackwater.protocol.standby import (
     Commit,
     Delete,
@@ -82,6 +83,8 @@ class Standby:
     ) -> None:
         self._settings = settings
         self._address = address
+        port = settings.dashboard_port or plan_port(settings.host, settings.state_dir)
+        self._dashboard = f"{address.removeprefix('tcp://').rpartition(':')[0]}:{port}"
         self._token = token
         self._journal = journal
         self._build = build
@@ -169,7 +172,8 @@ class Standby:
             self._stored = 0
             _send_checksums(channel, ours)
             folder = self._folder
-            channel.send(Follow(self._address, astuple(folder.head), astuple(folder.acknowledged)))
+            heads = astuple(folder.head), astuple(folder.acknowledged)
+            channel.send(Follow(self._address, *heads, self._dashboard))
             await self._copy(channel)
         except _CannotStore as error:
             self._say(f"can't keep up with the leader: {error}")

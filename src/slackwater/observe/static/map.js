@@ -11,7 +11,7 @@ const LABEL_HEIGHT = 15;
 const natural = new Intl.Collator("en", { numeric: true }).compare;
 export const used = (worker) => worker.overhead + worker.task_memory + worker.in_memory;
 const load = (worker) => (used(worker) + worker.on_disk) / worker.memory_limit;
-const CONCERN = { silent: 4, lost: 3, paused: 2, retiring: 1, running: 0 };
+const CONCERN = { silent: 5, lost: 4, paused: 3, slow: 2, retiring: 1, running: 0 };
 export const byConcern = (a, b) => CONCERN[b.state] - CONCERN[a.state] || load(b) - load(a);
 const ORDERS = {
   machine: (a, b) => natural(a.host, b.host) || natural(a.name, b.name),
@@ -116,6 +116,7 @@ function drawTile(context, colours, worker, x, y, side) {
     fill(colours.disk, x + side - strip, strip, y + side, visible);
   }
   if (alarm) outline(context, alarm, x, y, side, 1);
+  else if (worker.slow) outline(context, colours.disk, x, y, side, 2);
 }
 
 function drawLabel(context, colours, name, x, y, width) {

@@ -16,10 +16,10 @@ const charts = new Charts(byId("charts"));
 let everyJob = false;
 let redraw = () => {};
 
-export function drawOverview(status, samples) {
-  redraw = () => drawOverview(status, samples);
+export function drawOverview(status, notes, samples) {
+  redraw = () => drawOverview(status, notes, samples);
   drawFigures(status);
-  drawJobs(status.jobs);
+  drawJobs(status.jobs, notes);
   drawWorkers(status);
   charts.draw(samples, Number(byId("span").value));
   const busy = status.users.filter((user) => user.kept || user.running_jobs);
@@ -76,18 +76,20 @@ function notable(jobs) {
   return [...new Set(few.flat())];
 }
 
-function drawJobs(jobs) {
+function drawJobs(jobs, notes) {
   const shown = notable(jobs);
   const button = byId("all-jobs");
   button.hidden = !everyJob && shown.length === jobs.length;
   button.textContent = everyJob ? "Show fewer" : `Show ${jobs.length - shown.length} more`;
-  const error = ({ error }) =>
-    error ? [element("span", { className: "error" }, `${keyText(error.task)}: ${error.text}`)] : [];
-  const bar = (job) =>
-    element("progress", { className: job.state, max: job.tasks || 1, value: job.finished, ariaLabel: "Tasks finished" });
+  const lines = (texts, className) => texts.map((text) => element("span", { className }, keyText(text)));
+  const said = ({ id }) => [...lines(notes[id].faults, "error"), ...lines(notes[id].remarks, "remark-line")];
+  const bar = (job) => [
+    element("progress", { className: job.state, max: 1, value: job.done, ariaLabel: "Work done" }),
+    ...(job.state === "running" ? [element("span", { className: "note" }, notes[job.id].progress)] : []),
+  ];
   drawTable("jobs", shown, (job) => job.id, [
-    ["name", (job) => [link("job", job.id, job.name || job.id), ...error(job)], "name"],
-    ["state", (job) => pill(job.state)],
+    ["name", (job) => [link("job", job.id, job.name || job.id), ...said(job)], "name"],
+    ["state", (job) => pill(notes[job.id].state)],
     ["user", (job) => job.user],
     ["job", (job) => job.id, "id"],
     ["progress", bar, "bar"],
@@ -103,7 +105,8 @@ function drawWorkers({ workers, lost, time }) {
   const found = [
     ...workers.map((worker) => ({
       ...worker,
-      why: worker.silent ? `not heard for ${duration(worker.silent)}` : worker.paused,
+      state: worker.slow && worker.state === "running" ? "slow" : worker.state,
+      why: worker.silent ? `not heard for ${duration(worker.silent)}` : worker.paused || worker.slow,
     })),
     ...lost.map((worker) => ({
       ...worker,
@@ -127,9 +130,10 @@ function drawWorkers({ workers, lost, time }) {
 
 function drawResults(id, results) {
   drawTable(id, results.slice(0, FEW_ROWS), (result) => `${result.user} ${result.name}`, [
-    ["key", (result) => [keyLink(result.name), element("span", { className: "note" }, ` ${result.user}`)], "name"],
+    ["key", (result) => [keyLink(result.name), element("span", { className: "owner", title: result.user })], "name"],
     ["size", (result) => size(result.size), "number"],
     ["copies", (result) => count(result.copies), "number"],
+    ["reads", (result) => count(result.reads), "number"],
     ["waiters", (result) => count(result.waiters), "number"],
   ]);
 }

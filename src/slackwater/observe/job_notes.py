@@ -1,0 +1,93 @@
+"""What is said of a job, in the same words in its report, in `status` and on the dashboard."""
+
+from __future__ import annotations
+
+from msgspec import Struct
+
+from slackwater.observe.text import count_text, seconds_text
+from slackwater.protocol.views import JobError, JobView, Obstacle, Straggler
+
+SHORT_OF_CORES = 0.6  # of its running tasks, computing where no core was spare
+MOST_LISTED_ERRORS = 3  # in a list of jobs, or a sentence
+
+
+class Notes(Struct):
+    """For a job's row in a list."""
+
+    state: str
+    progress: str
+    faults: list[str]
+    remarks: list[str]
+
+
+def notes_on(job: JobView) -> Notes:
+    found = errors(job)
+    faults = [f"{each.task}: {each.text}" for each in found[:MOST_LISTED_ERRORS]]
+    if more := len(found[MOST_LISTED_ERRORS:]):
+        faults.append(f"Its report has {count_text(more, 'more error')}.")
+    remarks, straggler = [], job.straggler
+    if job.obstacle:
+        faults.append(obstacle_text(job.obstacle))
+    if straggler and (straggler.task.running or 4 * straggler.task.seconds >= job.seconds):
+        remarks.append(straggler_text(straggler))
+    elif is_short_of_cores(job):
+        remarks.append("The cores are the limit: its tasks compute, and none is spare.")
+    return Notes(state_text(job), progress_text(job), faults, remarks)
+
+
+def state_text(job: JobView) -> str:
+    return "stuck" if job.obstacle and job.obstacle.stops_job else job.state
+
+
+def progress_text(job: JobView) -> str:
+    done = f"{int(100 * job.done)}%"
+    if job.left is None:
+        return done
+    left = f"{max(job.left, 1):.0f} s" if job.left < 120 else seconds_text(job.left)
+    return f"{done}, about {left} left"
+
+
+def is_short_of_cores(job: JobView) -> bool:
+    return (job.on_full_cores or 0.0) >= SHORT_OF_CORES
+
+
+def straggler_text(straggler: Straggler) -> str:
+    task = straggler.task
+    how = "has run for" if task.running else "took"
+    others = f"{seconds_text(straggler.usual)} for {count_text(straggler.others, 'other')}"
+    return f"{task.name} {how} {seconds_text(task.seconds)} on {task.worker}, against {others}."
+
+
+def obstacle_text(obstacle: Obstacle) -> str:
+    needs, offered, named = obstacle.resources, obstacle.offered, " or ".join(obstacle.workers)
+    if offered is None:
+        why = f"it is tied to {named}, and no such worker is" if named else "no worker is"
+        return f"{obstacle.task} can't start: {why} connected."
+    among = "none of the workers that it is tied to" if named else "no worker"
+    if short := [name for name in needs if offered[name] < needs[name]]:
+        most = offered[short[0]]
+        what = f"{short[0]}={needs[short[0]]:g}"
+        lack = f"more than {most:g}" if most else "that resource"
+    else:
+        what = ", ".join(f"{name}={amount:g}" for name, amount in needs.items())
+        lack = "all of those"
+    return f"{obstacle.task} can't start: it needs {what}, and {among} has {lack}."
+
+
+def errors(job: JobView) -> list[JobError]:
+    return [job.error, *job.error.others] if job.error else []
+
+
+def errors_text(job: JobView, first: JobError) -> str:
+    if not first.others:
+        what = f"{job.failed:,} tasks failed, first" if job.failed > 1 else "A task failed,"
+        return f"{what} {first.task}: {first.text}"
+    found = errors(job)
+    listed = "; ".join(f"{each.task}: {each.text}" for each in found[:MOST_LISTED_ERRORS])
+    more = "; and more" * (len(found) > MOST_LISTED_ERRORS)
+    return f"{job.failed:,} tasks failed, with different errors. {listed}{more}"
+
+
+def failed_text(error: JobError) -> str:
+    similar = f", and {error.similar:,} more with errors like it" * bool(error.similar)
+    return f"{count_text(error.tasks, 'task')}{similar}"
