@@ -30,7 +30,7 @@ from slackwater.net import links
 from slackwater.net.addresses import contact_of
 from slackwater.net.channel import Channel
 from slackwater.net.interfaces import outward_host
-from slackwater.net.schedulers import Schedulers
+from slackwater.net.schedulers import Schedulers, giving_up_after
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.exchanges import MeasureSections
@@ -146,22 +146,27 @@ class Worker:
     async def _stay_connected(self) -> None:
         process_id, known = int.from_bytes(os.urandom(7)), versions()
         while True:
+            async with giving_up_after(self._settings.death_timeout):
+                channel = await self._connect()
+            self._unsent.clear()
+            channel.favour()
+            self._channel = channel
+            self._gathering.address = address = self._address(channel)
+            self._act_on(events.Connected(address, process_id, known))
+            await channel.pump(_TO_WORKER, self._hear)
+            self._channel = None
+            self._act_on(events.Disconnected())
+            log.info("lost the scheduler; reconnecting")
+            await asyncio.sleep(RECONNECT_SECONDS)
+
+    async def _connect(self) -> Channel:
+        while True:
             try:
-                channel = await self._schedulers.connect(self._token, CONNECT_SECONDS)
+                return await self._schedulers.connect(self._token, CONNECT_SECONDS)
             except (links.WrongToken, links.WrongVersion) as error:
                 raise StartError(str(error)) from None
             except OSError as error:
                 log.debug("waiting for the scheduler: %s", error)
-            else:
-                self._unsent.clear()
-                channel.favour()
-                self._channel = channel
-                self._gathering.address = address = self._address(channel)
-                self._act_on(events.Connected(address, process_id, known))
-                await channel.pump(_TO_WORKER, self._hear)
-                self._channel = None
-                self._act_on(events.Disconnected())
-                log.info("lost the scheduler; reconnecting")
             await asyncio.sleep(RECONNECT_SECONDS)
 
     def _address(self, channel: Channel) -> str:
