@@ -85,6 +85,8 @@ def _memory(record: Record) -> Iterator[Violation]:
 def _executions(record: Record) -> Iterator[Violation]:
     record.exercised["tasks"] += len(record.executions)
     profile = record.plan.profile
+    if profile == "sick" and all(fault.kind != "slow-disk" for fault in record.plan.faults):
+        profile = "calm"  # only what is stranded on a very slow disk may be made again
     for task, events in record.executions.items():
         started = [place for event, place in events if event == "started"]
         finished = [place for event, place in events if event == "finished"]
@@ -116,6 +118,9 @@ def _logs(record: Record) -> Iterator[Violation]:
         last = text.strip().rpartition("\n")[2]
         if "Traceback" in text:
             yield Violation("crash", f"{name} logged a traceback; its log ends: {last}")
+        elif record.plan.profile == "sick":
+            for line in [x for x in text.splitlines() if " lost: " in x][:1]:
+                yield Violation("evicted", f"a worker was only slow, but {name} logged: {line}")
         elif record.plan.profile == "calm":
             # `_executions` judges which task the warning was about.
             lines = text.splitlines()

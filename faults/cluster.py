@@ -30,7 +30,8 @@ class Cluster:
     def __init__(self, record: Record, folder: Path) -> None:
         self.record = record
         self.router = Router(record.plan) if record.plan.routed else None
-        self.launcher = Launcher(folder, self.router)
+        slow_disks = any(fault.kind == "slow-disk" for fault in record.plan.faults)
+        self.launcher = Launcher(folder, self.router, slow_disks)
         self.network = Network(record, self.launcher.token)
         self.network.on_passed = self._notice
         self.state = folder / "state"

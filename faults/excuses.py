@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 
-from faults.plan import CLIENTS, FORGETTING, SILENCES, Fault, Plan
+from faults.plan import CLIENTS, FORGETTING, SICKNESSES, SILENCES, Fault, Plan
 from faults.record import Injected, Outcome, Record
 
 SILENT_SECONDS = 30.0  # from a lock's holder, after which those who wait are told
@@ -19,6 +19,7 @@ def excuses(record: Record, outcome: Outcome) -> set[str]:
     """A lost session is left out: each client may have one for each wrong start."""
     allowed = {"ClusterFull"} if outcome.kind == "oversized" else set()
     before = [each for each in record.injected if each.began < (outcome.ended or math.inf)]
+    before = [each for each in before if each.fault.kind not in SICKNESSES]  # these excuse nothing
     faults = [each.fault for each in before]
     met = [each.fault for each in before if each.ended > outcome.began]
     forgot = any(fault.kind in FORGETTING for fault in faults)

@@ -20,9 +20,18 @@ from faults.cluster import Cluster
 from faults.damage import damage_spill_folder, damage_state_folder
 from faults.disks import DiskFaults
 from faults.network import Way
-from faults.plan import CLIENTS, FAULT_SECONDS, OF_STANDBYS, RESTARTING, SCHEDULER, Fault
+from faults.plan import (
+    CLIENTS,
+    FAULT_SECONDS,
+    OF_STANDBYS,
+    RESTARTING,
+    SCHEDULER,
+    SICKNESSES,
+    Fault,
+)
 from faults.processes import Process
 from faults.record import Injected, Link, Load
+from faults.sickness import Sicknesses
 from faults.standbys import StandbyCluster
 from slackwater.config.limits import MIB
 from slackwater.config.settings import WorkerSettings
@@ -60,8 +69,16 @@ class Injector:
         async with self._turns[fault.victim] if fault.kind in _EXCLUSIVE else asyncio.Lock():
             doer = self._takeovers if fault.kind in OF_STANDBYS else self
             self._record.injected.append(injected := Injected(fault, time.monotonic()))
-            await getattr(doer, fault.kind.replace("-", "_"))(fault)
+            await getattr(doer, "sicken" if fault.kind in SICKNESSES else _method(fault))(fault)
             injected.ended = time.monotonic()
+
+    async def sicken(self, fault: Fault) -> None:
+        sickness = getattr(Sicknesses(self._cluster), _method(fault))(fault)
+        if fault.manner == "recovering":
+            with sickness:
+                await asyncio.sleep(fault.seconds)
+        else:
+            self.lasting.enter_context(sickness)
 
     async def kill(self, fault: Fault) -> None:
         await self._cluster.kill(fault.victim)
@@ -301,6 +318,10 @@ class Injector:
         }  # fmt: skip
         current = self._cluster.processes[SCHEDULER].address
         return {link.scheduler, current} <= welcomers and link.said[0].passed < time.monotonic()
+
+
+def _method(fault: Fault) -> str:
+    return fault.kind.replace("-", "_")
 
 
 def _both_ways(name: str, others: list[str]) -> list[Way]:

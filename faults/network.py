@@ -48,6 +48,21 @@ class _Flow:
     parcels: asyncio.Queue[Parcel | None]
 
 
+@dataclass
+class _Throttle:
+    """A machine's slow link. What crosses it in one direction takes turns, control messages too."""
+
+    workers: list[str]
+    rate: int
+    free_at: dict[bool, float]  # by whether that is outwards
+
+    async def carry(self, way: Way, size: int) -> None:
+        if (out := way[0] in self.workers) != (way[1] in self.workers):
+            now = time.monotonic()
+            self.free_at[out] = max(self.free_at.get(out, now), now) + size / self.rate
+            await asyncio.sleep(self.free_at[out] - now)
+
+
 class Network:
     def __init__(self, record: Record, token: str) -> None:
         self.addresses: dict[str, str] = {}  # where each live server really listens
@@ -59,6 +74,7 @@ class Network:
         self._cuts: Counter[Way] = Counter()
         self._resets: Counter[Way] = Counter()
         self._healed = asyncio.Event()
+        self._throttle: _Throttle | None = None
         self._gates: dict[tuple[str, str, str], tuple[asyncio.Server, str]] = {}
         self._behind: dict[str, tuple[str, str]] = {}  # a gate's worker, and its real address
         self._flows: set[_Flow] = set()
@@ -89,6 +105,14 @@ class Network:
             self._healed.set()
             self._healed = asyncio.Event()
 
+    @contextlib.contextmanager
+    def throttling(self, workers: list[str], rate: int) -> Iterator[None]:
+        self._throttle = _Throttle(workers, rate, {})
+        try:
+            yield
+        finally:
+            self._throttle = None
+
     def reset(self, ways: list[Way]) -> None:
         for link, flow in self._links.items():
             if flow.way in ways:
@@ -102,7 +126,9 @@ class Network:
             server.close()
         self.reset([flow.way for flow in self._flows])
 
-    async def _passable(self, way: Way) -> None:
+    async def _passable(self, way: Way, size: int = 0) -> None:
+        if self._throttle:
+            await self._throttle.carry(way, size)
         while self._cuts[way]:
             await self._healed.wait()
 
@@ -144,7 +170,7 @@ class Network:
     async def _carry_data(self, flow: _Flow) -> None:
         with contextlib.suppress(OSError):
             while chunk := await flow.reader.read(CHUNK_BYTES):
-                await self._passable(flow.way)
+                await self._passable(flow.way, len(chunk))
                 if self.corrupting[flow.way[0]] and len(chunk) >= BULK_BYTES:
                     self._record.exercised["corrupted chunks"] += 1
                     chunk = chunk[:PAGE] + bytes([chunk[PAGE] ^ 1]) + chunk[PAGE + 1 :]
@@ -195,15 +221,17 @@ class Network:
 
     async def _deliver(self, flow: _Flow) -> None:
         while True:
-            parcel = await flow.parcels.get()
-            await self._passable(flow.way)
-            if parcel is None or flow.writer.is_closing():
-                return flow.writer.close()
-            now = time.monotonic()
-            flow.writer.write(parcel[0])
-            for said in parcel[1]:
-                said.passed = now
-                self.on_passed(said)
+            parcels = [await flow.parcels.get()]
+            parcels += [flow.parcels.get_nowait() for _ in range(flow.parcels.qsize())]
+            await self._passable(flow.way, sum(len(each[0]) for each in parcels if each))
+            for parcel in parcels:
+                if parcel is None or flow.writer.is_closing():
+                    return flow.writer.close()
+                now = time.monotonic()
+                flow.writer.write(parcel[0])
+                for said in parcel[1]:
+                    said.passed = now
+                    self.on_passed(said)
 
     def _post(self, link: Link, flow: _Flow, messages: list[Message], now: float) -> None:
         frame = encode(messages)

@@ -28,6 +28,7 @@ FIRST_TOGETHER_SEED = 4_000_000  # from here on, jobs use locks, queues, plugins
 FIRST_CROWDED_SEED = 5_000_000  # from here on, exchanges spill, on workers of a few slots
 FIRST_KEEPING_SEED = 6_000_000  # from here on, faults aim at what must be kept
 FIRST_TILED_SEED = 7_000_000  # from here on, every graph is cut into tiles
+FIRST_SICK_SEED = 8_000_000  # from here on, machines are slow, and nothing else goes wrong
 TILE_WIDTHS = (1, 2, 4, 8, 32)
 LARGE_CAPS = (1024, 1280, 1536)
 
@@ -101,6 +102,14 @@ DISK_FAULTS = {
     "mistake-etcd": ("old",),
 }
 OF_STANDBYS = TAKEOVERS | DISK_FAULTS
+# How badly: in bytes a second, or in programs that share the machine's one core.
+SICKNESSES = {
+    "slow-disk": (3 * MIB, 10 * MIB, 30 * MIB),
+    "slow-link": (2 * MIB, 6 * MIB, 25 * MIB),
+    "slow-cpu": (2, 4),
+}
+COURSES = ("throughout", "from-halfway", "recovering")
+_SOMETIMES_SICK = ("mixed", "harmless", "routed")  # beside their other faults
 _CUTS = ("both", "out", "in", "reset")
 _MANNERS = {
     **OF_STANDBYS,
@@ -134,9 +143,11 @@ class Fault:
     victim: str
     manner: str
     seconds: float
+    rate: int = 0  # of a sickness
 
     def __str__(self) -> str:
-        return f"{self.at:.2f}s {self.kind} {self.victim} {self.manner} for {self.seconds:.2f}s"
+        how = f"{self.manner} at {self.rate}" if self.rate else self.manner
+        return f"{self.at:.2f}s {self.kind} {self.victim} {how} for {self.seconds:.2f}s"
 
 
 @dataclass(frozen=True)
@@ -155,13 +166,14 @@ class Plan:
     @property
     def tile_width(self) -> int:
         """0 leaves it to the client, which tiles only large graphs."""
-        return Random(self.seed).choice(TILE_WIDTHS) if self.seed >= FIRST_TILED_SEED else 0
+        is_tiled = FIRST_TILED_SEED <= self.seed < FIRST_SICK_SEED
+        return Random(self.seed).choice(TILE_WIDTHS) if is_tiled else 0
 
     @property
     def routed(self) -> bool:
         # The proxies can't tell which worker asks for an exchange's sections.
         exchanging = self.work in ("tables", "crowded")
-        return self.profile in ROUTED or (self.profile == "lasting-cut" and exchanging)
+        return self.profile in ROUTED or (self.profile in ("lasting-cut", "sick") and exchanging)
 
 
 def make_plan(seed: int) -> Plan:
@@ -180,10 +192,24 @@ def make_plan(seed: int) -> Plan:
         faults[0] = away = replace(faults[0], seconds=random.uniform(12, 24))
         faults[1:] = [replace(each, at=away.at + random.uniform(0, 7)) for each in faults[1:]]
     standbys = random.randint(1, 2) if profile in (*STANDBY_PROFILES, *DISK_PROFILES) else 0
+    faults += _sicknesses(Random(f"sick-machine-{seed}"), profile, nodes, work)
     return Plan(seed, profile, nodes, sorted(faults, key=lambda fault: fault.at), work, standbys)
 
 
+def _sicknesses(random: Random, profile: str, nodes: list[NodePlan], work: str) -> list[Fault]:
+    counts = (1, 1, 2, 3) if profile == "sick" else (0, 1) if profile in _SOMETIMES_SICK else (0,)
+    faults, span = [], FAULT_SECONDS[work]
+    for kind in random.sample(list(SICKNESSES), random.choice(counts)):
+        course, rate = random.choice(COURSES), random.choice(SICKNESSES[kind])
+        at = {"throughout": 0, "from-halfway": span / 2}.get(course, random.uniform(0, span / 2))
+        seconds = random.uniform(4, 12) if course == "recovering" else 0
+        faults.append(Fault(at, kind, random.choice(nodes).name, course, seconds, rate))
+    return faults
+
+
 def _profile(seed: int) -> str:
+    if seed >= FIRST_SICK_SEED:
+        return "sick"
     if seed >= FIRST_TILED_SEED:
         return TILED_PROFILES.get(seed % PROFILE_PERIOD, "mixed")
     if seed >= FIRST_KEEPING_SEED:
@@ -198,6 +224,8 @@ def _profile(seed: int) -> str:
 def _work(seed: int, profile: str) -> str:
     if profile == "full":
         return "oversized"
+    if seed >= FIRST_SICK_SEED:
+        return "tables" if seed % 3 == 2 else "graphs"
     if seed >= FIRST_TILED_SEED:
         return "tables" if seed // PROFILE_PERIOD % 3 == 2 else "tiled"
     if seed >= FIRST_KEEPING_SEED:

@@ -59,8 +59,12 @@ class Process:
 
 
 class Launcher:
-    def __init__(self, folder: Path, router: Router | None = None) -> None:
+    def __init__(
+        self, folder: Path, router: Router | None = None, slow_disks: bool = False
+    ) -> None:
+        """With `slow_disks`, a worker's disk has the rate in the file that `disk_of` names."""
         self.folder = folder
+        self._slow_disks = slow_disks
         self.router = router
         self.token = secrets.token_hex(16)
         self.started: list[Process] = []
@@ -69,6 +73,11 @@ class Launcher:
 
     def spill_dir(self, name: str) -> Path:
         return self.folder / "spill" / name
+
+    def disk_of(self, node: NodePlan) -> Path:
+        if not (path := self.folder / f"rate-of-{node.host}").exists():
+            path.write_bytes(bytes(16))
+        return path
 
     async def scheduler(self, state: Path, *flags: str) -> Process:
         """Returns once it listens, or has exited."""
@@ -96,12 +105,18 @@ class Launcher:
         )
 
     async def worker(self, node: NodePlan, scheduler: str) -> Process:
-        return await self.start(
+        variables = {TRACE_VARIABLE: str(self.folder / "trace" / node.name)}
+        if self._slow_disks:
+            variables["FAULTS_DISK"] = str(self.disk_of(node))
+            variables["PYTHONPATH"] = _python_path(ROOT / "faults" / "slow_disk")
+        return await self._execute(
             node.name,
-            *("slackwater", "worker", f"tcp://{scheduler}", *self._place(node.name, node.host)),
+            *(sys.executable, "-m", "slackwater", "worker", f"tcp://{scheduler}"),
+            *self._place(node.name, node.host),
             *(f"--name={node.name}", f"--slots={node.slots}"),
             *(f"--memory-limit={node.memory_limit}", f"--spill-limit={node.spill_limit}"),
             f"--spill-dir={self.spill_dir(node.name)}",
+            **variables,
         )
 
     def _place(self, name: str, host: str) -> tuple[str, str]:
@@ -112,14 +127,13 @@ class Launcher:
     async def start(self, name: str, module: str, *arguments: str) -> Process:
         return await self._execute(name, sys.executable, "-m", module, *arguments)
 
-    async def _execute(self, name: str, *command: str) -> Process:
+    async def _execute(self, name: str, *command: str, **variables: str) -> Process:
         environment = {k: v for k, v in os.environ.items() if not k.startswith("SLACKWATER_")} | {
             "SLACKWATER_TOKEN": self.token,
-            "PYTHONPATH": os.pathsep.join(filter(None, [str(ROOT), os.getenv("PYTHONPATH")])),
+            "PYTHONPATH": _python_path(),
             "OPENBLAS_NUM_THREADS": "1",
+            **variables,
         }
-        if "worker" in command:
-            environment[TRACE_VARIABLE] = str(self.folder / "trace" / name)
         machine = name if self.router and name in self.router.hosts else CLIENTS[0]
         with open(self.folder / "logs" / name, "ab") as log:
             child = await asyncio.create_subprocess_exec(
@@ -140,3 +154,7 @@ class Launcher:
             process.freeze()
         for process in self.started:
             await process.kill()
+
+
+def _python_path(*first: Path) -> str:
+    return os.pathsep.join(filter(None, [*map(str, first), str(ROOT), os.getenv("PYTHONPATH")]))

@@ -77,6 +77,20 @@ class Router:
         finally:
             _ip([f"rule del {rule}" for rule in rules])
 
+    @contextlib.contextmanager
+    def throttling(self, victim: str, rate: int) -> Iterator[None]:
+        """Each end of its machine's link sends this many bytes a second, and drops any excess."""
+        number = list(self._holders).index(self.hosts[victim]) + 1
+        ends = [([], f"machine{number}"), (self.entry(victim), "eth0")]
+        bucket = "tbf", "rate", f"{rate}bps", "burst", "128k", "latency", "200ms"
+        for entry, link in ends:
+            subprocess.run([*entry, "tc", "qdisc", "add", "dev", link, "root", *bucket], check=True)
+        try:
+            yield
+        finally:
+            for entry, link in ends:
+                subprocess.run([*entry, "tc", "qdisc", "del", "dev", link, "root"], check=True)
+
     def close(self) -> None:
         for holder in self._holders.values():
             holder.communicate()

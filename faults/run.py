@@ -131,6 +131,8 @@ async def _run(record: Record, folder: Path, skipped: list[str]) -> None:
     try:
         await cluster.start()
         cluster.spawn(cluster.time_peaks())
+        if record.plan.profile == "sick":
+            cluster.spawn(_count_verdicts(cluster))
         if await _load_and_inject(cluster, skipped):
             await _await_tidy(cluster)
         else:
@@ -193,6 +195,19 @@ async def _await_return(cluster: Cluster) -> None:
         if time.monotonic() > deadline:
             return cluster.record.violate("hang", "a worker did not return after the faults")
         await asyncio.sleep(0.1)
+
+
+async def _count_verdicts(cluster: Cluster) -> None:
+    """Whether `status` names a sick machine depends on the work that it gets, so it is no check."""
+    sick = {cluster.nodes[fault.victim].host for fault in cluster.record.plan.faults}
+    named: set[str] = set()
+    while True:
+        await asyncio.sleep(0.5)
+        for worker in (await cluster.observer.ask("status"))["workers"]:
+            if worker["slow"] and (host := cluster.nodes[worker["name"]].host) not in named:
+                named.add(host)
+                kind = "sick" if host in sick else "other"
+                cluster.record.exercised[f"{kind} machines named as slow"] += 1
 
 
 async def _read_outcomes(record: Record, clients: Process, working: asyncio.Event) -> None:

@@ -321,6 +321,17 @@ def test_each_second_start_needs_a_warning_of_its_own(task, starts, warned, expe
     assert story.broken() == expected
 
 
+@pytest.mark.parametrize(("kind", "expected"), [("slow-link", ["redone"]), ("slow-disk", [])])
+def test_a_sick_machine_is_not_lost_and_excuses_no_error(kind, expected):
+    story, fault = Story("sick"), Fault(0, kind, "a", "throughout", 0, 1)
+    story.record.plan.faults.append(fault)
+    story.record.injected.append(Injected(fault, 0))
+    story.record.outcomes.append(Outcome("c0j0", "ranks", 0, 1, 2, error="KilledWorker"))
+    story.record.executions["source"] = [("finished", "a at 1"), ("finished", "b at 2")]
+    story.record.logs["scheduler"] = "WARNING slackwater.runtime.scheduler: lost: 'a': silent"
+    assert story.broken() == ["error", *expected, "evicted"]
+
+
 def test_logs_are_quiet_in_a_calm_run_of_large_tasks_too():
     story = Story("calm")
     story.record.plan = replace(story.record.plan, work="wide")

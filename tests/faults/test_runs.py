@@ -1,3 +1,4 @@
+import itertools
 import subprocess
 import sys
 
@@ -7,7 +8,16 @@ from faults import jobs
 from faults.checks import judge
 from faults.load import Loader
 from faults.mixes import MIXES
-from faults.plan import FIRST_KEEPING_SEED, FIRST_STANDBY_SEED, MIXED, OF_STANDBYS, make_plan
+from faults.plan import (
+    COURSES,
+    FIRST_KEEPING_SEED,
+    FIRST_SICK_SEED,
+    FIRST_STANDBY_SEED,
+    MIXED,
+    OF_STANDBYS,
+    SICKNESSES,
+    make_plan,
+)
 from faults.processes import ROOT
 from faults.record import Load
 from faults.run import run_seed
@@ -47,7 +57,13 @@ def test_seeds_repeat_and_cover_every_fault():
     plans = [make_plan(seed) for seed in range(200)]
     assert plans == [make_plan(seed) for seed in range(200)]
     alone = {"drop-packets", "mistake-state", "part-peers", "kill-client", "abandon"}
-    assert {*MIXED, *alone} == {fault.kind for plan in plans for fault in plan.faults}
+    assert {*MIXED, *SICKNESSES, *alone} == {fault.kind for plan in plans for fault in plan.faults}
+
+
+def test_sick_seeds_cover_every_sickness_in_every_course_with_and_without_proxies():
+    plans = [make_plan(FIRST_SICK_SEED + seed) for seed in range(60)]
+    met = {(fault.kind, fault.manner, plan.routed) for plan in plans for fault in plan.faults}
+    assert met == set(itertools.product(SICKNESSES, COURSES, (False, True)))
 
 
 def test_standby_seeds_cover_every_takeover_in_every_manner():
