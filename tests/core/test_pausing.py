@@ -5,8 +5,11 @@ import pytest
 from slackwater.config.limits import MIB
 from slackwater.core.worker import effects, events
 from slackwater.protocol import workers as link
+from slackwater.protocol.memory import Holding
+from slackwater.protocol.slots import NeedOutput, Result
 from slackwater.protocol.tasks import Returned, Run
-from tests.core.node import Node
+from tests.core.node import CHECKSUM, Node
+from tests.core.test_admission import Busy
 
 
 def run(key):
@@ -46,6 +49,21 @@ def test_a_pause_that_lasts_hands_back_the_queue():
     fill(node).wait(3)
     assert node.health.stalled and not node.health.out_of_room
     assert node.take(Returned) == [Returned([1000])]
+
+
+def test_a_wait_for_other_tasks_is_not_held_against_the_disk():
+    node = Busy(slots=2)
+    node.run(1)
+    node.run(2)
+    assert node.grows(0, 600) and not node.grows(1, 450)
+    for _ in range(3):
+        node.wait(1)
+    assert node.machine.admission.blocked
+    node.says(0, NeedOutput(100 * MIB))
+    node.says(0, Holding(600 * MIB, 0), Result(100 * MIB, CHECKSUM, 3.0, None))
+    assert node.take(effects.Write) and not node.health.stalled
+    node.wait(3)
+    assert "the disk is slow" in node.health.paused
 
 
 def test_a_full_disk_stalls_it_at_once_and_it_tries_again_each_second():
