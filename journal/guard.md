@@ -68,6 +68,27 @@ Each task ran three times on a 256 MiB worker that was full of results, measured
 - What a tree touched between a survey and the stop looked like a system call that can't be stopped,
   and had it killed. A kill now needs 3 MiB of growth after the stop.
 
+## Many threads, and huge pages
+
+`benchmarks/overshoot.py` has threads start together to fill a reserve, on a full 512 MiB node with
+32 cores. These are the highest peaks in MiB, of 2 to 14 runs each, at a load of 7 to 55.
+
+| With each change added | 8 threads | 32 threads | 8, with signals blocked | 32, with signals blocked |
+|---|---|---|---|---|
+| None, in huge pages | 671 | 604 | 623 | 553 |
+| Reserves get no huge pages | 505 | 531 | 588 | 614 |
+| A tree of many threads is looked at every millisecond | 503 | 572 | 567 | 554 |
+| All growth counts while a thread waits, and each thread is sent `SIGSTOP` | 495 | 479 | 518 | 555 |
+| Such a tree's margin may be 1/8 of the cap, not 1/32 | Not run | Not run | 507 | 538 |
+
+We expected the quicker looks to be enough. A trace of the guard showed a tree 16 MiB over its limit
+and left alone: one thread waited at the gate, and its request made the others' growth pass for
+announced. With a request of 384 MiB, a tree held 210 MiB against a limit of 115 or less.
+
+What remains is the first millisecond or two of a burst. Two cures were not built. Charging each
+thread 8 MiB ahead would give most of a small worker to idle pools. Narrowing a task's cores as
+memory fills would change the size of its libraries' pools, and so the order of their sums.
+
 ## Threads that a fork would miss
 
 Go's threads have no names, so they passed for those of OpenBLAS, which starts its own again after a
@@ -91,7 +112,7 @@ The soak's mix starts few tasks again even in version 0.2 (2 of 4,321), so it is
 - A file in memory that a task has closed is not counted without a cgroup.
 - Two tasks that attach one segment are each charged for it. Charging one would leave it uncharged
   between that task's end and the other's next grant.
-- Huge pages and many threads can fill more than the slack between two looks.
+- Under 1 GiB a core, many threads can still fill more than the slack between two looks.
 - An idle image stays charged about 1.5 MiB for each fork in its latest burst, for pages that it
   rewrote while that fork may have kept the old ones.
 - A fork can come to be charged for the 20 to 30 MiB that it still shares with its template. With

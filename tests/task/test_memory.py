@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -178,6 +179,40 @@ def test_nothing_grows_while_the_worker_does_not_answer(worker, way):
         worker.run(lambda: WAYS[way]() and None)
     time.sleep(0.1)
     assert worker.held_by_tree() < limit + SAMPLED
+
+
+def test_what_one_thread_waits_for_is_no_cover_for_another(worker):
+    def task():
+        libc, block = ctypes.CDLL(None), mmap.mmap(-1, 4 * GIB, mmap.MAP_PRIVATE)
+        start, thread = ctypes.byref(ctypes.c_char.from_buffer(block)), ctypes.c_void_p()
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        libc.pthread_create(ctypes.byref(thread), None, libc.malloc, ctypes.c_size_t(4 * SIZE))
+        ctypes.memset(start, 1, 2 * SIZE)
+        time.sleep(60)
+
+    worker.run(lambda: np.zeros(1))
+    worker.most = limit = worker.held + 96 * MIB
+    with pytest.raises(CannotFit):
+        worker.run(task)
+    time.sleep(0.4)
+    assert worker.held_by_tree() < limit + SAMPLED
+
+
+@pytest.mark.skipif(not os.path.isdir("/sys/kernel/mm/transparent_hugepage"), reason="has none")
+def test_only_what_is_charged_gets_huge_pages_where_the_slack_is_small(worker):
+    def advice_for(address):
+        with open("/proc/self/smaps") as smaps:
+            maps = re.findall(r"(?ms)^(\w+)-(\w+) .*?^VmFlags:(.*?)$", smaps.read())
+        (flags,) = (flags for start, end, flags in maps if int(start, 16) <= address < int(end, 16))
+        return {"hg", "nh"}.intersection(flags.split())  # asked for, and forbidden
+
+    def task():
+        array, reserve = np.empty(SIZE, "B"), mmap.mmap(-1, GIB, mmap.MAP_PRIVATE)
+        reserve.madvise(mmap.MADV_HUGEPAGE)
+        blocks = array, np.frombuffer(reserve, "B")
+        return [advice_for(each.ctypes.data + MIB) for each in blocks]
+
+    assert worker.run(task) == [{"hg"}, {"nh"}]
 
 
 def idle_threads():

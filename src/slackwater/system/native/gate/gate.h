@@ -93,7 +93,7 @@ struct page {
     struct member members[MOST_MEMBERS];
 };
 
-struct family { int count, pids[MOST_MEMBERS], parents[MOST_MEMBERS]; }; /* parents first */
+struct family { int count, threads, pids[MOST_MEMBERS], parents[MOST_MEMBERS]; }; /* parents first */
 struct sizes { int64_t anonymous, present, mapped; }; /* `mapped` leaves out private, writable maps */
 struct holding { int64_t held, unannounced; }; /* the second counts only in how it changes */
 

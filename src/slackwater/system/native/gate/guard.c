@@ -10,6 +10,7 @@
  */
 #include "gate.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
@@ -28,7 +29,8 @@
 #define LOOK_MS 4    /* so 8 MiB between two looks, which is the least slack */
 #define MOST_CROWDING 6 /* by which that time is stretched while tasks queue for cores */
 #define MOST_UNSEEN_MS 20 /* of a tree's processor time, however much room it has */
-#define CLOSE_MS 1   /* while a tree grows unannounced */
+#define CLOSE_MS 1   /* while a tree grows unannounced, or has more threads than the slack covers */
+#define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
 #define DOZE_MS 100  /* while no task runs, and nothing else has for this long */
 #define CALM_US 20000 /* without such growth, after which a tree is no longer watched closely */
 #define THOROUGH_US 200000 /* between searches for children and files that nothing has hinted at */
@@ -47,11 +49,13 @@ struct tree {
     int64_t grew_at, searched_at, rang_at;
     int64_t halted_at, halted_cpu; /* what it held and had used just after it was stopped */
     int64_t ran, queued, crowding; /* the last is how many times slower it runs for queueing */
+    int64_t waited_under;          /* its limit, if it was waiting for more at the last look */
     int answers, was_running;
 };
 
 static struct tree *trees;
 static int runnable, newest_pid; /* of the whole machine; the second changes when anything starts */
+static int core_count;
 static int64_t load_read_at;
 
 /* The processor time that these processes have used. No memory is made without any. */
@@ -95,11 +99,22 @@ static int64_t node_memory(struct page *any) {
     return sum;
 }
 
+/* A signal to a process goes to one thread, and the others run on until that one has had a core. */
+static void stop_threads(int pid) {
+    char path[32];
+    sprintf(path, "/proc/%d/task", pid);
+    DIR *threads = opendir(path);
+    for (struct dirent *thread; threads && (thread = readdir(threads));)
+        if (thread->d_name[0] != '.') syscall(SYS_tgkill, pid, atoi(thread->d_name), SIGSTOP);
+    if (threads) closedir(threads);
+}
+
 /* Parents stop first and go on last, so that none sees its child stop. */
 static void halt(struct tree *tree, int number) {
     struct family *halted = &tree->halted;
-    list_family(tree->page->root, &tree->family);
     tree->page->stopped = 1;
+    stop_threads(tree->page->root); /* at once, as listing their children takes a millisecond */
+    list_family(tree->page->root, &tree->family);
     for (int i = 0; i < tree->family.count; i++) {
         int pid = tree->family.pids[i], at = 0;
         while (at < halted->count && halted->pids[at] != pid) at++;
@@ -140,6 +155,12 @@ static void survey(struct tree *tree, int64_t now, int is_urgent) {
     if (is_due) tree->searched_at = now, measure_crowding(tree);
 }
 
+/* Whether its threads, if all woke at once, could fill more than the slack between two looks. */
+static int is_wide(struct tree *tree) {
+    int64_t fill = MIN(tree->family.threads - IDLE_THREADS, core_count) * FILL_A_MS * LOOK_MS;
+    return tree->page->in_task && fill > MAX(tree->page->largest / 64, FILL_A_MS * LOOK_MS);
+}
+
 /* Returns whether the tree is running. */
 static int look(struct tree *tree, int64_t now) {
     struct page *page = tree->page;
@@ -149,17 +170,27 @@ static int look(struct tree *tree, int64_t now) {
     int is_growing = now < tree->grew_at + CALM_US;
     tree->cpu = cpu;
     /* The clock of a thread that is on a core moves only at the kernel's ticks. */
-    if (is_running || tree->was_running || is_growing) survey(tree, now, is_growing);
+    int is_urgent = is_growing || is_wide(tree);
+    if (is_running || tree->was_running || is_urgent) survey(tree, now, is_urgent);
     tree->was_running = is_running;
 
     struct holding holding = holding_of(page);
     int64_t growth = holding.held - tree->last.held;
-    int64_t unannounced = MIN(holding.unannounced - tree->last.unannounced, growth);
+    /* While one thread waits at the gate, what it has announced is no cover for the others. */
+    int is_waiting = slackwater_total(page, page->tight) - page->surge > page->limit;
+    int has_waited = is_waiting && tree->waited_under == page->limit;
+    int64_t unannounced =
+        has_waited ? growth : MIN(holding.unannounced - tree->last.unannounced, growth);
+    tree->waited_under = is_waiting ? page->limit : 0;
+    /* A wide tree has a wider margin, but never one that keeps it from fitting. */
+    int64_t most_surge = page->largest / (is_wide(tree) && !page->tight ? 8 : 32);
+    if (page->surge > most_surge) page->surge = most_surge;
     if (unannounced >= LEAST_GROWTH) {
-        page->surge = MIN(MAX(2 * unannounced, page->surge / 2), page->largest / 32);
+        page->surge = MIN(MAX(2 * unannounced, page->surge / 2), most_surge);
         tree->grew_at = now, is_growing = 1;
     } else if (!is_growing && !page->stopped && page->surge) page->surge = 0;
-    if (unannounced <= 0 || unannounced >= LEAST_GROWTH) tree->last = holding; /* or it adds up */
+    if (unannounced <= 0 || unannounced >= LEAST_GROWTH || is_waiting != has_waited)
+        tree->last = holding; /* or it adds up */
 
     /* The margin is lent to a process that is asked to give its loose heap back. */
     int is_over = holding.held + (page->untidy ? 0 : page->surge) > page->limit;
@@ -169,7 +200,8 @@ static int look(struct tree *tree, int64_t now) {
             page->stopped && holding.held > MAX(page->limit, tree->halted_at + LAST_GROWTH);
         /* An idle tree grows when another writes to a file that both have open. */
         is_unstoppable &= page->in_task || cpu > tree->halted_cpu + STOPPING_NS;
-        if (is_unstoppable && node_memory(page) + page->surge > page->largest)
+        int64_t margin = MIN(page->surge, page->largest / 32);
+        if (is_unstoppable && node_memory(page) + margin > page->largest)
             page->outgrew = holding.held;
         int was_stopped = page->stopped;
         halt(tree, page->outgrew ? SIGKILL : SIGSTOP);
@@ -226,7 +258,7 @@ __attribute__((constructor)) static void keep_guard(void) {
     signal(SIGINT, SIG_IGN), signal(SIGTERM, SIG_IGN), signal(SIGHUP, SIG_IGN);
     hurry();
     cpu_set_t cores;
-    int core_count = sched_getaffinity(0, sizeof cores, &cores) ? CPU_SETSIZE : CPU_COUNT(&cores);
+    core_count = sched_getaffinity(0, sizeof cores, &cores) ? CPU_SETSIZE : CPU_COUNT(&cores);
     int64_t active_at = 0;
     for (int wait = 0; poll(&(struct pollfd){0, POLLIN}, 1, wait) <= 0 || receive();) {
         int64_t now = now_us(), is_quiet = now > active_at + 1000 * DOZE_MS;
@@ -242,6 +274,7 @@ __attribute__((constructor)) static void keep_guard(void) {
             if (look(tree, now) || tree->page->in_task) active_at = now;
             if (active_at == now || !is_quiet)
                 wait = MIN(wait, MIN(awake, LOOK_MS * MAX(tree->crowding, 1)));
+            if (is_wide(tree)) wait = MIN(wait, awake / LOOK_MS * CLOSE_MS);
             if (now < tree->grew_at + CALM_US) wait = CLOSE_MS;
             link = &tree->next;
         }

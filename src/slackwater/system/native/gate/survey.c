@@ -60,12 +60,13 @@ static struct history history_of(int pid) {
 
 void list_family(int root, struct family *family) {
     char path[320], text[8 * MOST_MEMBERS + 1]; /* a pid has at most 7 digits */
-    family->count = root > 0, family->pids[0] = root, family->parents[0] = 0;
+    family->count = root > 0, family->pids[0] = root, family->parents[0] = family->threads = 0;
     for (int at = 0, child; at < family->count; at++) {
         sprintf(path, "/proc/%d/task", family->pids[at]);
         DIR *threads = opendir(path);
         for (struct dirent *thread; threads && (thread = readdir(threads));) {
             if (thread->d_name[0] == '.') continue;
+            family->threads++;
             strcpy(stpcpy(path, thread->d_name), "/children");
             int file = openat(dirfd(threads), path, O_RDONLY | O_CLOEXEC), size = 0, more;
             while ((more = read(file, text + size, sizeof text - 1 - size)) > 0) size += more;

@@ -7,6 +7,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <malloc.h>
+#include <sched.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
@@ -14,8 +15,11 @@
 
 #define BATCH (64 << 10)       /* of credit, that a thread takes at once */
 #define MOST_COPIED (32 * MIB) /* realloc remaps a larger block, unless it is in the heap */
+#define LEAST_RESERVE (8 * MIB) /* a smaller map is paid for as it is made */
+#define HUGE_FILL_A_TICK (32 * MIB) /* by one thread, in huge pages */
 
 static PER_THREAD size_t batch;
+static PER_THREAD struct { char *start; int64_t size; } latest; /* block that was paid for */
 PER_THREAD int resolving;
 
 /* A child is not refused, as the task could take its failure for an answer. Its task is ended. */
@@ -31,6 +35,7 @@ static void pay(int64_t size, void *block) {
     if (block && (credit -= fresh + BATCH) < 0) settle(fresh, 0);
     arriving -= size;
     batch = BATCH;
+    if (size >= LARGE) latest.start = block, latest.size = size;
 }
 
 #define ALLOCATE(size, call, refusal, block) \
@@ -83,6 +88,21 @@ static int is_in_memory(int file) {
            (int64_t)status.st_ino != page->arena_inode;
 }
 
+/* Whether every core could fill huge pages until a tick, within the slack: 1/64 of the cap. */
+static int has_slack_for_huge_pages(void) {
+    cpu_set_t cores;
+    if (!page) return 1;
+    if (sched_getaffinity(0, sizeof cores, &cores)) return 0;
+    return CPU_COUNT(&cores) * HUGE_FILL_A_TICK <= page->largest / 64;
+}
+
+/* NumPy asks for huge pages in each block that it has just been given, which is charged already. */
+EXPORT int madvise(void *at, size_t size, int advice) {
+    int is_paid_for = (char *)at >= latest.start && (char *)at < latest.start + latest.size;
+    if (advice == MADV_HUGEPAGE && !is_paid_for && !has_slack_for_huge_pages()) return 0;
+    return syscall(SYS_madvise, at, size, advice);
+}
+
 EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, off_t offset) {
     int writable = page && protection & PROT_WRITE, anonymous = flags & MAP_ANONYMOUS;
     int shared = writable && flags & MAP_SHARED && (anonymous || is_in_memory(file));
@@ -90,6 +110,8 @@ EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, of
     if ((shared || filled) && is_refused(size)) return MAP_FAILED;
     if (filled) settle(0, size);
     void *block = (void *)syscall(SYS_mmap, at, size, protection, flags, file, offset);
+    int is_reserve = block != MAP_FAILED && anonymous && (int64_t)size > LEAST_RESERVE;
+    if (is_reserve && !has_slack_for_huge_pages()) madvise(block, size, MADV_NOHUGEPAGE);
     if (block == MAP_FAILED || !writable) return block;
     if (shared) page->shared += size;
     if (shared) settle(0, 0);

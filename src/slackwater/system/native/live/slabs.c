@@ -4,6 +4,8 @@
 #include <pthread.h>
 #include <stdatomic.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #define SLAB (16 * CHUNK)
 #define MOST_HELPERS 7
@@ -40,7 +42,8 @@ void *take(struct slab *slab, size_t size) {
         char *start = size <= SLAB ? reserve(SLAB + CHUNK) : NULL;
         if (!start) return NULL;
         slab->next = start + -(uintptr_t)start % CHUNK, slab->end = slab->next + SLAB;
-        madvise(slab->next, SLAB, MADV_HUGEPAGE);
+        /* The gate would refuse this, for fear of a large reserve. One slab is soon filled. */
+        syscall(SYS_madvise, slab->next, SLAB, MADV_HUGEPAGE);
         if (load_threads && ++slab->count > 2) touch_together(slab->next, slab->end);
     }
     return (slab->next += size) - size;
