@@ -85,6 +85,10 @@ We expected the quicker looks to be enough. A trace of the guard showed a tree 1
 and left alone: one thread waited at the gate, and its request made the others' growth pass for
 announced. With a request of 384 MiB, a tree held 210 MiB against a limit of 115 or less.
 
+The quicker looks cost the guard 9% of a core while such a task runs or sleeps, against 1.7%. Growth
+counts only from the second look of a wait. Otherwise a lone thread could be stopped for what it had
+filled before it asked, and so be kept from giving back its free heap.
+
 What remains is the first millisecond or two of a burst. Two cures were not built. Charging each
 thread 8 MiB ahead would give most of a small worker to idle pools. Narrowing a task's cores as
 memory fills would change the size of its libraries' pools, and so the order of their sums.
