@@ -70,8 +70,12 @@ class Gathering:
     def _ask(self, address: str, blocks: Blocks, size: int, relayed: bool) -> None:
         worker, world = self._worker, self._worker.world
 
+        began, sender = world.clock.now, world.addresses.get(address)
+
         def answered(intact: bool) -> None:
             self._asked -= 1
+            if intact and sender and sender.host is not worker.host and not relayed:
+                worker.senders.received(address, size, began, world.clock.now)
             if intact:
                 self._arrived.update(key for key, _ in blocks)
             elif not relayed and world.network.can_talk(worker, world.scheduler):

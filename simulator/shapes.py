@@ -109,15 +109,20 @@ def product(client: Client, side: int, size: int) -> Wait[None]:
 
 
 def shuffles(client: Client, parts: int, rounds: int) -> Wait[None]:
-    """Every part is cut up, and every output takes a piece of each. Links are used before that."""
+    """Links are used before the first."""
     yield from lookups(client, 4 * parts, 4 * MIB, 0.01)
     for _ in range(rounds):
-        blocks = [block(client, [], 16 * MIB, parts, seconds=0.15) for _ in range(parts)]
-        gathered = exchange(client, blocks, range(parts))
-        merged = [client.task("merge", [each], seconds=0.15) for each in gathered.parts]
-        client.submit([*blocks, gathered, *merged], merged)
-        yield from client.wait(merged)
-        client.release(merged)
+        yield from shuffle(client, parts)
+
+
+def shuffle(client: Client, parts: int, size: int = 16 * MIB) -> Wait[None]:
+    """Every part is cut up, and every output takes a piece of each."""
+    blocks = [block(client, [], size, parts, seconds=0.15) for _ in range(parts)]
+    gathered = exchange(client, blocks, range(parts))
+    merged = [client.task("merge", [each], seconds=0.15) for each in gathered.parts]
+    client.submit([*blocks, gathered, *merged], merged)
+    yield from client.wait(merged)
+    client.release(merged)
 
 
 def maps(client: Client, *rows: list[Task]) -> Wait[None]:

@@ -28,6 +28,7 @@ from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot
+from slackwater.runtime.senders import Senders
 
 if TYPE_CHECKING:
     from simulator.world import Host, World
@@ -57,6 +58,7 @@ class Worker(Peer):
         self.retired = False
         self._process = world.random.getrandbits(62)
         self._gatherings: dict[int, Gathering] = {}
+        self.senders = Senders(self.report)
         self.catalogue: dict[int, Copy] = {}
         self.after(0.0, self._tick)
         former = world.workers.get(settings.name)

@@ -152,6 +152,13 @@ class Source(Message):
     rate: float = 0.0  # bytes a second to expect of a whole copy. If 0, lagging is not reported
 
 
+class SlowSender(Message):
+    """A long transfer from this worker has just ended, so it is alive."""
+
+    address: str
+    times: float  # as long a byte as from other machines, twice running; 0 if that is not known
+
+
 class Acquire(Message):
     """Fetch a replica that no task here has asked for."""
 
@@ -185,6 +192,6 @@ class Stop(Message):
 
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
-FromWatchers = Spent | Seen | Timed | Probed
+FromWatchers = Spent | Seen | Timed | Probed | SlowSender
 FromWorker = Inventory | Register | Health | FromWatchers | FromStore | FromTasks
 ToWorker = WorkerWelcome | Rejected | Stamps | Stop | Ping | Probe | ToStore | ToTasks

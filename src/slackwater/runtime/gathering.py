@@ -21,6 +21,7 @@ from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import Blocks, GetSections, Holders
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.sections import Sections
+from slackwater.runtime.senders import Senders
 from slackwater.runtime.serving import Errands
 from slackwater.serialization import buffer_head
 
@@ -66,12 +67,14 @@ class Gathering:
         sections: Sections,
         schedulers: Schedulers,
         token: str,
+        senders: Senders,
         ended: Callable[[Received], None],
     ) -> None:
         self.address = ""  # this worker's own
         self._arena = arena
         self._sections = sections
         self._schedulers = schedulers
+        self._senders = senders
         self._ended = ended
         self._pool = Pool(token, count_links(cap), LINK_SECONDS, BUSY_SECONDS)
         self._turns = asyncio.Semaphore(REQUESTS_A_SLOT * slots)
@@ -157,12 +160,15 @@ class Gathering:
         for target, fresh in [*routes, (self._schedulers.leader, True)]:
             try:
                 async with self._pool.channel(target, fresh=fresh) as channel:
+                    began = time.monotonic()
                     channel.send(request)
                     if (size := await announced_size(channel)) < 0:
                         return False
                     if region is None or region[1] != size:
                         region = progress.claim(size), size
                     await channel.receive_into(self._view(progress, *region))
+                    if channel.encrypted and target == holder:
+                        self._senders.received(holder, size, began, time.monotonic())
             except OSError:
                 continue
             if blocks.are_intact(self._view(progress, *region)):

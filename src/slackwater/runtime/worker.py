@@ -98,12 +98,13 @@ class Worker:
         self._sections = sections = Sections(
             settings.memory_limit, arena, spill, machine.find, self._report, self._step
         )
-        self._gathering = Gathering(
-            settings.memory_limit, settings.slots, arena, sections, schedulers, token, self._act_on
-        )
         packs = "links" in settings.compressed
         self._peers = Peers(
             arena, spill, sections, schedulers, token, self._report, self._step, packs
+        )
+        cap, senders = settings.memory_limit, self._peers.senders
+        self._gathering = Gathering(
+            cap, settings.slots, arena, sections, schedulers, token, senders, self._act_on
         )
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []

@@ -25,6 +25,7 @@ LEAST_SIBLINGS = 8  # that have finished, before a task is compared with them
 UNHEARD_OF = 10  # times the longest of its siblings, at which one task is evidence enough
 MOST_SURPRISE = 8  # that any other task counts for, so that two stragglers condemn no worker
 LAPSE_SECONDS_A_TIME, MOST_LAPSE_SECONDS = 4.0, 120.0  # the slower a rate, the later it is retried
+COMPLAINT_SECONDS, MOST_WITNESSES = 10.0, 6  # of a third of the machines, about one sender
 REVIEW_SECONDS = 0.5
 MOST_NAMED = 8  # machines, in a job's report
 
@@ -32,6 +33,7 @@ MOST_NAMED = 8  # machines, in a job's report
 class _Cluster(Protocol):
     now: float
     workers: dict[str, Worker]
+    hosts: Counter[str]
     jobs: dict[str, Job]
     totals: Totals
 
@@ -56,11 +58,38 @@ class _Rates:
             earlier, when = measured.get(host, (0.0, now))
             self._measured[host] = rate, (when := when if rate == earlier else now)
             times = self.typical / rate
-            if times >= self._slow and now - when < min(
-                LAPSE_SECONDS_A_TIME * times, MOST_LAPSE_SECONDS
-            ):
+            if times >= self._slow and _stands(times, when, now):
                 slow[host] = times
         return slow
+
+
+class _Complaints:
+    """The machines that several others have lately found slow to send."""
+
+    def __init__(self) -> None:
+        self._made: dict[str, dict[str, tuple[float, float]]] = {}  # about, by: times and when
+        self._verdicts: dict[str, tuple[float, float]] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._made)
+
+    def add(self, about: str, by: str, times: float, now: float) -> None:
+        self._made.setdefault(about, {})[by] = times, now
+
+    def slow_machines(self, machines: int, now: float) -> dict[str, float]:
+        witnesses = min(max(machines // 3, 2), MOST_WITNESSES)
+        for host, made in list(self._made.items()):
+            lately = [times for times, when in made.values() if now - when < COMPLAINT_SECONDS]
+            if len(lately) >= witnesses:
+                self._verdicts[host] = median(lately), now
+            if len(lately) >= witnesses or not lately:
+                del self._made[host]
+        self._verdicts = {h: each for h, each in self._verdicts.items() if _stands(*each, now)}
+        return {host: times for host, (times, _) in self._verdicts.items()}
+
+
+def _stands(times: float, when: float, now: float) -> bool:
+    return now - when < min(LAPSE_SECONDS_A_TIME * times, MOST_LAPSE_SECONDS)
 
 
 class _Deliveries:
@@ -91,7 +120,7 @@ class Speeds:
         self.slow: dict[Worker, None] = {}
         self._cluster = cluster
         self._disks, self._links = _Rates(SLOW_DISK), _Rates(SLOW_LINK)
-        self._deliveries = _Deliveries()
+        self._deliveries, self._complaints = _Deliveries(), _Complaints()
         self._typical = 1.0  # of workers' paces
         self._reviewed = 0.0, 0  # when, and after how many tasks
 
@@ -110,11 +139,15 @@ class Speeds:
                 self._judge(worker, slow.disk if slow else 1.0, slow.link if slow else 1.0)
         return seconds if worker.slow is None else seconds / worker.slow.tasks
 
+    def waited_for(self, sender: Worker, reader: Worker, times: float) -> None:
+        if times >= SLOW_LINK:
+            self._complaints.add(sender.host, reader.host, times, self._cluster.now)
+
     def review(self) -> None:
         """Called once a policy cycle. It looks at no worker of an idle, healthy cluster."""
         cluster, now = self._cluster, self._cluster.now
         when, finished = self._reviewed
-        is_idle = finished == cluster.totals.tasks_finished and not self.slow
+        is_idle = finished == cluster.totals.tasks_finished and not (self.slow or self._complaints)
         if is_idle or now - when < REVIEW_SECONDS:
             return
         self._reviewed, workers = (now, cluster.totals.tasks_finished), cluster.workers.values()
@@ -124,7 +157,9 @@ class Speeds:
         disks = self._disks.slow_machines(written, now)
         self._deliveries.count(workers, now, self._disks.typical / SLOW_DISK)
         disks = {host: times for host, times in disks.items() if host in self._deliveries.poor}
-        links = self._links.slow_machines(fetched, now)
+        senders = self._complaints.slow_machines(len(cluster.hosts), now)
+        links = {host: times for host, times in senders.items() if host not in disks}
+        links |= self._links.slow_machines(fetched, now)
         self.slow = {}
         for worker in workers:
             if worker.slow is not None and worker.pace_lapses < now:

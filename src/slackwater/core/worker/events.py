@@ -8,7 +8,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot
-from slackwater.protocol.workers import ToWorker
+from slackwater.protocol.workers import SlowSender, ToWorker
 
 
 class Found(Struct, gc=False):
@@ -139,6 +139,6 @@ class Ended(Struct, gc=False):
 
 LinkEvent = Found | Connected | Disconnected | Terminated | ToWorker
 ClockEvent = Tick | Heartbeat | Rates | Measured
-PeerEvent = Received | Requested | Lagging | Sent
+PeerEvent = Received | Requested | Lagging | Sent | SlowSender
 CopyEvent = Written | Loaded | Checked | PeerEvent | FoundDamaged | ReadBack
 Event = LinkEvent | ClockEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended

@@ -180,6 +180,8 @@ class WorkerMachine:
             case events.Rates():
                 self.health.disk_rate, self.health.network_rate = event.disk, event.network
                 self.store.disk.free_space = event.disk_free
+            case link.SlowSender():
+                self._outbox.append(event)
             case events.Lagging():
                 self.store.lagging(event.copy, event.silent)
             case events.FoundDamaged():
