@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from simulator.transfers import Transfer
 from slackwater.core.worker import events
 from slackwater.core.worker.effects import Copy, Gather
-from slackwater.protocol.exchanges import Blocks, MeasureSections, SectionSizes
+from slackwater.protocol.exchanges import Blocks, Holders, MeasureSections, SectionSizes
 
 if TYPE_CHECKING:
     from simulator.worker import Worker
@@ -55,29 +55,40 @@ class Gathering:
         self.copy = copy
         self._worker = worker
         self._arrived: set[int] = set()
-        self._asked = 0
+        self._holders: Holders = []
+        self._asked: dict[Pieces, None] = {}
         self._failed: list[str] = []
 
     def start(self, order: Gather, done: Callable[[str, bool], None]) -> None:
         """`done` is given the first holder that failed, and whether all has arrived."""
-        self._done, self._failed = done, []
+        self._done, self._failed, self._holders = done, [], order.holders
         count = sum(len(blocks) for _, blocks in order.holders)
         for address, held in order.holders:
             if blocks := [block for block in held if block[0] not in self._arrived]:
                 self._ask(address, blocks, self.copy.size * len(blocks) // count, relayed=False)
         self._end_if_answered()
 
+    def stop(self, holders: Holders) -> None:
+        if holders is self._holders:
+            self._holders = []
+            for pieces in self._asked:
+                pieces.end(False, 0.0)
+
     def _ask(self, address: str, blocks: Blocks, size: int, relayed: bool) -> None:
         worker, world = self._worker, self._worker.world
-
-        began, sender = world.clock.now, world.addresses.get(address)
+        sender = world.addresses.get(address)
+        is_far = sender is not None and sender.host is not worker.host and not relayed
+        if timed := is_far and worker.senders.begin(address):
+            timed.size = size
 
         def answered(intact: bool) -> None:
-            self._asked -= 1
-            if intact and sender and sender.host is not worker.host and not relayed:
-                worker.senders.received(address, size, began, world.clock.now)
+            del self._asked[pieces]
+            if timed:
+                worker.senders.end(timed, intact)
             if intact:
                 self._arrived.update(key for key, _ in blocks)
+            elif not self._holders:
+                self._failed.append(address)
             elif not relayed and world.network.can_talk(worker, world.scheduler):
                 self._ask(address, blocks, size, relayed=True)
             else:
@@ -87,9 +98,8 @@ class Gathering:
                         world.scheduler.after(0.0, world.scheduler.found_unreadable, address, key)
             self._end_if_answered()
 
-        self._asked += 1
         pieces = Pieces(world, worker, worker.host, *blocks[0], answered)
-        pieces.blocks, pieces.size = blocks, size
+        pieces.blocks, pieces.size, self._asked[pieces] = blocks, size, None
         if relayed:
             pieces.by_way_of = world.scheduler
         if address == worker.address:

@@ -58,7 +58,7 @@ class Worker(Peer):
         self.retired = False
         self._process = world.random.getrandbits(62)
         self._gatherings: dict[int, Gathering] = {}
-        self.senders = Senders(self.report)
+        self.senders = Senders(self.report, lambda: world.clock.now)
         self.catalogue: dict[int, Copy] = {}
         self.after(0.0, self._tick)
         former = world.workers.get(settings.name)
@@ -130,6 +130,7 @@ class Worker(Peer):
         content.checksum = checksum
 
     def _tick(self) -> None:
+        self.senders.tick()
         self.after(self.world.pace.worker_tick, self._tick)
         self.report(events.Tick())
 
@@ -226,6 +227,9 @@ class Worker(Peer):
                 self.after(seconds, self._checked, copy, offset, disk)
             case effects.Gather():
                 self._gather(effect)
+            case effects.StopGathering():
+                for gathering in self._gatherings.values():
+                    gathering.stop(effect.holders)
             case MeasureSections():
                 self.after(MESSAGE_SECONDS, measure, self, effect)
             case effects.Exit():

@@ -1,5 +1,6 @@
 """Machines whose CPU, disk or link is slow."""
 
+import pytest
 from scenarios.stage import Stage
 
 from simulator import shapes
@@ -7,6 +8,8 @@ from simulator.workloads import persist, scan
 from slackwater.config.limits import GIB, MIB
 from slackwater.observe.causes import main_cause
 from slackwater.observe.findings import remarks
+from slackwater.protocol.workers import SlowSender
+from slackwater.runtime.senders import OVERDUE_SECONDS
 
 
 def warmed(workers, **conditions):
@@ -151,3 +154,47 @@ def test_a_disk_whose_writes_are_slow_only_because_it_is_busy_is_not_called_slow
     stage.add_client(lambda client: shapes.nightly(client, 300, step=0.02))
     assert not stage.run_until(lambda: slow_names(stage), within=7.0)
     assert stage.workers["w3"].machine.store.spilled
+
+
+def one_shuffle(trouble, at=0.0, seed=0):
+    stage = warmed(8, cap=8 * GIB, link_rate=250e6, seed=seed)
+    started = stage.clock.now
+    stage.add_client(lambda client: shapes.shuffle(client, 160, 128 * MIB))
+    stage.run_for(at)
+    trouble(stage)
+    stage.run()
+    return stage, stage.clock.now - started
+
+
+@pytest.mark.parametrize("at", [0.0, 6.0])
+def test_blocks_behind_a_slow_link_are_made_again_however_slow_it_is(at):
+    _, clean = one_shuffle(lambda stage: stage.cause.slow_link("w3", 1), at)
+    for factor in 20, 1000:
+        stage, sick = one_shuffle(lambda stage, n=factor: stage.cause.slow_link("w3", n), at)
+        assert slow_names(stage) == {"w3"} and not stage.totals.workers_lost
+        assert stage.totals.tasks_recomputed == 160 / 8
+        finding, remaking = 2 * OVERDUE_SECONDS, 20 * 0.15
+        assert sick < clean * 8 / 7 + finding + remaking
+
+
+def test_a_link_that_is_only_a_little_slower_has_nothing_made_again():
+    stage, _ = one_shuffle(lambda stage: stage.cause.slow_link("w3", 3))
+    assert not stage.totals.tasks_recomputed
+
+
+def test_links_that_are_all_slow_have_nothing_made_again():
+    stage, _ = one_shuffle(lambda stage: [stage.cause.slow_link(n, 20) for n in stage.names])
+    assert not slow_names(stage) and not stage.totals.tasks_recomputed
+
+
+def test_a_worker_whose_bytes_are_arriving_is_not_lost_for_late_heartbeats():
+    def lost_after(arrived):
+        stage = warmed(3)
+        reader, sender = stage.workers["w0"], stage.workers["w1"]
+        stage.cause.freeze("w1", 60.0)
+        for _ in range(10):
+            reader.report(SlowSender(sender.address, 0.0, arrived))
+            stage.run_for(1)
+        return stage.totals.workers_lost
+
+    assert (lost_after(True), lost_after(False)) == (0, 1)

@@ -153,10 +153,11 @@ class Source(Message):
 
 
 class SlowSender(Message):
-    """A long transfer from this worker has just ended, so it is alive."""
+    """A transfer from this worker has taken long."""
 
     address: str
-    times: float  # as long a byte as from other machines, twice running; 0 if that is not known
+    times: float  # as long a byte as from other machines; 0 if that is not known
+    arrived: bool  # just now, so it is alive
 
 
 class Acquire(Message):

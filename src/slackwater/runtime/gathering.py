@@ -19,6 +19,7 @@ from slackwater.net.blobs import announced_size
 from slackwater.net.links import Pool
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import Blocks, GetSections, Holders
+from slackwater.protocol.workers import SlowSender
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.sections import Sections
 from slackwater.runtime.senders import Senders
@@ -67,14 +68,13 @@ class Gathering:
         sections: Sections,
         schedulers: Schedulers,
         token: str,
-        senders: Senders,
-        ended: Callable[[Received], None],
+        ended: Callable[[Received | SlowSender], None],
     ) -> None:
         self.address = ""  # this worker's own
         self._arena = arena
         self._sections = sections
         self._schedulers = schedulers
-        self._senders = senders
+        self.senders = Senders(ended)
         self._ended = ended
         self._pool = Pool(token, count_links(cap), LINK_SECONDS, BUSY_SECONDS)
         self._turns = asyncio.Semaphore(REQUESTS_A_SLOT * slots)
@@ -160,15 +160,15 @@ class Gathering:
         for target, fresh in [*routes, (self._schedulers.leader, True)]:
             try:
                 async with self._pool.channel(target, fresh=fresh) as channel:
-                    began = time.monotonic()
-                    channel.send(request)
-                    if (size := await announced_size(channel)) < 0:
-                        return False
-                    if region is None or region[1] != size:
-                        region = progress.claim(size), size
-                    await channel.receive_into(self._view(progress, *region))
-                    if channel.encrypted and target == holder:
-                        self._senders.received(holder, size, began, time.monotonic())
+                    is_far = channel.encrypted and target == holder
+                    with self.senders.timing(holder, is_far) as transfer:
+                        channel.send(request)
+                        if (size := await announced_size(channel)) < 0:
+                            return False
+                        if region is None or region[1] != size:
+                            region = progress.claim(size), size
+                        transfer.size = size
+                        await channel.receive_into(self._view(progress, *region))
             except OSError:
                 continue
             if blocks.are_intact(self._view(progress, *region)):

@@ -28,7 +28,6 @@ from slackwater.runtime.arena import Arena
 from slackwater.runtime.following import Arrival, pass_on, pass_on_from_disk, watch
 from slackwater.runtime.rates import Rate
 from slackwater.runtime.sections import Sections
-from slackwater.runtime.senders import Senders
 from slackwater.runtime.spill import Damaged, SpillFile
 
 PEERS_AT_ONCE = 8
@@ -69,7 +68,6 @@ class Peers:
         If it `packs`, it asks other machines to compress what they send it.
         """
         self._packs = packs
-        self.senders = Senders(report)
         self._rates = {False: Rate(), True: Rate()}  # by whether the link leaves the machine
         self._arena = arena
         self._spill = spill
@@ -253,8 +251,6 @@ class Peers:
                 intact = await receive_result(channel, view, copy.checksum)
             if intact:
                 self._rates[channel.encrypted].add(copy.size, time.monotonic() - began)
-                if channel.encrypted and address:
-                    self.senders.received(address, copy.size, began, time.monotonic())
             self._report(Received(queue.popleft(), address, intact))
             if copy is batch[-1] or size > EAGER_BYTES:
                 self._step()

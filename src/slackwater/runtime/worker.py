@@ -98,13 +98,12 @@ class Worker:
         self._sections = sections = Sections(
             settings.memory_limit, arena, spill, machine.find, self._report, self._step
         )
+        self._gathering = Gathering(
+            settings.memory_limit, settings.slots, arena, sections, schedulers, token, self._act_on
+        )
         packs = "links" in settings.compressed
         self._peers = Peers(
             arena, spill, sections, schedulers, token, self._report, self._step, packs
-        )
-        cap, senders = settings.memory_limit, self._peers.senders
-        self._gathering = Gathering(
-            cap, settings.slots, arena, sections, schedulers, token, senders, self._act_on
         )
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
@@ -214,6 +213,7 @@ class Worker:
             await asyncio.sleep(pause := max(calm, TICK_SECONDS))
             spill = self._spill
             self._report(events.Rates(spill.rate.value, self._peers.rate, spill.free_space))
+            self._gathering.senders.tick()
             self._slots.tick()
             spill.catalogue.flush()
             self._act_on(events.Tick())

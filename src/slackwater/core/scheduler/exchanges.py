@@ -189,4 +189,4 @@ def _best_holder(block: Result) -> Worker:
     assert block.holders
     if len(block.holders) == 1:
         return next(iter(block.holders))
-    return min(block.holders, key=lambda each: (each.unreachable, each.retiring))
+    return min(block.holders, key=lambda each: (each.unreachable, bool(each.slow), each.retiring))

@@ -78,7 +78,7 @@ class Membership:
     def heard_of(self, reader: Worker, news: link.SlowSender) -> None:
         """The sender's own heartbeats may be queued behind the bytes that it is sending."""
         if sender := self._cluster.addresses.get(news.address):
-            self.hear_all([sender])
+            self.hear_all([sender] if news.arrived else [])
             self._cluster.speeds.waited_for(sender, reader, news.times)
 
     def silence(self, worker: Worker) -> float:

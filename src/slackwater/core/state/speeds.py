@@ -18,6 +18,7 @@ from slackwater.protocol.views import Totals
 
 # Times the median. Healthy machines that are short of CPU were seen to differ 3, 9 and 5 times.
 SLOW_TASKS, SLOW_DISK, SLOW_LINK = 3.5, 12.0, 8.0
+SLOW_SENDER = 5.0  # a reader also waits for others' disks, so it sees less than the whole ratio
 # A disk that moves this share of what most have managed is only busy, however long a write takes.
 DELIVERING, DELIVERY_SECONDS = 1 / 4, 1.0
 NOISE_SECONDS = 0.01  # of any task's time
@@ -140,7 +141,7 @@ class Speeds:
         return seconds if worker.slow is None else seconds / worker.slow.tasks
 
     def waited_for(self, sender: Worker, reader: Worker, times: float) -> None:
-        if times >= SLOW_LINK:
+        if times >= SLOW_SENDER:
             self._complaints.add(sender.host, reader.host, times, self._cluster.now)
 
     def review(self) -> None:
@@ -170,7 +171,7 @@ class Speeds:
             self._tell_jobs()
 
     def _tell_jobs(self) -> None:
-        slow = {w.host: f"{w.name} on {w.host}: {w.slow}" for w in self.slow}
+        slow = {w.host: f"{w.name} on {w.host}: {w.slowness_text}" for w in self.slow}
         for job in (job for job in self._cluster.jobs.values() if job.runnable):
             job.slowed_by = dict(islice((job.slowed_by | slow).items(), MOST_NAMED))
 
