@@ -198,3 +198,16 @@ def test_a_worker_whose_bytes_are_arriving_is_not_lost_for_late_heartbeats():
         return stage.totals.workers_lost
 
     assert (lost_after(True), lost_after(False)) == (0, 1)
+
+
+def test_complaints_about_many_machines_at_once_condemn_none():
+    def judged(accused):
+        stage = warmed(16)
+        for reader in stage.workers.values():
+            for name in accused:
+                reader.report(SlowSender(stage.workers[name].address, 20.0, arrived=True))
+        stage.run_for(2)
+        return slow_names(stage)
+
+    assert judged(["w1", "w2"]) == {"w1", "w2"}
+    assert not judged(["w1", "w2", "w3", "w4", "w5"])

@@ -26,7 +26,8 @@ LEAST_SIBLINGS = 8  # that have finished, before a task is compared with them
 UNHEARD_OF = 10  # times the longest of its siblings, at which one task is evidence enough
 MOST_SURPRISE = 8  # that any other task counts for, so that two stragglers condemn no worker
 LAPSE_SECONDS_A_TIME, MOST_LAPSE_SECONDS = 4.0, 120.0  # the slower a rate, the later it is retried
-COMPLAINT_SECONDS, MOST_WITNESSES = 10.0, 6  # of a third of the machines, about one sender
+# A third of the workers must complain within these seconds, or so many. Few machines are sick.
+COMPLAINT_SECONDS, MOST_WITNESSES, STANDING_OUT, ONE_SICK_IN = 10.0, 128, 4, 8
 REVIEW_SECONDS = 0.5
 MOST_NAMED = 8  # machines, in a job's report
 
@@ -65,27 +66,38 @@ class _Rates:
 
 
 class _Complaints:
-    """The machines that several others have lately found slow to send."""
+    """The machines that most readers have lately found slow to send.
+
+    On machines that are short of CPU some transfers are always slow. So a verdict takes many more
+    complaints than a usual machine draws, and only a few machines have one at a time.
+    """
 
     def __init__(self) -> None:
-        self._made: dict[str, dict[str, tuple[float, float]]] = {}  # about, by: times and when
+        self._made: dict[str, dict[Worker, tuple[float, float]]] = {}  # about, by: times and when
         self._verdicts: dict[str, tuple[float, float]] = {}
 
     def __bool__(self) -> bool:
         return bool(self._made)
 
-    def add(self, about: str, by: str, times: float, now: float) -> None:
+    def add(self, about: str, by: Worker, times: float, now: float) -> None:
         self._made.setdefault(about, {})[by] = times, now
 
-    def slow_machines(self, machines: int, now: float) -> dict[str, float]:
-        witnesses = min(max(machines // 3, 2), MOST_WITNESSES)
-        for host, made in list(self._made.items()):
-            lately = [times for times, when in made.values() if now - when < COMPLAINT_SECONDS]
-            if len(lately) >= witnesses:
-                self._verdicts[host] = median(lately), now
-            if len(lately) >= witnesses or not lately:
-                del self._made[host]
+    def slow_machines(self, machines: int, workers: int, now: float) -> dict[str, float]:
+        lately = {
+            host: {by: each for by, each in made.items() if now - each[1] < COMPLAINT_SECONDS}
+            for host, made in self._made.items()
+        }
+        self._made = {host: made for host, made in lately.items() if made}
         self._verdicts = {h: each for h, each in self._verdicts.items() if _stands(*each, now)}
+        few = -(-machines // ONE_SICK_IN)
+        ranked = sorted(self._made.items(), key=lambda each: -len(each[1]))
+        usual = len(ranked[few][1]) if len(ranked) > few else 0
+        least = max(min(workers // 3, MOST_WITNESSES), STANDING_OUT * usual)
+        for host, made in ranked[:few]:
+            has_place = host in self._verdicts or len(self._verdicts) < few
+            if has_place and len(made) >= least and len({by.host for by in made}) > 1:
+                self._verdicts[host] = median(times for times, _ in made.values()), now
+                del self._made[host]
         return {host: times for host, (times, _) in self._verdicts.items()}
 
 
@@ -142,7 +154,7 @@ class Speeds:
 
     def waited_for(self, sender: Worker, reader: Worker, times: float) -> None:
         if times >= SLOW_SENDER:
-            self._complaints.add(sender.host, reader.host, times, self._cluster.now)
+            self._complaints.add(sender.host, reader, times, self._cluster.now)
 
     def review(self) -> None:
         """Called once a policy cycle. It looks at no worker of an idle, healthy cluster."""
@@ -158,7 +170,7 @@ class Speeds:
         disks = self._disks.slow_machines(written, now)
         self._deliveries.count(workers, now, self._disks.typical / SLOW_DISK)
         disks = {host: times for host, times in disks.items() if host in self._deliveries.poor}
-        senders = self._complaints.slow_machines(len(cluster.hosts), now)
+        senders = self._complaints.slow_machines(len(cluster.hosts), len(workers), now)
         links = {host: times for host, times in senders.items() if host not in disks}
         links |= self._links.slow_machines(fetched, now)
         self.slow = {}
