@@ -78,13 +78,12 @@ class Gathering:
         worker, world = self._worker, self._worker.world
         sender = world.addresses.get(address)
         is_far = sender is not None and sender.host is not worker.host and not relayed
-        if timed := is_far and worker.senders.begin(address):
-            timed.size = size
 
         def answered(intact: bool) -> None:
             del self._asked[pieces]
-            if timed:
-                worker.senders.end(timed, intact)
+            worker.senders.end(pieces, intact)
+            if intact and is_far and sender:
+                sender.count_sent(size)
             if intact:
                 self._arrived.update(key for key, _ in blocks)
             elif not self._holders:
@@ -100,6 +99,8 @@ class Gathering:
 
         pieces = Pieces(world, worker, worker.host, *blocks[0], answered)
         pieces.blocks, pieces.size, self._asked[pieces] = blocks, size, None
+        if is_far:
+            worker.senders.begin(pieces, address)
         if relayed:
             pieces.by_way_of = world.scheduler
         if address == worker.address:

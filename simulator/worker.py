@@ -180,9 +180,13 @@ class Worker(Peer):
         on_disk = disk < 0 or self._read(self.spill_file, disk, copy)
         self.report(events.Checked(copy, in_memory, on_disk))
 
+    def count_sent(self, size: int) -> None:
+        self.machine.health.sent += size
+
     def _measured(self, disk: float = 0.0, network: float = 0.0) -> None:
         health = self.machine.health
-        self.report(events.Rates(disk or health.disk_rate, network or health.network_rate, 1 << 50))
+        rates = disk or health.disk_rate, network or health.network_rate
+        self.report(events.Rates(*rates, 1 << 50, health.sent))
 
     def _carry_out(self, effect: effects.Effect) -> None:
         if (trace := self.world.network.trace) is not None:

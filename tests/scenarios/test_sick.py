@@ -8,8 +8,7 @@ from simulator.workloads import persist, scan
 from slackwater.config.limits import GIB, MIB
 from slackwater.observe.causes import main_cause
 from slackwater.observe.findings import remarks
-from slackwater.protocol.workers import SlowSender
-from slackwater.runtime.senders import OVERDUE_SECONDS
+from slackwater.protocol.workers import Awaited
 
 
 def warmed(workers, **conditions):
@@ -173,7 +172,7 @@ def test_blocks_behind_a_slow_link_are_made_again_however_slow_it_is(at):
         stage, sick = one_shuffle(lambda stage, n=factor: stage.cause.slow_link("w3", n), at)
         assert slow_names(stage) == {"w3"} and not stage.totals.workers_lost
         assert stage.totals.tasks_recomputed == 160 / 8
-        finding, remaking = 2 * OVERDUE_SECONDS, 20 * 0.15
+        finding, remaking = 4.0, 20 * 0.15
         assert sick < clean * 8 / 7 + finding + remaking
 
 
@@ -193,21 +192,13 @@ def test_a_worker_whose_bytes_are_arriving_is_not_lost_for_late_heartbeats():
         reader, sender = stage.workers["w0"], stage.workers["w1"]
         stage.cause.freeze("w1", 60.0)
         for _ in range(10):
-            reader.report(SlowSender(sender.address, 0.0, arrived))
+            reader.report(Awaited([sender.address], [sender.address] * arrived))
             stage.run_for(1)
         return stage.totals.workers_lost
 
     assert (lost_after(True), lost_after(False)) == (0, 1)
 
 
-def test_complaints_about_many_machines_at_once_condemn_none():
-    def judged(accused):
-        stage = warmed(16)
-        for reader in stage.workers.values():
-            for name in accused:
-                reader.report(SlowSender(stage.workers[name].address, 20.0, arrived=True))
-        stage.run_for(2)
-        return slow_names(stage)
-
-    assert judged(["w1", "w2"]) == {"w1", "w2"}
-    assert not judged(["w1", "w2", "w3", "w4", "w5"])
+def test_a_machine_that_stops_for_a_moment_has_nothing_made_again():
+    stage, _ = one_shuffle(lambda stage: stage.cause.freeze("w3", 1.5), at=6.0)
+    assert not slow_names(stage) and not stage.totals.tasks_recomputed

@@ -80,6 +80,7 @@ class Health(Message):
     stalled: bool = False  # the pause has lasted, so it has handed back its queue
     unclaimed: int = 0  # bytes kept in case the scheduler has the wrong state folder
     disk_room: int = 1 << 50  # bytes that its disk would still take
+    sent: int = 0  # to other machines
 
 
 class Locate(Message):
@@ -152,12 +153,11 @@ class Source(Message):
     rate: float = 0.0  # bytes a second to expect of a whole copy. If 0, lagging is not reported
 
 
-class SlowSender(Message):
-    """A transfer from this worker has taken long."""
+class Awaited(Message):
+    """The addresses of workers that have lately kept this one's gathering waiting."""
 
-    address: str
-    times: float  # as long a byte as from other machines; 0 if that is not known
-    arrived: bool  # just now, so it is alive
+    senders: list[str]
+    answered: list[str]  # those of them whose bytes have just come, so that they are alive
 
 
 class Acquire(Message):
@@ -193,6 +193,6 @@ class Stop(Message):
 
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
-FromWatchers = Spent | Seen | Timed | Probed | SlowSender
+FromWatchers = Spent | Seen | Timed | Probed | Awaited
 FromWorker = Inventory | Register | Health | FromWatchers | FromStore | FromTasks
 ToWorker = WorkerWelcome | Rejected | Stamps | Stop | Ping | Probe | ToStore | ToTasks

@@ -19,7 +19,7 @@ from slackwater.net.blobs import announced_size
 from slackwater.net.links import Pool
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import Blocks, GetSections, Holders
-from slackwater.protocol.workers import SlowSender
+from slackwater.protocol.workers import Awaited
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.sections import Sections
 from slackwater.runtime.senders import Senders
@@ -68,7 +68,7 @@ class Gathering:
         sections: Sections,
         schedulers: Schedulers,
         token: str,
-        ended: Callable[[Received | SlowSender], None],
+        ended: Callable[[Received | Awaited], None],
     ) -> None:
         self.address = ""  # this worker's own
         self._arena = arena
@@ -160,15 +160,18 @@ class Gathering:
         for target, fresh in [*routes, (self._schedulers.leader, True)]:
             try:
                 async with self._pool.channel(target, fresh=fresh) as channel:
-                    is_far = channel.encrypted and target == holder
-                    with self.senders.timing(holder, is_far) as transfer:
+                    if channel.encrypted and target == holder:
+                        self.senders.begin(channel, holder)
+                    try:
                         channel.send(request)
                         if (size := await announced_size(channel)) < 0:
                             return False
                         if region is None or region[1] != size:
                             region = progress.claim(size), size
-                        transfer.size = size
                         await channel.receive_into(self._view(progress, *region))
+                        self.senders.end(channel, arrived=True)
+                    finally:
+                        self.senders.end(channel, arrived=False)
             except OSError:
                 continue
             if blocks.are_intact(self._view(progress, *region)):

@@ -211,8 +211,8 @@ class Worker:
         while True:
             calm = 0.0 if self._slots.must_watch else self._machine.calm_until - time.monotonic()
             await asyncio.sleep(pause := max(calm, TICK_SECONDS))
-            spill = self._spill
-            self._report(events.Rates(spill.rate.value, self._peers.rate, spill.free_space))
+            spill, peers = self._spill, self._peers
+            self._report(events.Rates(spill.rate.value, peers.rate, spill.free_space, peers.sent))
             self._gathering.senders.tick()
             self._slots.tick()
             spill.catalogue.flush()

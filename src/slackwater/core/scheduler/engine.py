@@ -137,7 +137,7 @@ class Engine:
             workers.Vouched: arbiter.vouched,
             workers.Health: members.heartbeat,
             Spent: lambda _, spent: self.accounts.spent(spent),
-            workers.SlowSender: members.heard_of,
+            workers.Awaited: members.heard_of,
             SectionSizes: self.exchanges.measured,
             Probed: self.probes.answered,
             Output: outcomes.printed,

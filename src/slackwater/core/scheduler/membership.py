@@ -75,11 +75,11 @@ class Membership:
             if worker.alive and not worker.open:
                 self._update_open(worker)
 
-    def heard_of(self, reader: Worker, news: link.SlowSender) -> None:
-        """The sender's own heartbeats may be queued behind the bytes that it is sending."""
-        if sender := self._cluster.addresses.get(news.address):
-            self.hear_all([sender] if news.arrived else [])
-            self._cluster.speeds.waited_for(sender, reader, news.times)
+    def heard_of(self, reader: Worker, news: link.Awaited) -> None:
+        """A sender's own heartbeats may be queued behind the bytes that it is sending."""
+        cluster = self._cluster
+        self.hear_all(cluster.find_workers(news.answered))
+        cluster.speeds.awaited(cluster.find_workers(news.senders), reader)
 
     def silence(self, worker: Worker) -> float:
         """About how long ago it was heard, whether or not any other has been."""

@@ -60,7 +60,11 @@ def _rate(cluster: Cluster, result: Result, far: bool) -> float:
         return 0.0
     if slow.disk >= SICK_DISK and holder.has_on_slow_disk(result):
         return holder.health.disk_rate
-    return cluster.network_rate / slow.link if far and slow.link > 1 else 0.0
+    return (
+        max(cluster.speeds.best_link, cluster.network_rate) / slow.link
+        if far and slow.link > 1
+        else 0.0
+    )
 
 
 def _remake(

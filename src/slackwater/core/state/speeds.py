@@ -8,17 +8,22 @@ journal/sick-machines.md has the reasons for these numbers.
 from __future__ import annotations
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import islice
-from statistics import median, median_high, median_low
+from math import inf
+from statistics import fmean, median, median_high, median_low
 from typing import Protocol
 
 from slackwater.core.state.records import Group, Job, Slowness, Worker
 from slackwater.protocol.views import Totals
+from slackwater.protocol.workers import Health
 
 # Times the median. Healthy machines that are short of CPU were seen to differ 3, 9 and 5 times.
 SLOW_TASKS, SLOW_DISK, SLOW_LINK = 3.5, 12.0, 8.0
-SLOW_SENDER = 5.0  # a reader also waits for others' disks, so it sees less than the whole ratio
+# A machine sends slowly if for so many counts it sends that much less than most have, while a third
+# of the workers wait for it, or so many, and far more than wait for others. Few machines are sick.
+STRAINED_COUNTS, SLOW_SENDER, SLOWEST = 2, 5.0, 100.0
+MOST_WITNESSES, STANDING_OUT, ONE_SICK_IN = 128, 3, 8
 # A disk that moves this share of what most have managed is only busy, however long a write takes.
 DELIVERING, DELIVERY_SECONDS = 1 / 4, 1.0
 NOISE_SECONDS = 0.01  # of any task's time
@@ -26,8 +31,6 @@ LEAST_SIBLINGS = 8  # that have finished, before a task is compared with them
 UNHEARD_OF = 10  # times the longest of its siblings, at which one task is evidence enough
 MOST_SURPRISE = 8  # that any other task counts for, so that two stragglers condemn no worker
 LAPSE_SECONDS_A_TIME, MOST_LAPSE_SECONDS = 4.0, 120.0  # the slower a rate, the later it is retried
-# A third of the workers must complain within these seconds, or so many. Few machines are sick.
-COMPLAINT_SECONDS, MOST_WITNESSES, STANDING_OUT, ONE_SICK_IN = 10.0, 128, 4, 8
 REVIEW_SECONDS = 0.5
 MOST_NAMED = 8  # machines, in a job's report
 
@@ -35,7 +38,6 @@ MOST_NAMED = 8  # machines, in a job's report
 class _Cluster(Protocol):
     now: float
     workers: dict[str, Worker]
-    hosts: Counter[str]
     jobs: dict[str, Job]
     totals: Totals
 
@@ -65,65 +67,68 @@ class _Rates:
         return slow
 
 
-class _Complaints:
-    """The machines that most readers have lately found slow to send.
-
-    On machines that are short of CPU some transfers are always slow. So a verdict takes many more
-    complaints than a usual machine draws, and only a few machines have one at a time.
-    """
-
-    def __init__(self) -> None:
-        self._made: dict[str, dict[Worker, tuple[float, float]]] = {}  # about, by: times and when
-        self._verdicts: dict[str, tuple[float, float]] = {}
-
-    def __bool__(self) -> bool:
-        return bool(self._made)
-
-    def add(self, about: str, by: Worker, times: float, now: float) -> None:
-        self._made.setdefault(about, {})[by] = times, now
-
-    def slow_machines(self, machines: int, workers: int, now: float) -> dict[str, float]:
-        lately = {
-            host: {by: each for by, each in made.items() if now - each[1] < COMPLAINT_SECONDS}
-            for host, made in self._made.items()
-        }
-        self._made = {host: made for host, made in lately.items() if made}
-        self._verdicts = {h: each for h, each in self._verdicts.items() if _stands(*each, now)}
-        few = -(-machines // ONE_SICK_IN)
-        ranked = sorted(self._made.items(), key=lambda each: -len(each[1]))
-        usual = len(ranked[few][1]) if len(ranked) > few else 0
-        least = max(min(workers // 3, MOST_WITNESSES), STANDING_OUT * usual)
-        for host, made in ranked[:few]:
-            has_place = host in self._verdicts or len(self._verdicts) < few
-            if has_place and len(made) >= least and len({by.host for by in made}) > 1:
-                self._verdicts[host] = median(times for times, _ in made.values()), now
-                del self._made[host]
-        return {host: times for host, (times, _) in self._verdicts.items()}
-
-
 def _stands(times: float, when: float, now: float) -> bool:
     return now - when < min(LAPSE_SECONDS_A_TIME * times, MOST_LAPSE_SECONDS)
 
 
 class _Deliveries:
-    """The bytes a second that each machine's disk has lately written and read, and at best."""
+    """The bytes a second that each machine has lately moved, and that most have at best."""
 
-    def __init__(self) -> None:
-        self.poor: set[str] = set()
+    def __init__(self, moved: Callable[[Health], int]) -> None:
+        self.lately: dict[str, float] = {}
+        self.typical = 0.0
+        self._of = moved
         self._counted_at, self._moved = 0.0, Counter[str]()
         self._best: dict[str, float] = {}
 
-    def count(self, workers: Iterable[Worker], now: float, least: float) -> None:
-        """`least` is poor in any case, even if the others have had little to write."""
+    def count(self, workers: Iterable[Worker], now: float) -> bool:
+        """False if it is too soon."""
         if (seconds := now - self._counted_at) < DELIVERY_SECONDS:
-            return
+            return False
         earlier, self._counted_at, self._moved = self._moved, now, Counter()
         for worker in workers:
-            self._moved[worker.host] += worker.health.spilled + worker.health.read_back
-        lately = {host: (n - earlier.get(host, n)) / seconds for host, n in self._moved.items()}
-        self._best = {host: max(n, self._best.get(host, 0.0)) for host, n in lately.items()}
-        typical = median_high([n for n in self._best.values() if n] or [0.0])
-        self.poor = {host for host, n in lately.items() if n < max(DELIVERING * typical, least)}
+            self._moved[worker.host] += self._of(worker.health)
+        self.lately = {h: (n - earlier.get(h, n)) / seconds for h, n in self._moved.items()}
+        self._best = {host: max(n, self._best.get(host, 0.0)) for host, n in self.lately.items()}
+        self.typical = median_high([n for n in self._best.values() if n] or [0.0])
+        return True
+
+
+class _Senders:
+    """The machines that send little, though an exchange's readers all wait for them.
+
+    Everyone waits for the slowest link, so no reader's own rate shows whose it is. And requests
+    pile up at the slowest even if it is only a little slower, so their times prove nothing.
+    """
+
+    def __init__(self) -> None:
+        self.readers: defaultdict[str, set[Worker]] = defaultdict(set)  # that wait, by machine
+        self.sent = _Deliveries(lambda health: health.sent)
+        self._strained: dict[str, list[float]] = {}  # what each sent, in counts that ran on
+        self._verdicts: dict[str, tuple[float, float]] = {}  # times as slow, and when
+
+    def slow_machines(self, workers: Collection[Worker], now: float) -> dict[str, float]:
+        if self.sent.count(workers, now):
+            self._judge(len(workers), now)
+        self._verdicts = {h: each for h, each in self._verdicts.items() if _stands(*each, now)}
+        return {host: times for host, (times, _) in self._verdicts.items()}
+
+    def _judge(self, workers: int, now: float) -> None:
+        lately, typical = self.sent.lately, self.sent.typical
+        few = -(-len(lately) // ONE_SICK_IN)
+        ranked = sorted(self.readers.items(), key=lambda each: -len(each[1]))
+        usual = len(ranked[few][1]) if len(ranked) > few else 0
+        least = max(min(workers // 3, MOST_WITNESSES), STANDING_OUT * usual, 2)
+        self._strained = {
+            host: [*self._strained.get(host, []), rate][-STRAINED_COUNTS:]
+            for host, readers in ranked[:few]
+            if len(readers) >= least and (rate := lately.get(host, inf)) * SLOW_SENDER < typical
+        }
+        self.readers.clear()
+        for host, rates in self._strained.items():
+            has_place = host in self._verdicts or len(self._verdicts) < few
+            if has_place and len(rates) == STRAINED_COUNTS:
+                self._verdicts[host] = typical / max(fmean(rates), typical / SLOWEST), now
 
 
 class Speeds:
@@ -133,7 +138,9 @@ class Speeds:
         self.slow: dict[Worker, None] = {}
         self._cluster = cluster
         self._disks, self._links = _Rates(SLOW_DISK), _Rates(SLOW_LINK)
-        self._deliveries, self._complaints = _Deliveries(), _Complaints()
+        self._deliveries = _Deliveries(lambda health: health.spilled + health.read_back)
+        self._poor_disks: set[str] = set()
+        self._senders = _Senders()
         self._typical = 1.0  # of workers' paces
         self._reviewed = 0.0, 0  # when, and after how many tasks
 
@@ -152,25 +159,33 @@ class Speeds:
                 self._judge(worker, slow.disk if slow else 1.0, slow.link if slow else 1.0)
         return seconds if worker.slow is None else seconds / worker.slow.tasks
 
-    def waited_for(self, sender: Worker, reader: Worker, times: float) -> None:
-        if times >= SLOW_SENDER:
-            self._complaints.add(sender.host, reader, times, self._cluster.now)
+    def awaited(self, senders: list[Worker], reader: Worker) -> None:
+        for sender in senders:
+            self._senders.readers[sender.host].add(reader)
+
+    @property
+    def best_link(self) -> float:
+        """The most bytes a second that a usual machine has sent, or 0."""
+        return self._senders.sent.typical
 
     def review(self) -> None:
         """Called once a policy cycle. It looks at no worker of an idle, healthy cluster."""
         cluster, now = self._cluster, self._cluster.now
         when, finished = self._reviewed
-        is_idle = finished == cluster.totals.tasks_finished and not (self.slow or self._complaints)
-        if is_idle or now - when < REVIEW_SECONDS:
+        is_idle = finished == cluster.totals.tasks_finished and not self._senders.readers
+        if (is_idle and not self.slow) or now - when < REVIEW_SECONDS:
             return
         self._reviewed, workers = (now, cluster.totals.tasks_finished), cluster.workers.values()
         self._typical = max(median_low([worker.pace for worker in workers] or [1.0]), 1.0)
         written = [(w.host, w.health.disk_rate) for w in workers if w.health.disk_rate]
         fetched = [(w.host, r) for w in workers if w.fetched_far and (r := w.health.network_rate)]
         disks = self._disks.slow_machines(written, now)
-        self._deliveries.count(workers, now, self._disks.typical / SLOW_DISK)
-        disks = {host: times for host, times in disks.items() if host in self._deliveries.poor}
-        senders = self._complaints.slow_machines(len(cluster.hosts), len(workers), now)
+        if (deliveries := self._deliveries).count(workers, now):
+            # The second is poor in any case, even if the others have had little to write.
+            least = max(DELIVERING * deliveries.typical, self._disks.typical / SLOW_DISK)
+            self._poor_disks = {host for host, n in deliveries.lately.items() if n < least}
+        disks = {host: times for host, times in disks.items() if host in self._poor_disks}
+        senders = self._senders.slow_machines(workers, now)
         links = {host: times for host, times in senders.items() if host not in disks}
         links |= self._links.slow_machines(fetched, now)
         self.slow = {}

@@ -8,7 +8,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot
-from slackwater.protocol.workers import SlowSender, ToWorker
+from slackwater.protocol.workers import Awaited, ToWorker
 
 
 class Found(Struct, gc=False):
@@ -48,6 +48,7 @@ class Rates(Struct, gc=False):
     disk: float
     network: float
     disk_free: int
+    sent: int = 0  # bytes so far, to other machines
 
 
 class Measured(Struct, gc=False):
@@ -139,6 +140,6 @@ class Ended(Struct, gc=False):
 
 LinkEvent = Found | Connected | Disconnected | Terminated | ToWorker
 ClockEvent = Tick | Heartbeat | Rates | Measured
-PeerEvent = Received | Requested | Lagging | Sent | SlowSender
+PeerEvent = Received | Requested | Lagging | Sent | Awaited
 CopyEvent = Written | Loaded | Checked | PeerEvent | FoundDamaged | ReadBack
 Event = LinkEvent | ClockEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended
