@@ -74,10 +74,32 @@ over a slow link, changed nothing and were deleted.
   of reading there, and at most 16 plain tasks that take less time than the read. The first copy
   stays on record until the second is there, and is the result if they differ.
 
+## A slow link in an exchange
+
+With one of 14 machines held to 200 Mbit/s, a join of 126 GiB gave no answer in 60 s, where it takes
+38. Nobody was called slow. Every output needs a piece from every machine, so all readers' rates fall
+together. One worker was also declared lost, as its heartbeats queued behind its pieces.
+
+The cure has three parts. Readers say whom they are waiting for. Bytes that arrive from a worker count
+as a sign of its life. And the blocks behind a slow link are made again, if all the other slots can do
+that sooner than the link can send them. We tried three ways to reach the verdict, on real machines:
+
+| Design | The join, with the slow link | With no fault |
+|---|---|---|
+| A request takes 8 times as long a byte as from other machines, twice running (`04069ff`) | 41.0 s | `sessions` remade 267 tasks. The join on 1,000 nodes condemned most machines, remade 74,874 tasks and gave no answer in 120 s |
+| Also, the reader has nothing else to wait for, and the machine draws far more complaints than others (`71174c7`) | Not run | `sessions` remade 213 tasks. That join condemned one machine, remade 28,248 tasks and took 109 s |
+| **Readers wait for it, and it sends under a fifth of what most machines have managed** | 46.6 s | Nothing is remade |
+
+Our wrong guess was that a request's time measures the link. Each reader keeps a fixed number of
+outputs under way, so requests pile up at whichever machine is slowest, even if only by a little. What
+a machine delivers while it is waited for does not have that fault, and the same test already guarded
+verdicts on disks.
+
+In the simulator the remade blocks at first changed nothing, since the new directory still named
+the slow machine's copies. With a healthy holder preferred, a shuffle with one link 100 times slower
+took 26 s, against 147 before and 20 clean.
+
 ## What is left
 
-- A link is measured only by plain fetches. A gather's many short requests share it, so their rates
-  can't be compared with those. A job that only exchanges therefore finds no slow link.
-- Blocks that were made behind a slow link stay there. That is most of what `slow-link` still loses.
 - A disk that is under 12 times slower, or a link under 8, is treated as healthy.
 - A write is measured when it ends. Where 72 workers share a very slow disk, that is late.

@@ -1,7 +1,7 @@
 """Makes results a second time, where that is far sooner than getting them from a sick machine.
 
 A copy stays on record until the new one is there, and is what counts if that fails or differs.
-The second run is noted and counted like any recomputation. [disk-slows, link-slows]
+The second run is noted and counted like any recomputation. [disk-slows]
 """
 
 from __future__ import annotations
