@@ -6,10 +6,10 @@ import time
 from collections.abc import Iterable, Sequence
 
 from slackwater.observe.findings import problems, remarks, used_share
+from slackwater.observe.job_notes import notes_on
 from slackwater.observe.text import (
     count_text,
     printable,
-    progress_text,
     seconds_text,
     size_text,
     table_text,
@@ -163,7 +163,9 @@ def show_explanations(explanations: list[Explanation]) -> None:
 def _show_workers(workers: list[WorkerView], every_worker: bool) -> None:
     shown = workers
     if not every_worker:
-        by_concern = sorted(workers, key=lambda each: (each.state == "running", -used_share(each)))
+        by_concern = sorted(
+            workers, key=lambda each: (_state(each) == "running", -used_share(each))
+        )
         shown = by_concern[:MOST_WORKERS]
     _table(
         [
@@ -191,24 +193,31 @@ def _worker_row(worker: WorkerView) -> list[str]:
         size_text(worker.memory_limit),
         f"{used_share(worker):.0%}",
         *map(size_text, kinds),
-        f"{worker.state}: {worker.paused}" if worker.paused else worker.state,
+        _state(worker),
     ]
 
 
+def _state(worker: WorkerView) -> str:
+    if worker.paused:
+        return f"{worker.state}: {worker.paused}"
+    return f"slow: {worker.slow}" if worker.slow and worker.state == "running" else worker.state
+
+
 def _show_jobs(jobs: list[JobView]) -> None:
+    noted = [(job, notes_on(job)) for job in jobs]
     _table(
-        ["JOB", "USER", "STATE", ">TASKS DONE", ">TIME", ">HOLDS", "NAME"],
+        ["JOB", "USER", "STATE", ">TASKS DONE", ">TIME", "WORK DONE", ">HOLDS", "NAME"],
         (
             [
-                *(job.id, job.user, job.state, progress_text(job)),
-                *(seconds_text(job.seconds), size_text(job.held), job.name),
+                *(job.id, job.user, notes.state, f"{job.finished:,}/{job.tasks:,}"),
+                *(seconds_text(job.seconds), notes.progress, size_text(job.held), job.name),
             ]
-            for job in jobs
+            for job, notes in noted
         ),
     )
     _table(
-        ["FAILED JOB", "TASK", "ERROR"],
-        ([job.id, job.error.task, job.error.text] for job in jobs if job.error),
+        ["JOB", "ERRORS AND DELAYS"],
+        ([job.id, line] for job, notes in noted for line in notes.faults + notes.remarks),
     )
     if jobs:
         _say("`slackwater history` finds earlier jobs.")
@@ -216,9 +225,10 @@ def _show_jobs(jobs: list[JobView]) -> None:
 
 def _show_results(title: str, results: list[ResultView]) -> None:
     _table(
-        [title, "USER", ">SIZE", ">COPIES", ">WAITERS"],
+        [title, "USER", ">SIZE", ">COPIES", ">READS", ">WAITERS"],
         (
-            [each.name, each.user, size_text(each.size), f"{each.copies:,}", f"{each.waiters:,}"]
+            [each.name, each.user, size_text(each.size)]
+            + [f"{count:,}" for count in (each.copies, each.reads, each.waiters)]
             for each in results[:MOST_RESULTS]
         ),
     )

@@ -18,6 +18,7 @@ from slackwater.core.scheduler.placement.locality import mark_much_used
 from slackwater.core.scheduler.placement.tuning import HOT_USES
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.notes import note_reads
 from slackwater.core.state.records import (
     NO_RESULT,
     Batch,
@@ -121,6 +122,7 @@ class Batches:
         for keys, wanted in ((submit.hold, False), (submit.want, True)):
             for result in filter(None, map(self._cluster.result, keys)):
                 hold(result, wanted)
+        note_reads(tasks)
         self._lifecycle.added(tasks)
 
     def insert(

@@ -39,11 +39,12 @@ from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
 from slackwater.core.state.history import History
+from slackwater.core.state.notes import note_seen, note_timed
 from slackwater.core.state.records import Task, Worker
 from slackwater.protocol import workers
 from slackwater.protocol.base import Failure, Output
 from slackwater.protocol.exchanges import SectionSizes
-from slackwater.protocol.observing import Probed, Spent
+from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 
 REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while no job runs
 SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
@@ -139,6 +140,8 @@ class Engine:
             Spent: lambda _, spent: self.accounts.spent(spent),
             workers.Awaited: members.heard_of,
             SectionSizes: self.exchanges.measured,
+            Seen: lambda worker, seen: note_seen(cluster, worker, seen),
+            Timed: lambda worker, timed: note_timed(cluster, worker, timed),
             Probed: self.probes.answered,
             Output: outcomes.printed,
         }

@@ -24,6 +24,7 @@ from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.queues import Queue, drop_empty, priority
 from slackwater.core.scheduler.tuning import RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import RESERVING, Task, Worker
 from slackwater.core.state.users import User
 
@@ -76,6 +77,8 @@ class Reservations:
         resources = tuple(sorted((name, _class_of(n)) for name, n in resources_of(task).items()))
         able = self._cluster.find_workers(workers) if workers else self._kinds
         is_possible = not resources or any(has_resources(task, each) for each in able)
+        if not is_possible:
+            note_parked(task)
         demand = _Demand(task.group.session.principal, resources, tuple(workers), is_possible)
         if not self._queues.get(demand):
             self._untried.add(demand)

@@ -8,12 +8,11 @@ from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_JOB_NAME_CHARS
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.notes import with_error
 from slackwater.core.state.records import Group, Job, Result
 from slackwater.protocol.base import COUNTER_BITS, Cause, Failure
 from slackwater.protocol.history import JobRecord
 from slackwater.protocol.views import JobError, JobView
-
-MOST_ERROR_CHARS = 500
 
 
 def plain_name(group: str) -> str:
@@ -30,9 +29,8 @@ def note_failure(cluster: Cluster, job: Job, failure: Failure) -> None:
         cluster.turned[job] = None
     if failure.cause is not Cause.CANCELLED:
         job.failed += 1
-        if job.error is None:
-            cluster.totals.jobs_failed += 1
-            job.error = JobError(failure.task, failure.text[:MOST_ERROR_CHARS], failure.traceback)
+        cluster.totals.jobs_failed += job.error is None
+        job.error = with_error(job.error, failure)
 
 
 def charged_for_copy(result: Result) -> Group:
@@ -57,8 +55,12 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
         total if state == "finished" else min(job.finished, total),
         job.held,
         job.failed,
-        job.error and replace(job.error, traceback=""),
+        job.error and _without_tracebacks(job.error),
     )
+
+
+def _without_tracebacks(error: JobError) -> JobError:
+    return replace(error, traceback="", others=list(map(_without_tracebacks, error.others)))
 
 
 def job_record(job: Job, cluster: Cluster) -> JobRecord:

@@ -25,6 +25,7 @@ from slackwater.core.scheduler.placement.tuning import (
 from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.scheduler.placement.windows import window
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import QUEUED, Session, Task, Worker
 
 Assignment = tuple[Task, Worker, bool]  # true if the task jumps that worker's own queue
@@ -159,8 +160,11 @@ class Placement:
         if self._stirred:  # a few tasks are better off apart, and in empty memory [hot-keys]
             self._backlogs.arrange_idle(by_machine=False)
         self._stirred = False
-        self._cluster.speeds.review()
-        for worker in self._cluster.speeds.slow:  # these are offered nothing, but look for work
+        speeds = self._cluster.speeds
+        were_slow = [worker for worker in speeds.slow if worker.alive]
+        speeds.review()
+        # These are offered nothing, but look for work. One that has recovered is then idle again.
+        for worker in (*were_slow, *speeds.slow):
             self._backlogs.idle.pop(worker, None)
             self._backlogs.changed[worker] = None
         self._stealing.relieve_stuck()
@@ -200,6 +204,7 @@ class Placement:
             is_steered = task.key in cluster.steered
             waited_for = (w for w in wished if w.open or (is_steered and w.worth_waiting_for))
             if (worker := backlogs.soonest(task, waited_for)) is None and tied_to(task):
+                note_parked(task)
                 self._parked.append(task)
                 return None
         if worker is None and (worker := locality.home(task, backlogs)) is not None:
