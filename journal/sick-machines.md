@@ -88,12 +88,15 @@ that sooner than the link can send them. We tried three ways to reach the verdic
 |---|---|---|
 | A request takes 8 times as long a byte as from other machines, twice running (`04069ff`) | 41.0 s | `sessions` remade 267 tasks. The join on 1,000 nodes condemned most machines, remade 74,874 tasks and gave no answer in 120 s |
 | Also, the reader has nothing else to wait for, and the machine draws far more complaints than others (`71174c7`) | Not run | `sessions` remade 213 tasks. That join condemned one machine, remade 28,248 tasks and took 109 s |
-| **Readers wait for it, and it sends under a fifth of what most machines have managed** | 46.6 s | Nothing is remade |
+| **Readers wait for it, and it sends under a fifth of what most machines have managed** | 46.6 s | `sessions` remade nothing. That join condemned two machines for a while, and remade 49,387 tasks |
 
 Our wrong guess was that a request's time measures the link. Each reader keeps a fixed number of
 outputs under way, so requests pile up at whichever machine is slowest, even if only by a little. What
 a machine delivers while it is waited for does not have that fault, and the same test already guarded
 verdicts on disks.
+
+A machine with 72 nodes can still be swamped for some seconds, and the blocks of a second hop are dear
+to remake. So remaking may cost no more than the readers have already waited for that machine.
 
 In the simulator the remade blocks at first changed nothing, since the new directory still named
 the slow machine's copies. With a healthy holder preferred, a shuffle with one link 100 times slower

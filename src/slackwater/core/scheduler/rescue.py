@@ -28,10 +28,13 @@ def remake_inputs(cluster: Cluster, lifecycle: Lifecycle, task: Task) -> None:
 
 
 def remake_blocks(cluster: Cluster, lifecycle: Lifecycle) -> None:
-    """Every output of an exchange waits for each block, which all the other slots can remake."""
+    """Every output of an exchange waits for each block, which all the other slots can remake.
+
+    That may take no longer than they have waited already, in case the machine is about to recover.
+    """
     blocks: dict[tuple[str, Task], list[Result]] = {}
     reading: dict[tuple[str, Task], float] = {}
-    for holder in cluster.speeds.slow:
+    for holder in (each for each in cluster.speeds.slow if cluster.speeds.waited_for(each.host)):
         for result in holder.held.values():
             user = next((t for t in result.dependents or () if t.exchange and t.needed), None)
             if user and (rate := _rate(cluster, result, far=True)):
@@ -40,7 +43,8 @@ def remake_blocks(cluster: Cluster, lifecycle: Lifecycle) -> None:
     for (host, user), seconds in reading.items():
         seconds *= sum(bool(each.refs) for each in user.results) / len(user.results)
         if seconds > LEAST_STRANDED_SECONDS:
-            _remake(cluster, lifecycle, blocks[host, user], seconds * cluster.slots, None)
+            budget = min(seconds, cluster.speeds.waited_for(host)) * cluster.slots
+            _remake(cluster, lifecycle, blocks[host, user], budget, None)
 
 
 def drop_stranded(arbiter: Arbiter, result: Result) -> None:

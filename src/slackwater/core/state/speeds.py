@@ -104,6 +104,7 @@ class _Senders:
     def __init__(self) -> None:
         self.readers: defaultdict[str, set[Worker]] = defaultdict(set)  # that wait, by machine
         self.sent = _Deliveries(lambda health: health.sent)
+        self.waited: dict[str, float] = {}  # about how many seconds each has held them up
         self._strained: dict[str, list[float]] = {}  # what each sent, in counts that ran on
         self._verdicts: dict[str, tuple[float, float]] = {}  # times as slow, and when
 
@@ -125,6 +126,8 @@ class _Senders:
             if len(readers) >= least and (rate := lately.get(host, inf)) * SLOW_SENDER < typical
         }
         self.readers.clear()
+        fading = {host: seconds / 2 for host, seconds in self.waited.items() if seconds > 1}
+        self.waited = fading | {h: self.waited.get(h, 0) + DELIVERY_SECONDS for h in self._strained}
         for host, rates in self._strained.items():
             has_place = host in self._verdicts or len(self._verdicts) < few
             if has_place and len(rates) == STRAINED_COUNTS:
@@ -162,6 +165,10 @@ class Speeds:
     def awaited(self, senders: list[Worker], reader: Worker) -> None:
         for sender in senders:
             self._senders.readers[sender.host].add(reader)
+
+    def waited_for(self, host: str) -> float:
+        """For how many seconds exchanges have now been held up by a machine that sends little."""
+        return self._senders.waited.get(host, 0.0)
 
     @property
     def best_link(self) -> float:
