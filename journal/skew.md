@@ -87,11 +87,24 @@ Integers' blocks are kept too. Without them, groups' sums of `int8` columns had 
 Dask's, and integers that became floats had other last digits. Leaving out only 64-bit integers would
 save their copy, but a division after the shuffle then differed.
 
-Of 80 random shuffles with two keys in each source, 4 still differ. Their sources are alike, an
-output has one source, and a block's columns are not neighbours. Replaying those would stop most
-large merges from being sliced, since such blocks are common. A cheaper cure is not built: such an
-output keeps its source's blocks only if that source is alone in every node on its path, which the
-survey could count from the notes' reaches.
+Of 80 random shuffles with two keys in each source, 4 still differed. Their sources were alike, an
+output had one source, and a block's columns were not neighbours. Dask had joined those rows to other
+outputs' on the way, which splits such a block.
+
+| Option | |
+|---|---|
+| Replay them | Would stop most large merges from being sliced, since such blocks are common |
+| Always split | Wrong where the source really was alone, as with sorted data |
+| **The survey lists the sources that are alone in every node on a path** | Counted from the notes' reaches, a level at a time. With unsorted data none is left after the first stage, so the list is empty and the count ends there |
+
+Comparing totals found such differences only by luck. The differential test now compares the blocks
+themselves, and 7 of its 40 seeds failed before the cure. That also showed that booleans, times and
+objects lost their blocks, and so did the totals of a sliced merge. All keep them now.
+
+The extra copy is gone too: a column's pieces are joined straight into its row of the block.
+
+Blocks always come out in C order, where Dask keeps a source's Fortran order. That is a matter of
+strides, like the gaps that storing closes, and is the same on every cluster.
 
 ## An index was hashed in every task
 

@@ -95,6 +95,12 @@ def describe_frame(frame):
     } | {repr(name): describe_values(values) for name, values in table.items()}
 
 
+def describe_with_blocks(frame):
+    """Which columns share one of pandas' blocks changes their totals: see `test_sharing`."""
+    blocks = frame._mgr.blocks if frame.ndim == 2 and len(frame) else ()
+    return describe_frame(frame), sorted(each.mgr_locs.as_array.tolist() for each in blocks)
+
+
 def random_frame(pick, count):
     def choose(candidates):
         """One kind for each partition."""
@@ -108,12 +114,15 @@ def random_frame(pick, count):
     indexes = special if pick.random() < 0.6 else choose(list(kinds.KINDS))
     most, keys = pick.choice([2, 6, 30, 200]), pick.choice([2, 10, 60])
     is_sorted, attrs = pick.random() < 0.3, {"unit": "m"} if pick.random() < 0.1 else {}
+    twins = pick.choice([[], ["x"], ["x", "k"]])  # of the same types, and so in the same blocks
     frames, start, rng = [], 0, np.random.default_rng(pick.getrandbits(32))
     for at in range(count):
         n = rng.integers(0, 60, 0 if pick.random() < 0.15 else pick.randint(1, most))
         key = start + np.arange(len(n)) if is_sorted else rng.integers(0, keys, len(n))
         frame = pd.DataFrame({name: kinds.column(each[at], n) for name, each in columns.items()})
-        frames.append(frame.assign(k=key).set_axis(kinds.index(indexes[at], n, start)))
+        frame = frame.assign(k=key)
+        frame = pd.DataFrame(dict(frame.items()) | {name * 2: frame[name] for name in twins})
+        frames.append(frame.set_axis(kinds.index(indexes[at], n, start)))
         frames[-1].attrs, start = attrs, start + len(n)
     meta = pick.choice(frames)[:0]
     unknown = [name for name, each in columns.items() if "unknown" in each]
@@ -158,7 +167,28 @@ def random_operation(pick):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_dataframes(seed):
-    check(random_operation(random.Random(seed)), describe_frame)
+    check(random_operation(random.Random(seed)), describe_with_blocks)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_outputs_with_one_source(seed):
+    """Dask splits their blocks only if it has joined them to other outputs' rows on the way."""
+    pick = random.Random(seed)
+    count, kind = pick.randint(5, 12), pick.choice(["float", "int8", "bool", "time", "objects"])
+    between = pick.choice(["Int32", "known", "arrow list"])  # a list makes pieces travel pickled
+    keys = [pick.sample(range(30), pick.choice([0, 1, 2, 2])) for _ in range(count)]
+    is_unlike = pick.random() < 0.3
+
+    def source(at):
+        n = np.array(keys[at] * 3, np.int64)
+        x, y = kinds.column(kind, n), kinds.column(between, n)
+        k = n.astype("i4") if is_unlike and at == 3 else n
+        return pd.DataFrame({"a": x, "y": y, "b": x, "k": k, "c": x, "d": x}, index=n**2)
+
+    frame = dd.from_map(source, range(count), meta=source(0)[:0], enforce_metadata=False)
+    options = {"npartitions": pick.choice([count, count, count - 2, count + 4])}
+    options |= {"max_branch": pick.choice([2, 3]), "ignore_index": pick.random() < 0.3}
+    check(lambda: frame.shuffle("k", **options), describe_with_blocks)
 
 
 @pytest.fixture(scope="module")
@@ -176,7 +206,7 @@ def test_dataframes_on_a_cluster(client, monkeypatch, seed):
         lambda sources, *_: grids.AtReaders(sources, TEAMS, 2),
     ]
     monkeypatch.setattr(exchanges, "grid_for", plans[seed % len(plans)])
-    check(random_operation(random.Random(-seed)), describe_frame, client.get, [1])
+    check(random_operation(random.Random(-seed)), describe_with_blocks, client.get, [1])
 
 
 def mixed(at, kind):

@@ -17,7 +17,7 @@ from slackwater.dask_compat.exchanges.totals import Total
 from slackwater.exchange.columns import is_flat
 
 from . import kinds
-from .test_differential import check, describe_frame
+from .test_differential import check, describe_with_blocks
 
 ROUNDS = int(os.environ.get("SKEW_ROUNDS", 1))
 FLAT = [
@@ -90,7 +90,7 @@ def describe(part):
         part = part.set_axis(part.columns.to_flat_index(), axis=1)
     if isinstance(part, pd.Index):
         part = part.to_series()
-    return describe_frame(part) if isinstance(part, pd.Series | pd.DataFrame) else repr(part)
+    return describe_with_blocks(part) if isinstance(part, pd.Series | pd.DataFrame) else repr(part)
 
 
 @pytest.mark.parametrize(("seed", "use"), list(enumerate([*USES] * ROUNDS)))

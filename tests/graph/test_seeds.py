@@ -15,7 +15,7 @@ from tests.graph import sorting_jobs as jobs
 from tests.graph.plain_dask import answers_of
 
 # One machine's seed depends on values that are gone, or on how they lie in memory.
-ONLY_STEADY = {"shuffled and persisted", "persisted again", "rechunked and persisted"}
+ONLY_STEADY = {"persisted again", "rechunked and persisted"}
 ONLY_STEADY |= {"through an array"}
 
 

@@ -53,10 +53,7 @@ def empty_frame(layout: bytes, meta: Any, with_index: bool) -> Any:
     """With its source's blocks, which a pickled form has already."""
     form, groups = sharing.read(layout)
     empty = _read_form(form, meta, with_index)[0]
-    if form:
-        return empty
-    series = {at: each.reset_index(drop=True) for at, (_, each) in enumerate(empty.items())}
-    return sharing.frame_of(series, groups).set_axis(empty.index).set_axis(empty.columns, axis=1)
+    return empty if form else sharing.regrouped(empty, groups)
 
 
 def rebuild(
@@ -69,16 +66,17 @@ def rebuild(
     layout, groups = sharing.read(run.layout)
     form, levels = _read_form(layout, meta, with_index)
     groups = sharing.concatenated(groups, form.dtypes) if groups and is_joined else groups
-    columns, count, series = (run.columns.pop(0) for _ in range(len(run.columns))), run.count, {}
+    columns: Iterator[Any] = (run.columns.pop(0) for _ in range(len(run.columns)))
+    count = run.count
+    blocks = sharing.Blocks(groups, list(form.dtypes), count)
     for place, (name, empty) in enumerate(form.items()):
         if by is not None and name == by:
-            values = np.full(count, output, empty.dtype)
+            blocks.put(place, np.full(count, output, empty.dtype))
+        elif place in blocks.shared:
+            next(columns).join_in(blocks.shared[place])
         else:
-            values = _unflatten(columns, empty.array, count)
-        # Left to itself, pandas would look through objects for strings or dates.
-        is_object = isinstance(values, np.ndarray) and values.dtype.hasobject
-        series[place] = pd.Series(values, dtype=object, copy=False) if is_object else values
-    frame = sharing.frame_of(series, groups)
+            blocks.put(place, _unflatten(columns, empty.array, count))
+    frame = blocks.frame()
     frame.columns = form.columns
     if levels is not None:
         indexes = [

@@ -79,20 +79,23 @@ def join(
 ) -> Any:
     """The runs are an output's, or if it `is_slice`, some of its several pieces'."""
     meta, with_index = _with_pieces(meta, index, 0), index != DROPPED
-    is_joined = is_slice or _has_several_sources(runs)
+    is_replayed = survey is not None and survey.differences is not None
 
     def opened(run: Rows) -> Iterator[tuple[Any, Numbers]]:
-        """Frames, each with its rows' sources if there is a survey to use them."""
-        sources = run.sources() if survey else np.zeros(run.count, np.uint8)
+        """Frames, each with its rows' sources unless it is joined from several and not replayed."""
         if run.layout != PICKLED:
+            is_joined = is_slice or _has_several_sources(run)
+            sources = run.sources() if is_replayed or not is_joined else np.zeros(0, np.intp)
             yield columns.rebuild(run, by, meta, with_index, output, is_joined), sources
             return
-        for chunk, source in zip(chunks_of([run]), sources, strict=True):
+        for chunk, source in zip(chunks_of([run]), run.sources(), strict=True):
             frame = deserialize(chunk, copy=True)
             yield frame, np.full(len(frame), source)
 
     pieces = [piece for run in runs for piece in opened(run)]
-    if survey is None:
+    if survey is not None:
+        pieces = survey.on_arrival(pieces, output)
+    if survey is None or not is_replayed:
         whole = surveys.concatenate([frame for frame, _ in pieces] or [meta])
     else:
         empty = partial(columns.empty_frame, meta=meta, with_index=with_index)
@@ -118,11 +121,9 @@ def _layout(frame: Any, meta: Any, with_index: bool) -> bytes:
     return sharing.with_groups(columns.layout_of(frame, meta, with_index), sharing.groups_of(frame))
 
 
-def _has_several_sources(runs: list[Rows]) -> bool:
+def _has_several_sources(run: Rows) -> bool:
     """A regrouped piece can have the rows of several."""
-    if sum(np.count_nonzero(run.pieces[1]) for run in runs) > 1:
-        return True
-    return any(np.ptp(run.sources()) for run in runs if run.count)
+    return bool(np.count_nonzero(run.pieces[1]) > 1 or (run.count and np.ptp(run.sources())))
 
 
 def _with_pieces(frame: Any, index: int, piece: int) -> Any:

@@ -42,6 +42,24 @@ class Route(NamedTuple):
         bits = [np.bincount(last % count, minlength=count) > 0 for count in counts]
         return zlib.compress(np.packbits(np.concatenate(bits + [outputs] * self.is_cut_again)).data)
 
+    @property
+    def levels(self) -> int:
+        """How many of them `reach` has."""
+        return self.stages + self.is_cut_again
+
+    def nodes(self, reach: bytes, level: int) -> Any:
+        """Whether the rows pass each node that their group has at a level.
+
+        An output's node is `output % partitions % splits**level`.
+        """
+        start = sum(self.splits**each for each in range(level))
+        count = self.splits**level if level < self.stages else self.outputs
+        bits = np.unpackbits(np.frombuffer(zlib.decompress(reach), np.uint8), count=start + count)
+        if level < self.stages:
+            return bits[start:] > 0
+        last = np.flatnonzero(bits[start:]) % self.partitions
+        return np.bincount(last, minlength=self.partitions) > 0
+
     def bits(self, output: int) -> list[Numbers]:
         """For each level that `reach` has, the bits of which any puts rows in the output's node."""
         last, start, levels = output % self.partitions, 0, []

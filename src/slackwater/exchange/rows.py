@@ -98,14 +98,14 @@ class Spans:
         ends = zip(self.starts.tolist(), (self.starts + self.lengths).tolist(), strict=True)
         return (view[start:end] for start, end in ends)
 
-    def end_to_end(self) -> NDArray[np.uint8]:
-        whole = np.empty(self.lengths.sum(), np.uint8)
+    def end_to_end(self, whole: NDArray[Any] | None = None) -> NDArray[np.uint8]:
+        whole = np.empty(self.lengths.sum(), np.uint8) if whole is None else whole
         call("join_spans", len(self.starts), whole, self.data, self.starts, self.lengths)
         return whole
 
-    def widened(self, counts: Words) -> Words:
+    def widened(self, counts: Words, whole: NDArray[Any] | None = None) -> Words:
         """Joins narrowed rows, of which each part has one of `counts`."""
-        whole = np.empty(counts.sum(), np.int64)
+        whole = np.empty(counts.sum(), np.int64) if whole is None else whole
         call("join_words", len(counts), whole, self.data, self.starts, self.lengths, counts)
         return whole
 
@@ -140,21 +140,46 @@ class Boxes:
 # `join` takes them from many pieces, given each one's rows.
 
 
-@dataclass(slots=True)
 class Fixed:
-    """The same number of bytes in every row."""
+    """The same number of bytes in every row. Pieces are joined only once it is known where."""
 
+    __slots__ = ("_counts", "_values")
     BUFFERS = 1
-    values: NDArray[Any]  # its first axis is the rows'; bytes, once it has been joined
+
+    def __init__(self, values: NDArray[Any] | Spans, counts: Words | None = None) -> None:
+        """The rows are the first axis of an array, or each part of `Spans` has one of `counts`."""
+        self._values, self._counts = values, words([]) if counts is None else counts
+
+    @property
+    def values(self) -> NDArray[Any]:
+        """Joined rows are unsigned numbers, or raw bytes."""
+        if isinstance(parts := self._values, Spans):
+            width = self._width(parts)
+            kind = f"u{width}" if width in (1, 2, 4, 8) else f"V{width}"
+            self.join_in(whole := np.empty(self._counts.sum(), kind))
+            self._values = whole
+            return whole
+        return parts
+
+    def join_in(self, whole: NDArray[Any]) -> None:
+        parts = self._values
+        assert isinstance(parts, Spans) and whole.flags.c_contiguous
+        if whole.nbytes != self._width(parts) * self._counts.sum():
+            raise ValueError("a column's pieces are not of the type that their form promises")
+        self._copy(parts, whole)
+
+    def _width(self, parts: Spans) -> int:
+        return int(parts.lengths.sum() // max(self._counts.sum(), 1)) or 1
+
+    def _copy(self, parts: Spans, whole: NDArray[Any]) -> None:
+        parts.end_to_end(whole)
 
     def cut(self, division: Division) -> list[Outgoing]:
         return [division.fixed(self.values)]
 
     @classmethod
     def join(cls, counts: Words, buffers: Sequence[Spans]) -> Fixed:
-        whole = buffers[0].end_to_end()
-        width = len(whole) // counts.sum() if len(whole) else 1
-        return cls(whole.view(f"u{width}" if width in (1, 2, 4, 8) else f"V{width}"))
+        return cls(buffers[0], counts)
 
     def view(self, dtype: Any) -> Any:
         return self.values.reshape(-1).view(np.uint8).view(dtype)
@@ -168,9 +193,11 @@ class Narrowed(Fixed):
     def cut(self, division: Division) -> list[Outgoing]:
         return [division.fixed(self.values, narrowed=True)]
 
-    @classmethod
-    def join(cls, counts: Words, buffers: Sequence[Spans]) -> Narrowed:
-        return cls(buffers[0].widened(counts))
+    def _width(self, parts: Spans) -> int:
+        return 8
+
+    def _copy(self, parts: Spans, whole: NDArray[Any]) -> None:
+        parts.widened(self._counts, whole)
 
 
 @dataclass(slots=True)
@@ -234,6 +261,9 @@ class Objects:
     def join(cls, counts: Words, buffers: Sequence[Spans]) -> Objects:
         pieces = (deserialize(each, copy=True) for each in buffers[0] if len(each))
         return cls(np.fromiter((item for piece in pieces for item in piece), object, counts.sum()))
+
+    def join_in(self, whole: NDArray[Any]) -> None:
+        whole[:] = self.values
 
 
 class Origins(Fixed):

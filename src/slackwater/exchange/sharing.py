@@ -1,8 +1,8 @@
-"""Which of a frame's columns of numbers share one of pandas' blocks.
+"""Which of a frame's columns share one of pandas' blocks.
 
 pandas adds sorted groups in one way if their whole block has no NaN, and in another if it has. So
-the last digits of a column's totals depend on the columns beside it. Integers keep their blocks
-when they become floats, and short ones are widened a block at a time. See journal/skew.md.
+the last digits of a column's totals depend on the columns beside it. Other types keep their blocks
+when they become floats, and short integers are widened a block at a time. See journal/skew.md.
 """
 
 from __future__ import annotations
@@ -15,15 +15,12 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from slackwater.system.linux import trim_heap
-
-LARGE_COLUMN = 1 << 20  # bytes
 Groups = list[list[int]]  # the places of each block's columns, if it has several
 
 
 def groups_of(frame: Any) -> Groups:
     blocks = (each for each in frame._mgr.blocks if isinstance(each.dtype, np.dtype))
-    places = (each.mgr_locs.as_array.tolist() for each in blocks if each.dtype.kind in "fiu")
+    places = (each.mgr_locs.as_array.tolist() for each in blocks)
     return sorted(sorted(each) for each in places if len(each) > 1)
 
 
@@ -43,18 +40,44 @@ def common(one: Groups, other: Groups) -> Groups:
     )
 
 
-def frame_of(columns: dict[int, Any], groups: Groups) -> Any:
-    """Empties `columns`, so that no more than one of them is there twice."""
-    places, blocks = list(columns), []
-    for group in groups:
-        block = np.empty((len(group), len(columns[group[0]])), columns[group[0]].dtype)
-        for at, place in enumerate(group):
-            block[at] = columns.pop(place)
-            if block[at].nbytes > LARGE_COLUMN:
-                trim_heap()  # or malloc would keep the memory of them all
-        blocks.append(pd.DataFrame(block.T, columns=group, copy=False))
-    rest = [pd.DataFrame(columns, copy=False)] if columns or not blocks else []
-    return pd.concat(blocks + rest, axis=1)[places] if blocks else rest[0]
+class Blocks:
+    """A frame that is filled a column at a time. Its columns' labels are their places."""
+
+    def __init__(self, groups: Groups, dtypes: list[Any], rows: int) -> None:
+        self._blocks = [(each, np.empty((len(each), rows), dtypes[each[0]])) for each in groups]
+        self._others: dict[int, Any] = {}
+        self._places = list(range(len(dtypes)))
+        # Where the columns that share a block go. They can be written there directly.
+        self.shared = {
+            place: block[at] for group, block in self._blocks for at, place in enumerate(group)
+        }
+
+    def put(self, place: int, values: Any) -> None:
+        if place in self.shared:
+            self.shared[place][:] = values
+        elif isinstance(values, np.ndarray) and values.dtype.hasobject:
+            # Left to itself, pandas would look through objects for strings or dates.
+            self._others[place] = pd.Series(values, dtype=object, copy=False)
+        else:
+            self._others[place] = values
+
+    def frame(self) -> Any:
+        blocks = [
+            pd.DataFrame(block.T, columns=group, dtype=block.dtype, copy=False)
+            for group, block in self._blocks
+        ]
+        rest = [pd.DataFrame(self._others, copy=False)] if self._others or not blocks else []
+        return pd.concat(blocks + rest, axis=1)[self._places] if blocks else rest[0]
+
+
+def regrouped(frame: Any, groups: Groups) -> Any:
+    """The same columns in these blocks, as far as their types agree."""
+    dtypes = list(frame.dtypes)
+    alike = _grouped((each, at) for at, each in enumerate(dtypes) if isinstance(each, np.dtype))
+    blocks = Blocks(common(groups, alike), dtypes, len(frame))
+    for place, (_, column) in enumerate(frame.items()):
+        blocks.put(place, column.reset_index(drop=True))
+    return blocks.frame().set_axis(frame.index).set_axis(frame.columns, axis=1)
 
 
 def with_groups(form: bytes, groups: Groups) -> bytes:

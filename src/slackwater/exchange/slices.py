@@ -34,7 +34,7 @@ class Side:
         self._arguments = by, meta, index, output, survey
         self._counts = self._pieces.rows()
         self._whole: Any = None
-        self.is_uniform = survey is None
+        self.is_uniform = survey is None or survey.differences is None
         self.stored_size, self.rows = len(section), int(self._counts.sum())
         self.columns = len(meta.columns)
 

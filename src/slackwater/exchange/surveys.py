@@ -1,9 +1,9 @@
 """Gives an output of one exchange the types that several of Dask's steps would have given it.
 
 Each of Dask's concatenations also has rows for other outputs, which can change its types, its
-blocks and its kind of index. So one task makes a `Survey` of the sources' notes. Nearly always it
-finds nothing. Otherwise each output repeats Dask's concatenations on its own rows, with stand-ins
-for the rest.
+blocks and its kind of index. So one task makes a `Survey` of the sources' notes. Nearly always the
+sources are alike, and all that matters is whether an output's rows were ever concatenated.
+Otherwise each output repeats Dask's concatenations on its own rows, with stand-ins for the rest.
 
 A node's *group* numbers it among those of its level that lead to one output.
 """
@@ -15,6 +15,7 @@ import zlib
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import cache
+from itertools import pairwise, starmap
 from typing import Any
 
 import numpy as np
@@ -27,8 +28,9 @@ Pieces = list[tuple[Any, Numbers]]  # an output's frames, with their rows' sourc
 
 
 @dataclass(slots=True)
-class Survey:
-    route: Route
+class Differences:
+    """Among the sources."""
+
     bounds: list[int]  # each partition's first source
     forms: list[bytes]
     form_of: Numbers  # by source
@@ -37,9 +39,47 @@ class Survey:
     samples: list[tuple[Any, Numbers]]  # by source; none if all indexes have one plain type
 
 
-def survey(runs: list[Rows], route: Route, bounds: list[int]) -> Survey | None:
-    """None if all that Dask's steps do is to put rows end to end."""
+@dataclass(slots=True)
+class Survey:
+    route: Route
+    lone: dict[int, set[int]]  # by source, the nodes of the last level that it reaches alone
+    differences: Differences | None  # None if Dask's steps only put rows end to end
+
+    def on_arrival(self, pieces: Pieces, output: int) -> Pieces:
+        """An output's only piece has other blocks if Dask joined it to others' rows on the way."""
+        filled = [(frame, sources) for frame, sources in pieces if len(frame)]
+        if len(filled) != 1 or not len(filled[0][1]):
+            return pieces
+        frame, sources = filled[0]
+        node = output % self.route.partitions % self.route.splits ** (self.route.levels - 1)
+        if node in self.lone.get(int(sources[0]), ()):
+            return pieces
+        return [(_concat([frame, frame.iloc[:0]]).set_axis(frame.index), sources)]
+
+
+def survey(runs: list[Rows], route: Route, bounds: list[int]) -> Survey:
     notes: list[Note] = [pickle.loads(each) for each in notes_of(runs)]
+    return Survey(route, _lone(notes, route, bounds), _differences(notes, route, bounds))
+
+
+def _lone(notes: list[Note], route: Route, bounds: list[int]) -> dict[int, set[int]]:
+    """A level at a time, keeps each source's nodes that have no other's rows and follow its own."""
+    lone = {source: {0} for source in range(len(notes))}
+    for level in range(route.levels):
+        width, earlier, lone = route.splits**level, lone, {}
+        before = route.splits ** max(level - 1, 0)
+        for sources in starmap(range, pairwise([*bounds[:-1:width], bounds[-1]])):
+            if not (candidates := [each for each in sources if each in earlier]):
+                continue
+            has_one = sum(route.nodes(notes[each].reach, level) for each in sources) == 1
+            for source in candidates if np.any(has_one) else ():
+                nodes = np.flatnonzero(has_one & route.nodes(notes[source].reach, level)).tolist()
+                if kept := {node for node in nodes if node % before in earlier[source]}:
+                    lone[source] = kept
+    return lone
+
+
+def _differences(notes: list[Note], route: Route, bounds: list[int]) -> Differences | None:
     used = [notes[0], *(note for note in notes if note.rows)]  # Dask drops other empty sources
     is_any_spaced = any(note.outline and note.outline.spaced is not None for note in used)
     types = {str(note.samples.dtype) for note in used if note.samples is not None}
@@ -48,8 +88,7 @@ def survey(runs: list[Rows], route: Route, bounds: list[int]) -> Survey | None:
     if len(forms) == 1 and not (is_any_spaced or is_mixed or _has_leftovers(route, notes)):
         return None
     numbers = {form: at for at, form in enumerate(dict.fromkeys(note.form for note in notes))}
-    return Survey(
-        route,
+    return Differences(
         bounds,
         list(numbers),
         np.array([numbers[note.form] for note in notes]),
@@ -75,21 +114,22 @@ class Replay:
 
     def __init__(self, survey: Survey, pieces: Pieces, output: int, empty: Callable[[bytes], Any]):
         """`empty` makes an empty frame of a form."""
-        self._survey, self._route, self._output = survey, survey.route, output
+        assert survey.differences is not None
+        self._found, self._route, self._output = survey.differences, survey.route, output
         self._empty = cache(empty)
         self._pieces = [(frame, sources) for frame, sources in pieces if len(frame)]
         self._firsts = np.array([sources[0] for _, sources in self._pieces], np.intp)
         self._sources = np.concatenate([self._firsts[:0], *(each for _, each in self._pieces)])
         self._bits = self._route.bits(output)
         # By level, whether each source has rows in its node. The last is for the output itself.
-        self._reaches = [_any(survey.reaches, bits) for bits in self._bits]
-        self._reaches.append(np.bincount(self._sources, minlength=len(survey.form_of)) > 0)
+        self._reaches = [_any(self._found.reaches, bits) for bits in self._bits]
+        self._reaches.append(np.bincount(self._sources, minlength=len(self._found.form_of)) > 0)
 
     def frame(self) -> Any:
         top = self._route.stages
         whole = self._rows(top, 0).copy(deep=False)
-        index = unspaced(self._labels(top, 0).index if self._survey.samples else whole.index)
-        whole.index = self._spaced(index) if self._survey.outlines else index
+        index = unspaced(self._labels(top, 0).index if self._found.samples else whole.index)
+        whole.index = self._spaced(index) if self._found.outlines else index
         return whole
 
     def is_leftover(self) -> bool:
@@ -101,14 +141,12 @@ class Replay:
         if not (route.is_cut_again and route.ignores_index):
             return False
         later = self._bits[-1][self._output // route.partitions :]
-        return (
-            not _any(self._survey.reaches, later).any() and len(self._inputs(route.stages, 0)) > 1
-        )
+        return not _any(self._found.reaches, later).any() and len(self._inputs(route.stages, 0)) > 1
 
     def _rows(self, level: int, group: int) -> Any:
         """The output's rows in a node, with the node's types. Empty frames stand in for others."""
         start, stop = self._span(level, group)
-        forms = self._survey.form_of[start:stop]
+        forms = self._found.form_of[start:stop]
         if (forms != forms[0]).any():
             return _concat([self._rows(level - 1, each) for each in self._inputs(level, group)])
         first, last = self._firsts.searchsorted([start, stop])
@@ -116,7 +154,7 @@ class Replay:
             frame.iloc[slice(*sources.searchsorted([start, stop]))]
             for frame, sources in self._pieces[max(first - 1, 0) : last]
         ]
-        return concatenate([self._empty(self._survey.forms[forms[0]]), *frames])
+        return concatenate([self._empty(self._found.forms[forms[0]]), *frames])
 
     def _labels(self, level: int, group: int) -> Any:
         """The index of what a node passes on, whose type pandas may infer from its values.
@@ -126,7 +164,7 @@ class Replay:
         if level >= 0:
             node = _concat([self._labels(level - 1, each) for each in self._inputs(level, group)])
         else:
-            own, (samples, reaches) = self._rows(level, group).index, self._survey.samples[group]
+            own, (samples, reaches) = self._rows(level, group).index, self._found.samples[group]
             passed = np.sum([_any(reaches, bits) for bits in self._bits], axis=0)[: len(samples)]
             values = pd.concat([pd.Series(each.array, dtype=own.dtype) for each in (own, samples)])
             index = pd.Index(values, dtype=own.dtype, tupleize_cols=False).rename(own.name)
@@ -156,7 +194,7 @@ class Replay:
     def _node(self, level: int, group: int) -> Any:
         """A node's outline. None if one of its sources has none."""
         if level < 0:
-            outline = self._survey.outlines[group]
+            outline = self._found.outlines[group]
             return outline and outline.frame()
         pieces = []
         for each in self._inputs(level, group):
@@ -181,7 +219,7 @@ class Replay:
         """The sources that lead to a node."""
         if level < 0:
             return group, group + 1
-        width, bounds = self._route.splits**level, self._survey.bounds
+        width, bounds = self._route.splits**level, self._found.bounds
         return bounds[group * width], bounds[min((group + 1) * width, self._route.partitions)]
 
     def _inputs(self, level: int, group: int) -> list[int]:
@@ -190,7 +228,7 @@ class Replay:
         groups = start + np.flatnonzero(self._reaches[level][start:stop])
         groups = groups if len(groups) else np.array([start])
         if level > 0:
-            partitions = np.searchsorted(self._survey.bounds, groups, "right") - 1
+            partitions = np.searchsorted(self._found.bounds, groups, "right") - 1
             groups = np.unique(partitions // self._route.splits ** (level - 1))
         return [int(each) for each in groups]
 

@@ -10,6 +10,7 @@ import contextlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import repeat
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,7 @@ from slackwater.dask_compat.exchanges.totals import Total
 from slackwater.exchange import sharing
 from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.slices import CannotSliceError, Side, Slicing, are_alike, frame_of
+from slackwater.system.linux import trim_heap
 from slackwater.task.cap import memory_limit
 
 MOST_WHOLE = 0.6  # of the cap, for a merge that is not sliced
@@ -182,16 +184,17 @@ def _taken_apart(value: Any) -> list[Any]:
 
 def _end_to_end(parts: list[list[Any]], sample: Any, count: int, groups: sharing.Groups) -> Any:
     """A column at a time, so that the rows are never there twice."""
-    places = range(len(parts[0]) - 1)
-    columns: dict[int, Any] = dict.fromkeys(places)
-    for place in reversed(places):
-        columns[place] = pd.concat([part.pop() for part in parts], ignore_index=True)
-    index = _labels((part[0] for part in parts), count)
+    index = _labels((part.pop(0) for part in parts), count)
     if isinstance(sample, pd.Index):
         return index
+    columns = (pd.concat([part.pop(0) for part in parts], ignore_index=True) for _ in repeat(0))
     if sample.ndim == 1:
-        return columns[0].set_axis(index)
-    whole = sharing.frame_of(columns, groups) if columns else pd.DataFrame(index=index)
+        return next(columns).set_axis(index)
+    blocks = sharing.Blocks(groups, list(sample.dtypes), len(index))
+    for place in range(sample.shape[1]):
+        blocks.put(place, next(columns))
+        trim_heap()  # or malloc would keep the memory of them all
+    whole = blocks.frame() if sample.shape[1] else pd.DataFrame(index=index)
     return whole.set_axis(index).set_axis(sample.columns, axis=1)
 
 

@@ -14,6 +14,7 @@ import numpy as np
 import pandas as pd
 from dask.task_spec import TaskRef
 
+from slackwater.exchange import sharing
 from slackwater.exchange.slices import CannotSliceError
 from slackwater.system.linux import trim_heap
 
@@ -32,7 +33,7 @@ class Total:
         """With `width` columns at a time, or None if there are no rows. No slice is empty."""
         if (inputs := next(slices(), None)) is None:
             return None
-        first, by = inputs[self.frame].iloc[:1].copy(), task.args[1:]
+        first, by = inputs[self.frame].take([0]), task.args[1:]
         del inputs
         groups = None
         if by and self.columns and _widen_together(first[self.columns]):
@@ -62,10 +63,11 @@ class Total:
             del whole
         result = parts[0]
         if len(parts) > 1:
-            labels = _call(task, first[self.columns], None if codes is None else codes[:1]).columns
-            result = pd.concat(parts, axis=1)
+            like = _call(task, first[self.columns], None if codes is None else codes[:1])
+            labels, result = like.columns, pd.concat(parts, axis=1)
             result = result.iloc[:, result.columns.get_indexer(labels)].set_axis(labels, axis=1)
-            result = result if groups else result.T.T  # a row of totals has one type
+            # A row of totals has one type.
+            result = sharing.regrouped(result, sharing.groups_of(like)) if groups else result.T.T
         return groups.labelled(result) if groups else result
 
     def _batches(self, width: int) -> list[Any]:
