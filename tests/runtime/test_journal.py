@@ -165,6 +165,20 @@ def test_a_full_disk_delays_writes_and_loses_none(journal):
         assert file.read() == b"again"
 
 
+def test_history_that_does_not_fit_holds_up_no_other_row(journal):
+    def rows(name, size):
+        return [(Shelf.PAST_JOB, name, bytes(size)), (Shelf.BATCH, name, b"tasks")]
+
+    async def main():
+        with full_disk():
+            await asyncio.wait_for(write(journal, rows(1, 4 * MIB)), 60)
+            await write(journal, rows(2, 10))
+        await write(journal, rows(3, 10))
+
+    uvloop.run(main())
+    assert list(journal.load()) == [rows(1, 0)[1], rows(2, 0)[1], *rows(3, 10)]
+
+
 def test_closing_on_a_full_disk_returns_and_acknowledges_nothing(journal, folder):
     async def main():
         with full_disk():

@@ -71,6 +71,7 @@ class Journal:
 
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self._measured = 0.0
+        self._was_short = False  # a write has failed, and room has not been shown since
         self._folder = Path(folder).expanduser().absolute()
         self.disk = Disk(self._folder)
         self._path = self._folder / "journal.sqlite"
@@ -244,8 +245,11 @@ class Journal:
     def _try_commit(self, calls: list[_Call]) -> bool:
         try:
             with self.disk.writing():
+                if self._was_short:
+                    self._shed_history(calls)
                 self._commit(calls)
         except Exception as error:
+            self._was_short = True
             text = f"can't write to the state folder {self._folder}: {error}"
             if text != self.error:
                 log.error("%s; trying again until it works", text)
@@ -259,6 +263,28 @@ class Journal:
             log.warning("the state folder %s can be written again", self._folder)
             self.disk.error = ""
         return True
+
+    def _shed_history(self, calls: list[_Call]) -> None:
+        """Leaves it out of a write that has failed, and of later ones until the disk takes the
+        ballast twice over. Free space says nothing of a user's quota, so only trying can tell."""
+        if not any(_is_history(entry) for call in calls for entry in call.entries):
+            return
+        if not self.error:
+            with contextlib.suppress(OSError):
+                self._make_ballast(2 * _BALLAST_BYTES)
+                self._was_short = False
+                return
+        for call in calls:
+            call.entries = [entry for entry in call.entries if not _is_history(entry)]
+
+    def _make_ballast(self, trial_size: int = _BALLAST_BYTES) -> None:
+        with open(self._ballast, "wb") as file:
+            try:
+                os.posix_fallocate(file.fileno(), 0, trial_size)
+            except OSError:
+                self._ballast.unlink()
+                raise
+            file.truncate(_BALLAST_BYTES)
 
     def _commit(self, calls: list[_Call]) -> None:
         fresh = [index for index, call in enumerate(calls) if call.replaces_all]
@@ -311,8 +337,7 @@ class Journal:
                     os.fdatasync(self._written)
                 self._commits_synced = self._commits
             if idle and self.free > 4 * _BALLAST_BYTES and not self._ballast.exists():
-                with open(self._ballast, "wb") as file:
-                    os.posix_fallocate(file.fileno(), 0, _BALLAST_BYTES)
+                self._make_ballast()
         if idle or not self.free:
             self._measure()
 
@@ -322,6 +347,10 @@ class Journal:
     def _measure(self) -> None:
         self._measured = time.monotonic()
         self.disk.measure()
+
+
+def _is_history(entry: Entry) -> bool:
+    return entry[0] in EXPENDABLE and entry[2] is not None
 
 
 def _may_pass(error: OSError | sqlite3.OperationalError) -> bool:

@@ -10,7 +10,7 @@ from bisect import bisect
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 from heapq import nlargest
-from itertools import islice
+from itertools import chain, islice, takewhile
 from math import inf
 from operator import attrgetter
 
@@ -29,11 +29,12 @@ SCALES = (1, 60, 3_600)
 DAYS_SCALE = 2  # whose claim the totals of evicted records have
 DISK_SHARE = 1 / 8  # the most that it takes of the room that it shares with jobs,
 LEAST_BYTES = MIB  # unless that is less than this
+CHANGE_BYTES = 8 * KIB  # of the journal's log, for any change: a page of its table and its index
 ROWS_AT_ONCE = 500  # written, evicted or expired in one turn
 EVICTED_TOGETHER = 32  # of one user's, at most
 EXPIRY_SECONDS = 60.0  # between looks for old rows
 
-Place = tuple[Shelf, int]
+Place = tuple[int, int]  # a shelf and a name
 Kind = tuple[int, bool | None]  # a scale, and whether its jobs failed; None for days' totals
 Stored = StoredJob | StoredDay
 
@@ -61,7 +62,6 @@ class PastJobs:
         self._piles: dict[Kind, dict[str, _Pile]] = {}
         self._sizes = Counter[Kind]()
         self._unwritten = OrderedDict[Place, bool]()  # with whether the journal has an older row
-        self._expired: list[Place] = []
         self._next_expiry = -inf
 
     def job(self, name: int) -> StoredJob | None:
@@ -93,7 +93,7 @@ class PastJobs:
 
     def apply(self, shelf: int, name: int, row: Stored | None) -> None:
         """Takes a row that the journal has, or its deletion."""
-        place = Shelf(shelf), name
+        place = int(shelf), name  # the garbage collector skips a tuple of plain numbers
         if (former := self.rows.pop(place, None)) is not None:
             kind, user = _kind_and_user(former)
             pile = self._piles[kind][user]
@@ -111,8 +111,11 @@ class PastJobs:
         """In place of any earlier record of the same job."""
         self._change((Shelf.PAST_JOB, name), job)
 
-    def write(self, now: float, room: int, replace: Callable[[int, int, object], None]) -> None:
-        """Trims itself, and passes its changes to `replace`, unless the disk has no `room`."""
+    def write(self, now: float, room: int, replace: Callable[[int, int, object], None]) -> int:
+        """Trims itself, and passes to `replace` as many changes as the disk has `room` for.
+
+        Returns the most bytes that they can take. Jobs' rows share their write, so it must fit.
+        """
         if room > 0:
             share = max(int(DISK_SHARE * (room + self.size)), LEAST_BYTES)
             self._allowed = min(self._settings.history_size, share)
@@ -120,9 +123,16 @@ class PastJobs:
         evicted = 0
         while self.size > self._allowed and evicted < ROWS_AT_ONCE:
             evicted += self._evict()
-        for _ in range(min(len(self._unwritten), ROWS_AT_ONCE) if room > 0 else 0):
-            place, _ = self._unwritten.popitem(last=False)
-            replace(*place, self.rows.get(place))
+        spent = 0
+        for place in list(islice(self._unwritten, ROWS_AT_ONCE)):
+            row = self.rows.get(place)
+            cost = CHANGE_BYTES + (0 if row is None else _size_of(row))
+            if spent + cost > DISK_SHARE * room:
+                break
+            spent += cost
+            del self._unwritten[place]
+            replace(*place, row)
+        return spent
 
     def _change(self, place: Place, row: Stored | None) -> None:
         is_in_journal = self._unwritten.setdefault(place, place in self.rows)
@@ -136,14 +146,19 @@ class PastJobs:
         self.size += change
 
     def _expire(self, now: float) -> None:
+        """A row that was kept late waits behind newer ones, but searches leave it out."""
+        if now < self._next_expiry:
+            return
         horizon = self.horizon(now)
-        if now >= self._next_expiry:
-            self._next_expiry = now + EXPIRY_SECONDS
-            self._expired = [place for place, row in self.rows.items() if _end_of(row) < horizon]
-        for _ in range(min(len(self._expired), ROWS_AT_ONCE)):
-            row = self.rows.get(place := self._expired.pop())
-            if row is not None and _end_of(row) < horizon:
-                self._change(place, None)
+        old = (
+            takewhile(lambda place: _end_of(self.rows[place]) < horizon, pile.rows)
+            for piles in self._piles.values()
+            for pile in piles.values()
+        )
+        places = list(islice(chain.from_iterable(old), ROWS_AT_ONCE))
+        self._next_expiry = now + (EXPIRY_SECONDS if len(places) < ROWS_AT_ONCE else 0.1)
+        for place in places:
+            self._change(place, None)
 
     def _evict(self) -> int:
         kind = max(self._sizes, key=lambda kind: self._sizes[kind] / 2 ** kind[0])

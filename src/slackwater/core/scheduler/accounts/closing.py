@@ -34,6 +34,8 @@ class Closing:
         record, kept = job_record(job, cluster), cluster.past.job(row_name(job))
         if self.recent.pop(job, None) is None or (kept and _is_stale(kept.record, record)):
             self._keep(account, record)
+        else:
+            account.changed = True
         self.recent[job] = cluster.now + QUIET_SECONDS, account
 
     def tick(self) -> None:
@@ -46,14 +48,17 @@ class Closing:
     def look(self, job: Job, is_final: bool = False) -> None:
         """Notes its start or its end, if that is news."""
         cluster, running, told = self._cluster, is_running(job), self.told.get(job)
+        events = []
         if told is None or (told and running):
-            word = "resumed" if told or job.started < cluster.started else "started"
-            self.news.append((word, job_record(job, cluster)))
+            events.append("resumed" if told or job.started < cluster.started else "started")
             self.told[job] = told = False
-        is_over = job.declared or job.outcome or cluster.now - job.ended > QUIET_SECONDS
-        if not (told or running) and (is_over or is_final):
-            self.news.append(("ended", job_record(job, cluster)))
+        may_grow = job.session.connected and not (job.declared or job.outcome or is_final)
+        if not (told or running or (may_grow and cluster.now - job.ended < QUIET_SECONDS)):
+            events.append("ended")
             self.told[job] = True
+        if events:
+            record = job_record(job, cluster)
+            self.news += [(event, record) for event in events]
 
     def forget(self, job: Job) -> None:
         if job in self.recent:
@@ -64,7 +69,7 @@ class Closing:
 
     def _amend(self, job: Job) -> None:
         _, account = self.recent.pop(job)
-        if not job.live and (kept := self._cluster.past.job(row_name(job))):
+        if account.changed and not job.live and (kept := self._cluster.past.job(row_name(job))):
             record, before = job_record(job, self._cluster), kept.record
             added = record.slot_seconds - before.slot_seconds
             if added > NOTABLE_SLOT_SECONDS or record != replace(
@@ -75,6 +80,7 @@ class Closing:
     def _keep(self, account: Account, record: JobRecord) -> None:
         stored = StoredJob.of(record, account.stored(self._cluster.now))
         self._cluster.past.keep(row_name(account.job), stored)
+        account.changed = False
 
 
 def _is_stale(kept: JobRecord, now: JobRecord) -> bool:

@@ -30,7 +30,7 @@ LOST_SECONDS = 3_600.0  # for which a lost worker is shown
 SECONDS_A_JOB, SECONDS_A_RUNNING_JOB, SECONDS_A_WORKER = 2e-5, 4e-4, 2e-5
 OVERDUE_SECONDS = 1.5 * HEARTBEAT_SECONDS
 FIRST_SAVE_SECONDS = 0.5  # by when most small jobs are gone
-SAVE_SECONDS, SAVE_SHARE = 5.0, 0.05  # between saves: the longer of these, the latter of its age
+SAVE_SECONDS, SAVE_SHARE = 1.0, 0.01  # between saves: the longer of these, the latter of its age
 SAVES_AT_ONCE = 50
 TURNED_AT_ONCE = 200
 RECALLED_JOBS = 20  # for `status` after a restart: the latest, and as many that failed
@@ -108,7 +108,9 @@ class Accounts:
             if account.saved is not None:
                 account.saved = None
                 self._history.replace(Shelf.JOB, row_name(job), None)
-        cluster.past.write(cluster.now, room, self._history.replace)
+        if spent := cluster.past.write(cluster.now, room, self._history.replace):
+            self._history.reserve(spent)
+            self._room -= 2 * spent
 
     def take_news(self) -> list[tuple[str, JobRecord]]:
         news, self._closing.news = self._closing.news, []
