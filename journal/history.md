@@ -1,0 +1,51 @@
+# The history of jobs
+
+**Problem.** A night's finished job left `status` after 20 others, and every ended job was gone after
+a restart. The log named none, and `span` was dropped, so jobs were called `sum-aggregate`.
+
+## Where it is kept
+
+| Option | Outcome |
+|---|---|
+| A database or log file of its own | Not built. Standbys would need a second kind of shipping, and a record could not share a commit with its tasks' deletion |
+| Tables in the journal, searched by SQL | Not built. Standbys copy rows, not tables, and searches would fail with the disk |
+| **Rows in the journal, and in memory** | Chosen. Restarts and standbys need nothing new |
+
+A job that has tasks is already durable. Its record is written with the deletion of its last ones,
+under its own number, so a crash leaves one or the other. The record holds the job's account, and the
+report is made from that only when someone asks.
+
+## What is evicted
+
+Oldest first lets tiny jobs evict a large one. So does an equal share for each user, which is 109 KiB
+for each of 600. Largest first would in time keep no small job at all. These were not built. Room is
+shared by scale and then by user, and an evicted record is added to its user's hourly totals.
+
+## What it costs
+
+`python -m benchmarks.history_cost`: one job of ten slot-hours, then 300,000 one-task jobs of 600
+users. Single runs on a loaded machine, of the state machine and journal without sockets.
+
+| | Before | With the history |
+|---|---|---|
+| CPU for each job | 182 µs | 280 µs |
+| Longest turn of the loop | 4.6 ms | 10.7 ms |
+| Journal | 4.1 MiB | 34.7 MiB |
+| Reading it back | 0.00 s | 0.39 s |
+| A search of all 48,632 records | | 74 ms, in turns of up to 4.9 ms |
+
+The large job was kept, and the totals counted all 300,001. On a real cluster, the median of a
+one-task `get` was 4.2 to 5.2 ms before and 3.9 to 4.6 ms after, in three runs each.
+
+## What failed
+
+- Looking through every record for old ones stalled the loop for 24 ms. Only each user's oldest
+  are looked at now.
+- Accounts were saved every 5 s or 5% of a job's age. A job of 20 slot-seconds that a crash
+  interrupted was recorded with 16.2. Saving every 1 s or 1% gave 19.4.
+- The first version wrote its backlog whenever the disk had any room, in the transaction that jobs
+  wait on. It now writes what fits an eighth of the room. Free space does not show a user's quota,
+  so the journal also leaves history out of a write that has failed.
+- A span is an annotation, and annotated graphs are run unoptimised. Naming a job would have slowed
+  it, so that annotation is passed over.
+- `submit(job_name=)` was not added: programs may pass that keyword to their own functions.
