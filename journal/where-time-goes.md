@@ -35,6 +35,42 @@ first:
 | Tasks that only import a library | More slots would help | Slot time beyond the tasks' own, and waits for a process, are a cause of their own |
 | 42% running, and 22%, 16% and 6% in three waits | More slots would help | Running must have 60% to be named, and a second cause is mentioned |
 
+## Hand-overs that passed for starting
+
+"Slot time beyond the tasks' own" was taken for imports and new processes. It is also the round trip
+between a worker and its task process, which on a loaded machine is most of a tiny task's slot time.
+A rule for tiny tasks hid that, up to 1 ms of slot time a task. On two cores shared with four busy
+loops, 5,000 calls of `abs` took 6.0 to 9.7 s of slots for 0.44 to 0.82 s of their own, and all four
+runs were said to be mostly "starting", in processes that had long been up. The first guess, that
+earlier restarts had left processes to start, was wrong.
+
+Now a task process reports the time that it spent importing, which it already measured. Tasks are
+also tiny if the hand-over took longer than they did, a ratio that holds on any machine. With 4 and
+with 16 busy loops, all eight runs said `tiny`.
+
+## Naming a task, and the cores
+
+Means by group said "100 tasks of 0.25 s each" of one task of 15 s among 99 of 0.1 s, and "more slots
+would help" whatever the cores were doing.
+
+| Option | Why not, or what it costs |
+|---|---|
+| The scheduler keeps the longest `Done.seconds` | Not built. It would name a tile or a chain, and nothing while the task runs |
+| Each report carries its task's CPU time | Not built. It comes only at the end, and a task with an eighth of a core looks like one that waits for I/O |
+| **Task processes time each step, and workers look at their running tasks with each heartbeat** | Chosen. A step of 0.25 s or more is sent only if it is among its group's five longest on that worker. A look asks whether any thread is runnable, which does not depend on the load, and whether the machine's cores were idle |
+
+Progress by task count reached 75% of a small merge at 66% of its time, and 92% at 74%. By slot time
+it stood at 56% and 50%, and the time left was within 0.7 s of the truth in all eight readings, of a
+6.3 s job. So it can step back, when a new kind of task turns out dearer than was assumed.
+
+| Cost, in CPU time on a busy machine | |
+|---|---|
+| Timing a task's steps, in its process | 1.0 µs a task |
+| Counting reads, in the scheduler | 0.24 µs a scheduled task |
+| Taking a worker's look at three groups | 0.9 µs, twice a second |
+| A look, in the worker | 29 µs for each of up to 8 tasks, and 146 µs for 32 cores if one computes |
+| `status` for 2,000 workers and 101 running jobs | 2.6 ms |
+
 ## Cost
 
 Measured in one process, in CPU time, on a busy machine: 2,000 workers that each report three groups

@@ -3,6 +3,7 @@ import shutil
 import pytest
 
 from slackwater import Client, LocalCluster
+from tests.deploy.processes import eventually
 
 QUIET = (
     "--disable-gpu --disable-quic --no-first-run --disable-sync --no-proxy-server "
@@ -21,6 +22,8 @@ def watched():
 def ana(watched):
     with Client(watched, name="ana") as client:
         client.wait_for_workers(2)
+        # An earlier test's straggler may have had its worker judged slow.
+        eventually(lambda: not any(each["slow"] for each in client.ask("status")["workers"]))
         yield client
 
 

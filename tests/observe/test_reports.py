@@ -1,8 +1,12 @@
 """Jobs that are slow on purpose, each in one way, and what their reports say."""
 
 import json
+import os
 import random
+import re
+import tempfile
 import time
+from pathlib import Path
 
 import dask
 import dask.array as da
@@ -41,9 +45,14 @@ def growing_together(ana, ben):
 
 
 def behind_another_user(ana, ben):
-    others = ben.map(work.nap, range(4), seconds=1.5)
-    eventually(lambda: sum(map(len, ben.call_stack().values())) == 4)
-    return [*ana.map(work.nap, range(8), seconds=0.01), *others]
+    with tempfile.TemporaryDirectory() as folder:
+        others = ben.map(work.meet, range(4), folder=folder, count=5)
+        eventually(lambda: len(os.listdir(folder)) == 4)
+        futures = ana.map(work.nap, range(8), seconds=0.01)
+        eventually(lambda: ana.report()["job"]["seconds"] > 1.5)
+        Path(folder, "go").touch()
+        wait(others)
+    return futures
 
 
 def tiny(ana, ben):
@@ -73,8 +82,8 @@ def tied(ana, ben):
 @pytest.mark.parametrize(
     ("job", "causes", "words"),
     [
-        (busy, ["running"], "nap (24 tasks of 0.2"),
-        (straggling, ["narrow"], "straggler (1 task of 1.5 s)"),
+        (busy, ["running"], r"nap \(24 tasks of 0\.[2-9]"),
+        (straggling, ["narrow"], r"slow task\. straggler took (1\.[5-9]|[2-9]\.\d) s on"),
         (too_large_together, ["memory", "restarts"], "hog"),
         (growing_together, ["restarts"], "grow"),
         (behind_another_user, ["turn"], "other jobs"),
@@ -86,13 +95,13 @@ def tied(ana, ben):
         (tied, ["dispatch"], "tied to"),
     ],
 )
-def test_the_sentence_names_what_made_a_job_slow(ana, ben, job, causes, words):
-    wait(ana.map(work.hog, range(4), mib=1))  # so that no process is still starting
+def test_the_sentence_names_what_made_a_job_slow(ana, ben, tmp_path, job, causes, words):
+    wait(ana.map(work.meet, range(4), folder=tmp_path, count=4))  # so that none is still starting
     futures = job(ana, ben)
     for future in futures if isinstance(futures, list) else [futures]:
         future.result()
     report = ana.report()
-    assert report["cause"] in causes and words in report["summary"], report
+    assert report["cause"] in causes and re.search(words, report["summary"]), report
     assert sum(report["elapsed"].values()) == pytest.approx(report["job"]["seconds"], rel=0.01)
     assert bool(sum(g["restarts"] for g in report["groups"])) >= (report["cause"] == "restarts")
 
@@ -135,6 +144,7 @@ def test_status_report_and_explain_agree_on_what_an_exchange_moved_and_spilled(a
     assert " exchanged" in say("status")
     exchange = ana.ask("explain", name="exchange", partial=True)[0]["name"]
     assert "An exchange of 769 MiB" in say("explain", exchange) and array is not None
+    assert "An exchange of 769 MiB" in say("explain", f"{exchange}[3]")  # as a decision names it
 
 
 def test_a_map_is_a_job_and_so_is_a_run_of_submits_until_one_fails(ana):

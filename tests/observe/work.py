@@ -23,7 +23,8 @@ def block(seed, mib):
 
 
 def hog(seed, mib):
-    return float(nap(block(seed, mib), 0.4)[-1])
+    """It fills nothing, since fresh pages take from 0.03 to 1.5 s, as the machine has them."""
+    return len(nap(np.empty(mib << 17), 0.4))
 
 
 def grow(seed, mib):
@@ -36,6 +37,13 @@ def hold(folder, name):
     while not Path(folder, "go").exists():
         time.sleep(0.01)
     return name
+
+
+def meet(name, folder, count):
+    """Returns once so many have begun, each in a process of its own."""
+    Path(folder, str(name)).touch()
+    while len(list(Path(folder).iterdir())) < count:
+        time.sleep(0.01)
 
 
 def hold_one(folder, number):

@@ -10,16 +10,23 @@ from collections import defaultdict
 from collections.abc import Callable
 from math import fsum
 
+from slackwater.observe.job_notes import (
+    errors_text,
+    is_short_of_cores,
+    obstacle_text,
+    straggler_text,
+)
 from slackwater.observe.text import count_text, seconds_text, size_text
-from slackwater.protocol.views import GroupReport, Report, SlotTime
+from slackwater.protocol.views import GroupReport, Report, SlotTime, TaskTime
 
 WAITS = ("memory", "disk", "copies", "starting", "turn", "silent", "dispatch")
 RUNNING = ("running", "narrow")
 MANY_TASKS = 100
-NARROW = 0.5  # of the cluster's slots; with fewer tasks than that, more slots would not help
+NARROW = 0.51  # of the cluster's slots; with fewer tasks than that, more slots would not help
 # Shares of a job's time. Running is the main cause only if it took MOSTLY and nothing else NOTABLE.
 MOSTLY, NOTABLE, WORTH_A_WORD = 0.6, 0.25, 0.15
 TINY_SECONDS = 0.001  # in a task, below which handing it to a slot costs about as much
+FULL_CORES = "The cores are the limit, so more slots would not help; more machines would."
 SHORT_SECONDS = 0.1  # a shorter job is too brief to be sampled
 
 
@@ -36,33 +43,68 @@ def elapsed_by_cause(report: Report) -> dict[str, float]:
     seconds["client"] += empty - seconds["unserved"] - seconds["blocked"]
 
     groups = [group for group in report.groups if group.tasks]
-    tasks, in_tasks = _total(report, "tasks"), fsum(group.seconds for group in groups)
+    in_tasks = fsum(group.seconds for group in groups)
     wasted = defaultdict[str, float](float)
     for group in groups:
-        # A task's own time leaves out imports, and is known only once it has finished.
-        beside = max(group.slot_time.running - group.seconds, 0.0)
-        if group.restarts or report.job.state == "finished":
-            wasted["restarts" if group.restarts else "starting"] += beside
+        if group.restarts:  # a task's own time is that of its last try, without its imports
+            wasted["restarts"] += max(group.slot_time.running - group.seconds, 0.0)
+        else:
+            wasted["starting"] += group.starting
         wasted["recomputing"] += group.seconds * group.recomputed / group.tasks
+    running = max(report.slot_time.running, in_tasks + wasted["starting"])
     for cause, lost in wasted.items():
-        share = min(lost / max(report.slot_time.running, in_tasks, 1e-9), 1.0)
+        share, running = min(lost / max(running, 1e-9), 1.0), running - lost
         for source in RUNNING:
             seconds[cause] += seconds[source] * share
             seconds[source] *= 1 - share
+    # Tasks that start again end after the others, each beside a slot that it could not share.
+    late = seconds["narrow"] * min(
+        2 * _total(report, "restarts") / max(_total(report, "runs"), 1), 1
+    )
+    seconds["narrow"], seconds["restarts"] = seconds["narrow"] - late, seconds["restarts"] + late
     if seconds["restarts"] > seconds["memory"] / 2:  # those waits led up to the restarts
         seconds["restarts"] += seconds.pop("memory")
-    if tasks >= MANY_TASKS and max(in_tasks, report.slot_time.running) < TINY_SECONDS * tasks:
-        overheads = (*RUNNING, "dispatch", "starting")
-        seconds["tiny"] = sum(seconds.pop(cause, 0.0) for cause in overheads)
+    if (slowest := _decisive(report)) and slowest > seconds["narrow"]:
+        moved = min(slowest - seconds["narrow"], seconds["running"])
+        seconds["narrow"], seconds["running"] = (
+            seconds["narrow"] + moved,
+            seconds["running"] - moved,
+        )
+    elif not slowest and _is_tiny(report, in_tasks, running):
+        seconds["tiny"] = sum(seconds.pop(cause, 0.0) for cause in (*RUNNING, "dispatch"))
     return {cause: each for cause, each in seconds.items() if each}
 
 
 def main_cause(report: Report) -> tuple[str, str]:
     """A word from CAUSES, or the job's state if its time is not the question; and a sentence."""
+    cause, sentence = _main_cause(report)
+    if report.job.obstacle and cause == "failed":
+        sentence += f" {obstacle_text(report.job.obstacle)}"
+    return cause, sentence + "".join(f" Slow meanwhile was {each}." for each in report.slow)
+
+
+def _decisive(report: Report) -> float:
+    """The seconds of a straggler that took most of the job's time, whatever the slots."""
+    straggler = report.job.straggler
+    seconds = straggler.task.seconds if straggler else 0.0
+    return seconds if 2 * seconds >= report.job.seconds else 0.0
+
+
+def _is_tiny(report: Report, in_tasks: float, in_slots: float) -> bool:
+    """On a slow machine, what tells is that a slot spends longer on the hand-over than the task."""
+    tasks = _total(report, "tasks")
+    if tasks < MANY_TASKS or any(each.running for g in report.groups for each in g.slowest):
+        return False
+    is_over = report.job.state == "finished"  # until then, running tasks pass for hand-overs
+    return in_tasks < TINY_SECONDS * tasks or (is_over and in_tasks < in_slots - in_tasks)
+
+
+def _main_cause(report: Report) -> tuple[str, str]:
     job, seconds = report.job, elapsed_by_cause(report)
     if job.error:
-        what = f"{job.failed:,} tasks failed, first" if job.failed > 1 else "A task failed,"
-        return "failed", f"{what} {job.error.task}: {job.error.text}"
+        return "failed", errors_text(job, job.error)
+    if job.obstacle:
+        return "stuck", obstacle_text(job.obstacle)
     if job.state == "cancelled":
         return "cancelled", f"It was cancelled after {job.finished:,} of {job.tasks:,} tasks."
     if job.seconds < SHORT_SECONDS or not seconds:
@@ -74,12 +116,21 @@ def main_cause(report: Report) -> tuple[str, str]:
     causes.insert(0 if is_main else len(causes), "running")
     shares["running"] = running
     what, detail = CAUSES[causes[0]]
-    sentence = f"{shares[causes[0]]:.0%} of its time went to {what}{detail(report)}"
+    straggler, lead = job.straggler, f"{shares[causes[0]]:.0%} of its time went to"
+    if straggler and causes[0] == "narrow" and 2 * straggler.task.seconds >= seconds["narrow"]:
+        sentence = f"{lead} waiting for a slow task. {straggler_text(straggler)}"
+    else:
+        sentence = f"{lead} {what}{detail(report)}"
+        slowest = straggler.task if straggler else TaskTime("", "", 0.0)
+        if straggler and (slowest.running or slowest.seconds >= WORTH_A_WORD * job.seconds):
+            sentence += f" {straggler_text(straggler)}"
     if causes[1:] and causes[1] != "running" and shares[causes[1]] >= WORTH_A_WORD:
         sentence += f" Another {shares[causes[1]]:.0%} went to {CAUSES[causes[1]][0]}."
     if running > shares[causes[0]]:
         sentence += f" Tasks ran for {running:.0%}."
-    return causes[0], sentence + "".join(f" Slow meanwhile was {each}." for each in report.slow)
+    if causes[0] != "running" and running >= NOTABLE and is_short_of_cores(job):
+        sentence += f" {FULL_CORES}"
+    return causes[0], sentence
 
 
 def _shares(step: SlotTime, covered: float) -> dict[str, float]:
@@ -114,7 +165,15 @@ def _each(group: GroupReport) -> str:
 
 def _running(report: Report) -> str:
     group = _most(report, lambda group: max(group.seconds, group.slot_time.running))
-    return f", most of all {_each(group)}. More slots would help."
+    if is_short_of_cores(job := report.job):
+        advice = FULL_CORES
+    elif job.straggler and job.straggler.task.running:
+        advice = "More slots would help the rest."
+    elif job.on_full_cores is None:
+        advice = "More slots would help, if there are cores for them."
+    else:
+        advice = "More slots would help."
+    return f", most of all {_each(group)}. {advice}"
 
 
 def _narrow(report: Report) -> str:

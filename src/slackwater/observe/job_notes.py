@@ -31,7 +31,7 @@ def notes_on(job: JobView) -> Notes:
     if straggler and (straggler.task.running or 4 * straggler.task.seconds >= job.seconds):
         remarks.append(straggler_text(straggler))
     elif is_short_of_cores(job):
-        remarks.append("The cores are the limit: its tasks compute, and none is spare.")
+        remarks.append(f"The cores {'are' if job.state == 'running' else 'were'} the limit.")
     return Notes(state_text(job), progress_text(job), faults, remarks)
 
 
@@ -54,8 +54,9 @@ def is_short_of_cores(job: JobView) -> bool:
 def straggler_text(straggler: Straggler) -> str:
     task = straggler.task
     how = "has run for" if task.running else "took"
-    others = f"{seconds_text(straggler.usual)} for {count_text(straggler.others, 'other')}"
-    return f"{task.name} {how} {seconds_text(task.seconds)} on {task.worker}, against {others}."
+    usual = f"{seconds_text(straggler.usual)} for {count_text(straggler.others, 'other')}"
+    time = seconds_text(task.seconds)
+    return f"{task.name} {how} {time} on worker {task.worker}, against {usual}."
 
 
 def obstacle_text(obstacle: Obstacle) -> str:
@@ -75,7 +76,11 @@ def obstacle_text(obstacle: Obstacle) -> str:
 
 
 def errors(job: JobView) -> list[JobError]:
-    return [job.error, *job.error.others] if job.error else []
+    """One of each class comes first, so that a short list has as many classes as it can."""
+    found = [job.error, *job.error.others] if job.error else []
+    classes = [each.text.partition(":")[0] for each in found]
+    order = sorted(range(len(found)), key=lambda at: classes[:at].count(classes[at]))
+    return [found[at] for at in order]
 
 
 def errors_text(job: JobView, first: JobError) -> str:

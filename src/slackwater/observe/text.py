@@ -6,8 +6,6 @@ from collections.abc import Iterable, Sequence
 
 from rich.cells import cell_len
 
-from slackwater.protocol.views import JobView
-
 
 def size_text(size: float) -> str:
     for unit in ("B", "KiB", "MiB", "GiB", "TiB"):
@@ -32,10 +30,6 @@ def printable(text: str) -> str:
 
 def count_text(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'' if count == 1 else 's'}"
-
-
-def progress_text(job: JobView) -> str:
-    return f"{job.finished:,}/{job.tasks:,}"
 
 
 def table_text(headings: Sequence[str], rows: Iterable[Sequence[str]]) -> str:

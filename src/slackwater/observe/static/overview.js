@@ -28,7 +28,7 @@ export function drawOverview(status, notes, samples) {
     ["holds", (user) => size(user.kept), "number"],
     ["running jobs", (user) => count(user.running_jobs), "number"],
   ]);
-  drawResults("hottest", status.hottest);
+  drawResults("hottest", status.hottest, ["reads", (result) => count(result.reads), "number"]);
   drawResults("largest", status.largest);
   drawTable("decisions", status.decisions.slice(-MOST_DECISIONS).reverse(), JSON.stringify, [
     ["time", (decision) => clock(decision.time), "id"],
@@ -128,12 +128,12 @@ function drawWorkers({ workers, lost, time }) {
   ]);
 }
 
-function drawResults(id, results) {
+function drawResults(id, results, ...more) {
   drawTable(id, results.slice(0, FEW_ROWS), (result) => `${result.user} ${result.name}`, [
     ["key", (result) => [keyLink(result.name), element("span", { className: "owner", title: result.user })], "name"],
     ["size", (result) => size(result.size), "number"],
     ["copies", (result) => count(result.copies), "number"],
-    ["reads", (result) => count(result.reads), "number"],
+    ...more,
     ["waiters", (result) => count(result.waiters), "number"],
   ]);
 }

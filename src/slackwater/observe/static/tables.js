@@ -70,6 +70,6 @@ export function link(view, name, text = name) {
 }
 
 // A key's token is cut short, and its index never is.
-export const keyText = (key) => key.replace(/([0-9a-f]{6})[0-9a-f]{26}/g, "$1…");
+export const keyText = (key) => key.replace(/([0-9a-f]{6})[0-9a-f]{22,}/g, "$1…");
 export const keyLink = (key) => Object.assign(link("result", key, keyText(key)), { title: key });
 export const pill = (state) => element("span", { className: `state ${state}` }, state);
