@@ -22,9 +22,7 @@ class Busy(Node):
     def __init__(self, slots):
         super().__init__(memory_limit=1000 * MIB, slots=slots)
         self.held, self.orders = {}, []
-        for slot in range(slots):
-            self.comes_up(slot)
-        self.take(Start)
+        self.settle()
 
     def says(self, slot, *messages):
         self.tell(*(events.SlotSaid(slot, message) for message in messages))
@@ -200,6 +198,7 @@ def test_a_fork_is_not_held_up_by_a_full_node_or_by_tasks_that_wait_for_memory(w
     assert node.grows(1, 100) and node.grows(2, 100) and node.grows(0, 680)
     node.says(1, Holding(100 * MIB, 0), process.Result(1, CHECKSUM, 0.1, b"x"))
     node.tell(events.Ended(1))
+    node.run(4)
     assert node.take(Start)[-1] == Start(5, parent=4)
     most = (node.machine.slots.at(0).allowance + node.machine.ledger.available) // MIB
     assert node.grows(0, most) and node.machine.ledger.available < MIB
@@ -307,11 +306,24 @@ def test_an_ousted_task_does_not_start_again_in_the_room_that_it_left():
 
 
 def test_room_is_left_for_a_growing_task_to_reach_what_a_heavy_sibling_needed():
-    node = Busy(slots=2)
+    node = Busy(slots=3)
     for key in (1, 2):
         node.run(key, scratch=10, most_scratch=700 * MIB)
-    assert node.grows(0, 200) and node.grows(1, 100) and not node.grows(1, 400)
+    assert node.grows(0, 100) and node.grows(0, 200)
+    assert node.grows(1, 100) and not node.grows(1, 200)
+    node.wait(0.4)
     assert node.grows(0, 710)
+    node.wait(0.4)
+    node.run(3, scratch=10, most_scratch=700 * MIB)
+    node.run(4)
+    assert node.running == [1, 2, 4]
+
+
+def test_two_tasks_reach_what_a_heavy_sibling_needed_together_if_that_fits():
+    node = Busy(slots=2)
+    for slot in (0, 1):
+        node.run(slot + 1, scratch=10, most_scratch=450 * MIB)
+        assert node.grows(slot, 460)
 
 
 def leave(node, *gains):

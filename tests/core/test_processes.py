@@ -8,6 +8,7 @@ import pytest
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.events import SlotDied
+from slackwater.core.worker.processes.pool import MOST_FRESH
 from slackwater.core.worker.processes.process import ALLOWED, State
 from slackwater.protocol.base import Output
 from slackwater.protocol.libraries import Import, Importing
@@ -211,13 +212,35 @@ def test_a_result_that_stays_outlives_set_up_and_its_task_runs_once(tainted):
     assert keeper not in node.slots.all and not node.take(Output)
 
 
+def test_a_worker_with_many_slots_imports_once_for_all_but_the_first_few():
+    node = Forking(64)
+    for key in range(64):
+        node.tell(Run(key, 0, b"", [], 1, 0, 0, False, 0))
+    assert len(node.running) == MOST_FRESH
+    node.says(0, Importing("pandas"))
+    node.answer()
+    forks = [each for each in node.slots.all if each.origin is node.slots.pool.setup.template]
+    assert len(node.running) == 64 and len(forks) == 64 - MOST_FRESH
+
+
+def test_idle_forks_give_way_to_a_task_that_needs_their_memory():
+    node = Forking(128)
+    for process in [node.start() for _ in range(128)]:
+        node.end(process)
+    slot = node.start().index
+    for _ in range(128):
+        node.grows(slot, 950)
+        node.settle()
+    assert node.has(slot, 950)
+
+
 def test_a_library_that_is_missing_is_tried_once():
     node = Forking(4)
     for _ in range(10):
         node.says((process := node.start()).index, Importing("pandas"))
         node.answer()
         node.end(process)
-    assert node.imports == 1 and len(node.slots.tree.by_index) == 4 + 2
+    assert node.imports == 1 and len(node.slots.tree.by_index) <= 4 + 2
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -250,7 +273,8 @@ def test_every_task_ends_and_only_what_is_shared_stays_charged(seed):
     charged = {each for living in node.slots.everyone for each in living.lineage()}
     assert charged == set(node.slots.tree.by_index.values()) and not node.slots.pool.holders.all
     assert node.machine.ledger.allowances == sum(each.allowance for each in charged)
-    assert len(node.slots.all) == 4
+    assert node.slots.pool.least <= len(node.slots.all) <= 4
+    assert all(node.start() for _ in range(4))
 
 
 def test_the_diagram_shows_the_table_of_states():

@@ -139,6 +139,8 @@ class Admission:
     def _fits_beside_running(self, task: Task, slot: Process) -> bool:
         """Whether this task and the running ones could all reach their expected peaks at once."""
         slots, usable, now = self._slots, self._ledger.usable, self._store.now
+        if self.blocked and task.surprise > slots.share:
+            return False  # it might only join those that wait, and hold memory meanwhile
         expected = task.expected_growth(task.is_crowded(slots.share))
         expected += slots.pool.sharing.foreseen(task, slot) if task.reused else 0
         expected += usable if task.reasons and task.ousted >= OUSTED_BEFORE_ALONE else 0
@@ -228,7 +230,8 @@ class Admission:
         slot.counted_at = slot.stuck_since = None
         slot.output = Copy(run.key, output, 0, offset=offset) if output else None
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
-        spare = (ledger.untouched if hint else ledger.available) // (2 * slots.count)
+        spare = (ledger.untouched if hint else ledger.available) - task.surprise
+        spare //= 2 * slots.count
         planned = expected + slots.small_grant - slot.loose
         slot.memory.grow(min(max(planned, least, spare), ledger.available))
         task.waiting_since, task.losses_when_staged = None, -1

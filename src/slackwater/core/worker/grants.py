@@ -27,7 +27,7 @@ DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read i
 # The first in line waits for running tasks about as long as ousting one would lose, within these.
 LEAST_WAIT_SECONDS, MOST_WAIT_SECONDS = 6.0, 15.0
 HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still growing
-MOST_FORESEEN = 4  # or up to this many times that growth, if a similar task has needed so much
+MOST_FORESEEN = 8  # or up to this many times that growth, if a similar task has needed so much
 
 
 class Endings(Protocol):
@@ -189,31 +189,31 @@ class Grants:
         return when
 
     def _must_yield(self, slot: Process, need: NeedMemory) -> bool:
-        """Whether to leave what is left to older tasks that are growing past what was expected.
+        """Whether to wait for an older task, because not all that are growing could go on.
 
         If all such tasks grew at one pace they would fill memory together, and one would be ousted.
         """
         wanted, now = need.wanted - need.loose, self._store.now
         if wanted <= slot.expected or need.wanted <= slot.allowance or need.stage is Stage.STORING:
             return False
-        claims, growing = 0, False
         if now - (slot.stuck_since or now) > LEAST_WAIT_SECONDS / 2:
             return False
+        own = max(wanted, _foreseen(slot, slot.peak))
+        claims, is_worth_waiting = own + pinned_bytes(self._slots.all) + self._ledger.heap, False
         for each in self._slots.everyone:
-            if each is slot:
-                continue
             claim = max(each.held, each.expected) if each.task else each.held
-            lately = now - each.grew_at < max(each.grew_at - each.started, PATIENCE_SECONDS)
-            if each.task and lately and each.started < each.grew_at and _age(each) < _age(slot):
-                growing |= each.waiting_since is None
-                grown = each.peak - each.base
-                known = min(each.task.run.most_scratch, grown * MOST_FORESEEN)
-                claim = each.base + max(grown + int(grown * HEADROOM), known)
-            claims += claim
-        if not growing:
-            return False
-        claims += pinned_bytes(self._slots.all) + self._ledger.heap
-        return wanted + claims > self._ledger.usable
+            if each.task and _age(each) < _age(slot):
+                lately = now - each.grew_at < max(each.grew_at - each.started, PATIENCE_SECONDS)
+                if is_growing := lately and each.started < each.grew_at:
+                    grown, claim = (
+                        each.peak - each.base,
+                        max(each.peak, _foreseen(each, each.grew_from)),
+                    )
+                    if grown > each.task.run.most_scratch * 9 // 8:  # as no similar task has
+                        claim += int(grown * HEADROOM)
+                is_worth_waiting |= (is_growing or own > wanted) and each.waiting_since is None
+            claims += claim * (each is not slot)
+        return is_worth_waiting and claims > self._ledger.usable
 
     def _extra(self, slot: Process, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
@@ -222,7 +222,8 @@ class Grants:
         ledger, shares = self._ledger, 2 * self._slots.count
         growth = need.wanted - slot.allowance
         likely = max(slot.expected - need.wanted, (need.wanted - need.loose - slot.base) // 4)
-        cheap = (ledger.untouched - growth) // shares  # it takes no warm page from the arena
+        kept = growth + (slot.task.surprise if slot.task else 0)
+        cheap = (ledger.untouched - kept) // shares  # it takes no warm page from the arena
         return max(cheap, min(likely, (ledger.available - growth) // 2), 0)
 
     def _most_for(self, slot: Process) -> int:
@@ -320,6 +321,12 @@ class Grants:
     def _answer(self, slot: Process, granted: process.Granted) -> None:
         slot.need = slot.waiting_since = slot.stuck_since = None
         self._slots.tell(slot, granted)
+
+
+def _foreseen(slot: Process, size: int) -> int:
+    """What a task may come to hold, that has grown to this size and has then asked for more."""
+    most = slot.task.run.most_scratch if slot.task else 0
+    return slot.base + min(most, (size - slot.base) * MOST_FORESEEN)
 
 
 def _may_oust(slot: Process) -> bool:

@@ -65,7 +65,7 @@ class Reclaimer:
             return When.NOW
         if enough or store.leaving:
             return When.SOON
-        if not (patient or store.in_flight) and slots.pool.evict():
+        if not (patient or store.in_flight) and slots.pool.evict(own, not working):
             return When.SOON
         if working:
             return When.AFTER_TASKS

@@ -48,6 +48,11 @@ class Task:
         """Times that it had to give way to other tasks."""
         return self.reasons.count(Reason.OUSTED)
 
+    @property
+    def surprise(self) -> int:
+        """How much more than is expected of it a similar task has needed."""
+        return max(self.run.most_scratch - self.scratch, 0)
+
     def may_restart(self, reason: Reason) -> bool:
         return self.reasons.count(reason) < reason.limit
 

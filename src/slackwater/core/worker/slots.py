@@ -64,7 +64,9 @@ class Slots:
         """What other processes would hold if this one alone had a task."""
         fresh = sorted(each.fresh_size for each in self.all if each is not slot)
         parents = {*slot.lineage(), self._setup.template, self._setup.base} - {slot}
-        return sum(fresh[: self.count - 1]) + sum(each.held for each in parents if each)
+        return sum(fresh[: max(self.pool.least - 1, 0)]) + sum(
+            each.held for each in parents if each
+        )
 
     def idle_for(self, task: Task) -> Process | None:
         """A process that can start this task now. If it has none, a later task may still have."""

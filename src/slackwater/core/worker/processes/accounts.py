@@ -20,6 +20,7 @@ class Account:
     peak: int = 0  # the most that it has held since
     expected: int = 0  # what it is likely to hold at the peak of its running task
     grew_at: float = float("-inf")  # when that task last passed both `peak` and `expected`
+    grew_from: int = 0  # its `peak` until then
     caches: tuple[int, int] = 0, 0  # the two largest gains that tasks have left in it
     leak: int = 0  # and the sum of all others
     hunger: NeedMemory | None = None  # it is waiting for this
@@ -48,4 +49,4 @@ class Account:
     def note_growth(self, need: NeedMemory, now: float) -> None:
         self.held, self.loose, self.hunger = max(need.wanted - need.loose, 0), need.loose, None
         if self.held > max(self.peak, self.expected):
-            self.peak, self.grew_at = self.held, now
+            self.peak, self.grew_from, self.grew_at = self.held, self.peak, now

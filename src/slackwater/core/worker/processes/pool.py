@@ -16,12 +16,13 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.slots import Granted
 
+MOST_FRESH = 8  # task processes that are new Pythons; a worker with more slots forks the rest
 SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
 class Pool:
-    """There is a process for each slot, and more while tasks want different images or secede.
+    """Processes are forked as tasks want them. With no template, a few are started ahead of need.
 
     A task that takes no loaded value runs in a fork of the template, so that it keeps no holder in
     memory. A task may stay in an older process with its values, or with what its user's tasks have
@@ -39,9 +40,12 @@ class Pool:
         self.sharing = Sharing(tree, self.setup, self.holders, self._values, store)
         self._tree, self._all = tree, tree.leaves
         self._store = store
-        self._ending: list[Process] = []  # task processes, whose memory their successors get
-        for _ in range(count):
-            self._start(None)
+        self._start_ahead()
+
+    @property
+    def least(self) -> int:
+        """The processes that it keeps in any case, since a new Python is slow to start."""
+        return 0 if self.setup.template or self.setup.is_importing else min(self.count, MOST_FRESH)
 
     @property
     def free_slots(self) -> int:
@@ -99,8 +103,6 @@ class Pool:
             self.staying.process_ended(process)
             if process in self.seceded:
                 self.seceded.remove(process)
-            process.successor, process.claim = process.holder, None
-            self._ending.append(process)
             self._tree.end(process)
         elif holder := next((each for each in self.holders.all if each.process is process), None):
             self.holders.end(holder)
@@ -109,12 +111,7 @@ class Pool:
 
     def ended(self, process: Process) -> None:
         self._tree.ended(process)
-        if process in self._ending:
-            self._ending.remove(process)
-            if self._spares < 0:
-                holder = process.successor
-                new = self._start(None if holder is None or holder.is_retired else holder)
-                new.claim = process.claim
+        self._start_ahead()
         self.holders.end_retired()
 
     def rested(self, process: Process, task: Task | None) -> None:
@@ -138,7 +135,7 @@ class Pool:
     def tick(self, is_short: bool) -> None:
         self.holders.tick(is_short or self._store.leaving > 0)
         self.sweep()
-        for each in self._idle() if self._spares > 0 else ():
+        for each in self._idle() if len(self._all) > self.count else ():
             # The last fork of an image may have cached what its next task needs.
             is_last = not any(self._is_of(o, each.holder) for o in self._all if o is not each)
             is_stale = not is_last and self._store.now > each.started + SPARE_SECONDS
@@ -160,9 +157,12 @@ class Pool:
         least = max(self._bloat, sum(process.caches) // 4, room // self.count)
         return process.leak > least and self.is_bloated(process)
 
-    def evict(self) -> bool:
+    def evict(self, own: Process | None, is_last_resort: bool) -> bool:
         """Ends an idle process that has grown or is spare, or else a holder. False if none is."""
-        if idle := [each for each in self._idle() if self._spares > 0 or self.is_bloated(each)]:
+        idle = [each for each in self._idle() if self.is_bloated(each)]
+        if len(self._all) > (self.least if is_last_resort else self.count):
+            idle += [each for each in self._idle() if each is not own]
+        if idle:
             self.end(max(idle, key=lambda each: each.allowance))
         elif self.holders.evict(list(self.staying.keepers)):
             self.sweep()
@@ -193,10 +193,6 @@ class Pool:
     def _bloat(self) -> int:
         return min(BLOATED, self._store.ledger.usable // (8 * self.count))
 
-    @property
-    def _spares(self) -> int:
-        return len(self._all) + len(self._ending) - self.count
-
     def _idle(self) -> list[Process]:
         """Those that may be ended, the first to go first."""
         idle = [each for each in self._all if each.is_idle and each not in self.staying.keepers]
@@ -225,25 +221,31 @@ class Pool:
     def _provide(self, task: Task, holder: Holder | None) -> None:
         """Has a process of this image on its way, beside the idle ones if there is room."""
         coming = [each for each in self._all if not (each.task or each.is_idle)]
-        claims = [each.claim for each in coming + self._ending if each.claim]
-        if task in claims or len(claims) >= self.free_slots:
+        claims = [each.claim for each in coming if each.claim]
+        if task in claims or len(claims) >= min(self.free_slots, MOST_FRESH):
             return
         if unclaimed := [each for each in coming if not each.claim and self._is_of(each, holder)]:
             unclaimed[0].claim = task
             return
+        if not holder and sum(each.origin is None for each in self._all) >= MOST_FRESH:
+            self.setup.share(["cloudpickle"])  # so that there is a template
+        if self.setup.is_importing and not holder:  # it would import for itself
+            return
         origin = holder.process if holder else self.setup.template
         short, idle = size_at_start(origin) - self._store.ledger.available, self._idle()
-        leaving = [each for each in self._ending if not each.claim]
         is_many = len(self._all) >= 2 * self.count + len(self.seceded)
-        if idle and not leaving and (short > 0 or is_many):
+        if short > 0 and self._tree.ending:
+            return
+        if idle and (short > 0 or is_many):
             self.end(idle[0])
-            leaving = idle
-        if leaving and (short > 0 or not holder):
-            leaving[0].claim, leaving[0].successor = task, holder
         elif short > 0:
             self.short = short
-        elif holder or not self.setup.is_importing:  # or else it would import for itself
+        if short <= 0:
             self._start(holder).claim = task
+
+    def _start_ahead(self) -> None:
+        while len(self._all) + len(self._tree.ending) < self.least:
+            self._start(None)
 
     def _start(self, holder: Holder | None) -> Process:
         new = self._tree.start(holder.process if holder else self.setup.template, self._all)

@@ -50,8 +50,7 @@ class Process(Account):
     has_imported: bool = False  # a library that could be shared
     has_worn: bool = False  # a task in it has used its holder's values
     is_spent: bool = False  # it takes only the tasks that can run nowhere else
-    claim: Task | None = None  # which waits for it to be idle, or to be replaced
-    successor: Holder | None = None  # once it is ending: the holder to fork in its place
+    claim: Task | None = None  # which waits for it to be idle
     # Its task.
     task: Task | None = None
     started: float = 0.0
