@@ -101,6 +101,8 @@ class Faults:
         self._begin(f"{name}'s disk is corrupted")
 
     def _kill(self, worker: Worker) -> None:
+        if not worker.slots:
+            return
         slot = self._world.random.choice(list(worker.slots.values()))
         if slot.task is not None:
             slot.task.excuse(Cause.CRASHED)

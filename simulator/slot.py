@@ -12,6 +12,7 @@ from slackwater.config.limits import MIB
 from slackwater.core.worker.events import SlotDied
 from slackwater.protocol import slots as link
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.libraries import Import
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Allow, Holding, NeedMemory, Recount, Stage, ToGate
 
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
     from simulator.worker import Worker
 
 FRESH_BYTES = 12 * MIB
+FORK_BYTES = 3 * MIB
 START_SECONDS = 0.05
 END_SECONDS = 0.01
 MESSAGE_SECONDS = 0.00005
@@ -37,12 +39,12 @@ class _Exit(Exception):
 
 
 class Slot:
-    def __init__(self, worker: Worker, index: int) -> None:
+    def __init__(self, worker: Worker, index: int, is_fork: bool) -> None:
         self.task: Task | None = None
         self.resident = 0
         self._worker = worker
         self._index = index
-        self._kept = FRESH_BYTES  # imports and leaks
+        self._kept = FORK_BYTES if is_fork else FRESH_BYTES  # imports and leaks
         self._peak = 0
         self._is_waiting = False  # for memory
         self._ended = False
@@ -96,7 +98,7 @@ class Slot:
         self._hold(self._kept)
         order = yield link.Idle()
         while True:
-            if isinstance(order, link.Shrink):
+            if isinstance(order, link.Shrink | Import):
                 self._hold(self._kept)
                 order = yield link.Idle()
             elif isinstance(order, link.Execute):

@@ -143,8 +143,8 @@ def _divide(tasks: list[Task], wanted: set[Task], random: Random) -> list[list[T
 class TiledWorker(Worker):
     def _carry_out(self, effect: effects.Effect) -> None:
         match effect:
-            case slot_effects.Start(index):
-                self.slots[index] = TiledSlot(self, index)
+            case slot_effects.Start(index, parent):
+                self.slots[index] = TiledSlot(self, index, is_fork=parent is not None)
             case _:
                 super()._carry_out(effect)
 

@@ -194,8 +194,8 @@ class Worker(Peer):
         match effect:
             case slot_effects.Tell(index, message):
                 self.after(MESSAGE_SECONDS, self.slots[index].resume, message)
-            case slot_effects.Start(index):
-                self.slots[index] = Slot(self, index)
+            case slot_effects.Start(index, parent):
+                self.slots[index] = Slot(self, index, is_fork=parent is not None)
             case slot_effects.End(index):
                 self.slots[index].kill()
             case effects.Punch(offset, size, on_disk):

@@ -10,11 +10,12 @@ from slackwater.config.limits import MIB
 from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.processes.pool import MOST_FRESH
 from slackwater.core.worker.processes.process import ALLOWED, State
+from slackwater.core.worker.slot_effects import Tell
 from slackwater.protocol.base import Output
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Hold, Loaded
 from slackwater.protocol.memory import Holding
-from slackwater.protocol.slots import Result
+from slackwater.protocol.slots import Result, Shrink
 from slackwater.protocol.tasks import Done, Erred, Input, Run
 from slackwater.protocol.workers import Free
 from tests.core.node import CHECKSUM
@@ -135,6 +136,16 @@ def test_an_image_gives_back_what_forking_took():
     size = holder.allowance
     node.says(holder.index, Holding(size + 16 * MIB, 0))
     assert node.start(table).origin is holder and holder.allowance == size
+
+
+def test_at_rest_a_holder_has_no_forks_and_is_measured_again():
+    node = Forking(2)
+    table = node.acquire(5 * MIB)
+    node.end(fork := node.start(table))
+    node.wait(11)
+    node.says(0)
+    assert Tell(fork.origin.index, Shrink()) in node.orders and fork not in node.slots.all
+    assert node.start(table).origin is fork.origin and len(node.loads) == 1
 
 
 def test_a_task_that_takes_no_value_keeps_none_in_memory():

@@ -139,8 +139,10 @@ class Slots:
             if slot in self._staying.keepers and (freed := self._staying.take_freed(slot)):
                 self.tell(slot, process.Forget(freed))
             resting = not blocked and self._store.now - slot.started > REST_SECONDS
-            is_in_the_way = paused and self.pool.is_bloated(slot)  # a cache can't be spilled
-            if is_in_the_way or (not slot.shrunk and (resting or paused)):
+            is_bloated = self.pool.is_bloated(slot)
+            if resting and slot.holder and self.pool.is_replaceable(slot) and not is_bloated:
+                self.end(slot)  # a new fork has its values too
+            elif (paused and is_bloated) or (not slot.shrunk and (resting or paused)):
                 self.clear(slot)
 
     def stop_leaks(self, room: int) -> bool:
@@ -168,8 +170,9 @@ class Slots:
         """A process has started, or has carried out an order."""
         if not slot.was_up:
             self.tree.came_up(slot)
-            if slot.origin is not None and slot.origin.is_idle:
-                self.recount(slot.origin)  # for what it was granted in order to fork
+            if (origin := slot.origin) is not None and origin.is_idle:
+                self.recount(origin)  # for what it was granted in order to fork
+                origin.shrunk, origin.started = False, self._store.now
         self.vacate(slot)
         slot.shrunk = True
 

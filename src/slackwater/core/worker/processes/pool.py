@@ -148,9 +148,11 @@ class Pool:
             self.end(each)
         self.holders.end_retired()
 
+    def is_replaceable(self, process: Process) -> bool:
+        return process in self._all and process not in self.staying.keepers
+
     def is_bloated(self, process: Process) -> bool:
-        is_replaceable = process in self._all and process not in self.staying.keepers
-        return is_replaceable and process.allowance - process.fresh_size > self._bloat
+        return process.allowance - process.fresh_size > self._bloat and self.is_replaceable(process)
 
     def leaks(self, process: Process, room: int) -> bool:
         """Whether its leak passes its share of `room`, and is worth the loss of its caches."""
