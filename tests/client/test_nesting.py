@@ -196,3 +196,14 @@ def test_restart_ends_only_the_caller_s_work(cluster, client):
             mine.submit(neg, futures[0]).result(30)
         assert mine.submit(neg, 2).result(30) == -2
     assert others.result() == -1
+
+
+def test_futures_in_a_subclass_of_a_container_become_results(client):
+    class Many(list):
+        pass
+
+    class Named(dict):
+        pass
+
+    futures = Many([Named(a=client.submit(neg, 1))])
+    assert client.submit(repr, futures).result() == "[{'a': -1}]"

@@ -142,8 +142,9 @@ def test_at_rest_a_holder_has_no_forks_and_is_measured_again():
     node = Forking(2)
     table = node.acquire(5 * MIB)
     node.end(fork := node.start(table))
-    node.wait(11)
-    node.says(0)
+    for seconds in 11, 0.1:
+        node.wait(seconds)
+        node.says(0)
     assert Tell(fork.origin.index, Shrink()) in node.orders and fork not in node.slots.all
     assert node.start(table).origin is fork.origin and len(node.loads) == 1
 
