@@ -28,7 +28,7 @@ since. [The docs](../README.md#documentation) describe today's product.
 | [history](history.md) | Keeping past jobs through restarts and floods of small ones | |
 | [one-task](one-task.md) | The latency of `submit(...).result()` | |
 | [placement](placement.md) | Where tasks run, and what each rule gains | Its last section revises the earlier ones' windows, runs and guesses at a wait |
-| [sick-machines](sick-machines.md) | Giving slow machines less work | |
+| [sick-machines](sick-machines.md) | Giving slow machines less work, and finding a slow link in an exchange | |
 | [gangs-and-resources](gangs-and-resources.md) | Tasks that need more than a slot | |
 | [full-cluster](full-cluster.md) | Quotas, and who gets the last of the room | |
 
@@ -68,6 +68,7 @@ since. [The docs](../README.md#documentation) describe today's product.
 | [hot-values](hot-values.md) | One loaded copy of a table or model, and random generators | |
 | [idle-slots](idle-slots.md) | Why slots were idle in TPC-H | Reading Parquet files apart, which [same-as-dask](same-as-dask.md) removed |
 | [live-objects](live-objects.md) | `SerializableLock` and generators in tasks, and many amounts of a resource | |
+| [uneven-tasks](uneven-tasks.md) | Rare heavy tasks, leaks, and workers with many slots | |
 | [tasks-that-wait](tasks-that-wait.md) | Tasks that wait for tasks | |
 | [python-versions](python-versions.md) | Which Pythons to admit | What it says of `RLIMIT_DATA`, by [waiting-for-memory](waiting-for-memory.md) |
 

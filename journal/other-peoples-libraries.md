@@ -43,6 +43,21 @@ slots, three runs each, on a busy machine). The tracker's process imported XGBoo
 the ranks imported it, and one rank had 9 parts of 32. The imports now overlap, and both libraries'
 parts are evened out. docs/benchmarks.md has the present figures.
 
+Under load, both of a small LightGBM job's parts ended up on one worker in 15 of 216 tries. The
+libraries ask where the data is only after their own tasks have paired it with its labels, and those
+tasks may be stolen. We now note the holders first, and give each a rank.
+
+## Libraries that connect by themselves
+
+Prefect's runner subclasses `distributed.Client`, so there is no import to change. Speaking Dask's
+protocol would have meant a second scheduler's worth of messages, and was not built. Instead
+`distributed.Client.__init__` asks what listens at the address, and if that is Slackwater, swaps the
+base of the object's class for our client. The question is shaped like the start of a Dask message, so
+Dask's scheduler logs no error for it.
+
+Optuna keeps its studies in an extension of Dask's scheduler. Ours runs no user code, so the extension
+lives in one process beside it that all clients share.
+
 ## Results that can't be pickled
 
 LightGBM passes a bound socket from task to task. Sending the descriptor between processes would

@@ -310,6 +310,8 @@ class Encoder:
             if isinstance(value, defaultdict):
                 factory, plain = self.value(value.default_factory, scope), dict(value)
                 return CALL, (), self.value(kind, scope), factory, self.value(plain, scope)
+            if not is_namedtuple_instance(value):  # a subclass becomes a plain one, as on Dask
+                kind = next((each for each in kind.__mro__ if each in _REBUILDABLE), kind)
             if kind not in _REBUILDABLE and not is_namedtuple_instance(value):
                 # xarray's last step carries the whole Dataset along, and never looks at its data.
                 unused = kind is MethodType and is_dask_collection(value.__self__)

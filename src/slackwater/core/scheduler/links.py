@@ -15,6 +15,7 @@ from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected
 from slackwater.protocol.compatibility import python_mismatch
+from slackwater.protocol.viewers import key_for
 
 FREES_AT_ONCE = 20_000  # in one message, which a worker holds outside its ledger
 REVOKED = "its token has been revoked; ask an operator for a new one"
@@ -157,13 +158,14 @@ class Links:
                 self._hang_up(former)
             self.sessions[link], self._link_of[session] = session, link
         distinct = {str(each.versions): each.versions for each in self._cluster.workers.values()}
+        user = session.user if session else ""
         welcome = clients.ClientWelcome(
             identity.instance,
             session.seq if session else -1,
             [identity.versions, *distinct.values()],
             identity.dashboard_port,
-            identity.dashboard_key,
-            session.user if session else "",
+            key_for(identity.dashboard_key, user) if ticket else identity.dashboard_key,
+            user,
         )
         self._greetings.append((link, [welcome]))
 

@@ -125,7 +125,8 @@ class Questions:
             answer = Answer(pending.request, error=f"{INTERNAL_ERROR}: {error!r}")
             self._cluster.note("error", None, None, f"{pending.question!r:.200}: {answer.error}")
         unsure = self.replicated or self._history.written < self._names.last_write
-        if isinstance(pending.question, _JOURNALLED + _ABOUT_NAMES * unsure):
+        question = pending.question
+        if isinstance(question, _JOURNALLED) or (unsure and isinstance(question, _ABOUT_NAMES)):
             self._history.reply_when_durable(pending.session, answer)
         else:
             self.release(pending.session, answer)

@@ -40,7 +40,7 @@ LEAST_WAITING = 3  # results that may always wait there, as when their size is n
 WINDOW_SECONDS = 0.06  # of work beyond a task a slot, to cover a round trip to a busy scheduler
 # A late scheduler adds this many times its lag. Each frame then carries more, so it catches up.
 LAGS_COVERED, MOST_LAG_SECONDS = 6, 1.0
-# For each slot. Slots seldom come free together, and a tiny task costs less than its frame.
+# The least and most tasks that are queued at a worker for each of its slots.
 LEAST_QUEUED, MOST_QUEUED = 1 / 3, 127
 WINDOW_ROOM = 1 / 6  # of a worker's room, for the results of the tasks that it is sent
 
