@@ -7,7 +7,7 @@ from slackwater.core.worker import effects, events
 from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.slot_effects import End, Start, Tell
 from slackwater.protocol import slots as process
-from slackwater.protocol.base import Cause, Output
+from slackwater.protocol.base import COUNTER_BITS, Cause, Output
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.memory import Allow, Holding, NeedMemory, Recount
 from slackwater.protocol.tasks import Done, Erred, Input, Run
@@ -366,3 +366,14 @@ def test_a_leak_goes_before_results_when_another_task_grows():
     assert not node.grows(1, 640)
     node.settle()
     assert node.has(1, 640) and 0 not in node.machine.slots.tree.by_index
+
+
+@pytest.mark.parametrize(("client", "left", "is_replaced"), [(1, 700, 0), (2, 700, 1), (2, 400, 0)])
+def test_what_another_client_has_left_must_leave_room_to_spare(client, left, is_replaced):
+    node = Busy(slots=1)
+    node.run((1 << COUNTER_BITS) + 1)
+    assert node.grows(0, left)
+    node.says(0, Holding(left * MIB, left * MIB), process.Result(1, CHECKSUM, 0.1, b"x"))
+    node.run(key := (client << COUNTER_BITS) + 2)
+    assert len(node.take(End)) == is_replaced
+    assert node.running == ([] if is_replaced else [key])

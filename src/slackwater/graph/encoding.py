@@ -17,6 +17,7 @@ import msgspec
 from dask.base import is_dask_collection
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from dask.utils import is_namedtuple_instance
+from msgspec.structs import replace
 
 from slackwater.config.limits import (
     EMBEDDED_LITERAL_BYTES,
@@ -56,6 +57,7 @@ from slackwater.program import (
     INPUT,
     LIST,
     SUBGRAPH,
+    UNPACKED,
     Expression,
 )
 from slackwater.protocol.clients import Literal, Options, Roster, TaskSpec
@@ -69,7 +71,9 @@ FIRST_BATCH_TASKS = 128  # batches double from here, so that the cluster starts 
 BATCH_UPLOAD_BYTES = 4 * MIB  # so that workers fetch one batch while the next is uploaded
 KEY_BYTES = 9
 MAX_INPUTS = 1_000_000  # their keys, and what is said about each, must fit in one frame
-LITERAL_GROUP = "literal"
+# A worker's records of one input take about 2 KiB, so more than this many come in packs.
+MOST_UNPACKED, PACK_INPUTS = 32_768, 1_024
+LITERAL_GROUP, PACK_GROUP = "literal", "pack-inputs"
 
 EncodedStep = tuple[str, Sequence[int], Expression]
 Resolve = Callable[["Scope", Hashable], Expression]  # encodes a reference to a key
@@ -169,10 +173,30 @@ class Encoder:
         options: Options | None,
     ) -> None:
         refuse_many_inputs(steps[-1][0], len(scope.positions))
+        if len(scope.positions) > MOST_UNPACKED:
+            steps, scope = self._packed(steps, list(scope.positions), options)
         if len(payload := pickle.dumps(steps, 5)) > MAX_PAYLOAD_BYTES:
             payload = pickle.dumps(self._lifted(steps, scope), 5)
         deps, index = list(scope.positions), self._groups.setdefault(group, len(self._groups))
         self._add(TaskSpec(key, steps[-1][0], index, deps, payload, uses, len(steps), options))
+
+    def _packed(
+        self, steps: list[EncodedStep], inputs: list[int], options: Options | None
+    ) -> tuple[list[EncodedStep], Scope]:
+        """Adds tasks that put the inputs in lists, and has the steps take those instead."""
+        scope, index = Scope(), self._groups.setdefault(PACK_GROUP, len(self._groups))
+        # They open the values, so they run only where their user may.
+        options = options and replace(options, gang=None, sets_up=False)
+        for start in range(0, len(inputs), PACK_INPUTS):
+            name, deps = f"{steps[-1][0]}-inputs-{start}", inputs[start : start + PACK_INPUTS]
+            step = name, range(len(deps)), (LIST, *[(INPUT, at) for at in range(len(deps))])
+            scope.take(key := self._reserve(1))
+            self._add(TaskSpec(key, name, index, deps, pickle.dumps([step], 5), 1, 0, options))
+        packed: list[EncodedStep] = []
+        for name, positions, expression in steps:
+            packs = tuple(dict.fromkeys(at // PACK_INPUTS for at in positions))
+            packed.append((name, packs, (UNPACKED, packs, PACK_INPUTS, expression)))
+        return packed, scope
 
     def add_tile(
         self,

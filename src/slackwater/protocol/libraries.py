@@ -16,7 +16,7 @@ LIBRARIES = {
     "pyarrow": 5 * MIB,
     "pyarrow.dataset": 5 * MIB,
     "pyarrow.parquet": MIB,
-    "dask.array": 15 * MIB,
+    "dask.array": 35 * MIB,  # it also loads `sparse` and numba, if they are there
     "dask.dataframe": 20 * MIB,
     "scipy.sparse": 10 * MIB,
     "scipy.stats": 30 * MIB,

@@ -25,6 +25,7 @@ from slackwater.config.versions import versions
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.machine import WorkerMachine
+from slackwater.core.worker.processes.pool import MOST_FRESH
 from slackwater.core.worker.processes.tree import FRESH_PROCESS
 from slackwater.net import links
 from slackwater.net.addresses import contact_of
@@ -62,7 +63,7 @@ _TO_WORKER = Decoder(list[link.ToWorker])
 
 
 def run_worker(address: str, settings: WorkerSettings, token: str) -> None:
-    least = MIN_MEMORY_LIMIT + (settings.slots - 1) * FRESH_PROCESS
+    least = MIN_MEMORY_LIMIT + (min(settings.slots, MOST_FRESH) - 1) * FRESH_PROCESS
     if settings.memory_limit < least:
         raise StartError(
             f"a memory limit of {settings.memory_limit / MIB:g} MiB is too small: "

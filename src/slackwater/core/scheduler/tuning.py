@@ -26,7 +26,7 @@ CROWDED = 0.6  # short of this, tasks in flight can't take a user past the defau
 SMALL_USER = 0.05  # fits between the thresholds for spilling and pausing, so is never held back
 TIMES_FREE = 4  # one user stops at 80% of a shared space, and the next at 80% of the rest
 IDLE_SHARE = 1 / 3  # of `full_timeout` with no work, so that room is lent before a job fails
-# Users' bytes are counted at most once in this time × the records read: 2% of the scheduler's.
+# Users' bytes are counted at most once in this time for each record read: 2% of the time.
 SURVEY_SECONDS_A_RECORD = 5e-5
 SURVEYED_A_SLOT = 4  # tasks, in the windows of large results
 MOST_REFUSERS = 64  # workers that must lack room for a task before the rest are assumed to

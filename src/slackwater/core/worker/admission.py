@@ -202,6 +202,9 @@ class Admission:
         ledger, slots, run = self._ledger, self._slots, task.run
         crowded = task.is_crowded(slots.share)
         expected = task.expected_growth(crowded)
+        if slots.is_cramped(slot, task, expected):
+            slots.clear(slot)
+            return True
         needs_much = run.once or task.reasons or expected > slots.small_grant
         if needs_much and self._clears_process(task, slot, expected):
             return True

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.store import Store
+from slackwater.protocol.pauses import FULL_OF_TASKS, SLOW_DISK
 from slackwater.protocol.workers import Health
 
 STALL_SECONDS = 2.0  # by which a pause may outlast twice the usual time of its writes
@@ -117,8 +118,7 @@ class Pausing:
         if not (store.leaving or store.in_flight or has_tasks or self._health.out_of_room):
             self.out_of_room("memory is full, and holds too many results")
         elif not self._health.stalled:
-            cause = "the disk is slow" if store.leaving else "tasks are using it"
-            self._set(f"memory is full, and {cause}", stalled=True)
+            self._set(SLOW_DISK if store.leaving else FULL_OF_TASKS, stalled=True)
 
     def _set(self, reason: str, stalled: bool = False, out_of_room: bool = False) -> None:
         health, now = self._health, self._store.now

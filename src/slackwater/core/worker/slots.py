@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from typing import Any
 
 from slackwater.config.limits import TILE_SHARE
@@ -19,6 +20,7 @@ from slackwater.core.worker.slot_effects import Interrupt
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import session_of
+from slackwater.protocol.libraries import LIBRARIES
 from slackwater.protocol.memory import Recount
 from slackwater.protocol.tasks import File, ForgetFile, Input
 
@@ -31,6 +33,7 @@ class Slots:
     def __init__(self, count: int, store: Store, effects: list[Any]) -> None:
         self.count = count
         self.least_depth = 0  # of the tasks that may start
+        self._caching: deque[int] = deque(maxlen=64)  # sessions whose tasks have left much behind
         self.files = Files(effects.append)
         self.tree = tree = Tree(store.ledger, effects.append)
         self.pool = pool = Pool(count, tree, self.files, store)
@@ -95,6 +98,7 @@ class Slots:
 
     def importing(self, slot: Process, module: str) -> None:
         """A process that may become the first holder shares its imports in that way."""
+        slot.expected += LIBRARIES[module]
         may_hold = slot.offered and not self.pool.holders.have_ended
         needs_room = slot.task and Reason.LIBRARIES in slot.task.reasons
         if slot in self.all and not (may_hold or needs_room):
@@ -152,6 +156,21 @@ class Slots:
             self.clear(slot)
         return bool(leaky)
 
+    def is_cramped(self, slot: Process, task: Task, expected: int) -> bool:
+        """Whether other clients' caches and imports leave a task too little to spare.
+
+        What is `expected` is a guess, and the task would start again if it were too low.
+        """
+        usable = self._ledger.usable
+        if slot.growth < usable // 4 or session_of(task.run.key) in self._caching:
+            return False
+        need = expected + sum(each.size for each in task.stored)
+        need += usable // (4 if task.run.size_hint else 2)
+        for each in self.all:
+            is_alike = each.task and session_of(each.task.run.key) in self._caching
+            need += max(each.held, slot.held) if is_alike else each.held
+        return need > usable and self.pool.is_bloated(slot)
+
     def clear(self, slot: Process) -> None:
         """Replaces an idle process, once shrinking it has been tried."""
         (self.end if slot.shrunk else self.shrink)(slot)
@@ -184,6 +203,8 @@ class Slots:
         slot.move(State.IDLE)
         task, slot.task, slot.shrunk, slot.is_blocked = slot.task, None, False, False
         slot.is_used |= task is not None
+        if task and slot.held - slot.base > self._ledger.usable // 4:
+            self._caching.append(session_of(task.run.key))
         if slot.is_used:
             slot.note_gain()
         if slot is self._setup.base:
