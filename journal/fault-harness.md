@@ -66,11 +66,50 @@ and stops a node that seems over. The spikes seen, of 50 that `benchmarks/audit_
 - Reading every part twice was the wrong cure. It doubled the cost of a reading, and so the rest
   that followed each one, in which no sample was taken.
 
-## Findings that are still open
+## Two readings over the cap
 
-| Seed | What was seen | How often |
+Seed 51 once read 167.5 MiB of 160, and seed 11 once 275 of 128. A sampler that printed each part
+of the sum found the like within seconds of `nightly` jobs: 166.1 MiB with the node stopped, of
+which 142.9 existed. A task process had 62 MiB of shared memory mapped, in an arena of 39.
+
+It reads the arena through one lasting map, and wrote large results and loaded hot values through a
+second. Space that it had read before then counted twice in `RssShmem`, which the audit takes as a
+floor for shared memory. That needs a sample in the 20 ms for which the 32 MiB table is stored.
+
+| Option | Outcome |
+|---|---|
+| Have the audit use `Pss_Shmem` | Exact, but every other monitor that adds up RSS would still see the node over its cap |
+| Drop the range from the lasting map first | The next read faults it in again: 0.6 to 1 ms more for a result of 4 or 8 MiB, which took 0.9 or 1.7. Kept for hot values, where it happens once |
+| **Unmap each 2 MiB as it is written** | 5% more to store and read a result. At most 2 MiB a thread counts twice |
+
+The audit is unchanged. Seed 51's own record was not kept, so its cause is inferred: its sizes fit.
+Seed 11's record has the first excess just as that node stored the table. But a second map can't
+add 150 MiB. The figure was the peak of one process id, which that day's audit went on reading for
+34 s after the worker was killed, on a machine that soon used ids again. That can't be proved.
+
+We also looked for a real excess, comparing the ledger with the kernel after every step of each
+worker, in 12 seeds on 4 cores and two clusters on 2. No arena and no worker process passed its
+charge by 1 MiB. Task processes passed their grants by at most 3.3 MiB, inside the slack of 8.
+
+## Second starts and stalls in calm runs
+
+| Seen | Cause | Cure |
 |---|---|---|
-| 51, at `e913567` | A node held 167.5 MiB of 160. Its task process had 70 MiB of its own and 77 shared | Once in three sweeps of 200 seeds |
-| 11 | One reading of 275 MiB of 128 | Once, before those sweeps |
+| Seed 2,000,000 logged two stalls, one of a pause that had lasted 1 ms | A wait for other tasks ran the stall's clock | It runs only in a pause, or while a task waits and a write is under way |
+| Tasks started again on small nodes, after another client's `collection` job | `dask.array` left 50 MiB in their process, and their own need was unknown or guessed too low | Such a process is replaced first, unless room is left to spare |
+| The same on two slots | The import was thought to be 15 MiB, so it was shared, or another task started beside it | Its size is 35 MiB, and a task is expected to grow by what it begins to import |
 
-Neither has a known cause, and either may be a real breach of the cap.
+In a mix made to provoke them, 6 of 8 calm seeds had such second starts. Replacing processes left 2
+of 20 seeds, all with two slots; the true size left 1; and expecting the import left none.
+
+## Sick machines
+
+| Fault | Options | Chosen, and why |
+|---|---|---|
+| A slow disk | A cgroup; a file system in user space; a mock | A mock around direct I/O, as it needs no rights. One clock in a file makes a machine's workers share the rate |
+| A slow link | Delay for each connection; one queue each way for the machine | One queue, so heartbeats wait behind results, as they did when workers were lost on a real slow link |
+| Little CPU | Stopping and waking its processes; one core shared with programs that spin | The core. The guard, the audit and `freeze` all use `SIGSTOP`, and would have undone each other |
+
+With a slow disk, seed 3 broke `needless-run` in about one run of twelve. The scheduler had remade
+results that were stranded on that disk, as the docs say it may. The check now allows a second run only
+of a result whose one copy was reported as spilled, on a machine whose disk was made slow.

@@ -141,7 +141,8 @@ def test_an_image_gives_back_what_forking_took():
 def test_at_rest_a_holder_has_no_forks_and_is_measured_again():
     node = Forking(2)
     table = node.acquire(5 * MIB)
-    node.end(fork := node.start(table))
+    for fork in node.start(table), node.start(table):
+        node.end(fork)
     for seconds in 11, 0.1:
         node.wait(seconds)
         node.says(0)

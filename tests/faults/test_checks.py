@@ -7,7 +7,7 @@ from msgspec.msgpack import encode
 
 from faults.checks import check
 from faults.copies import check_copies
-from faults.plan import Fault, Plan
+from faults.plan import Fault, NodePlan, Plan
 from faults.record import Call, Injected, Link, Outcome, Record, Said
 from slackwater.protocol import clients, workers
 from slackwater.protocol.stamps import Stamps
@@ -127,6 +127,24 @@ def test_running_what_a_worker_holds():
     story.now += 2
     story.tell(story.b, workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0))
     assert story.broken() == ["needless-run"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "spilled", "expected"),
+    [
+        ("slow-disk", True, []),
+        ("slow-disk", False, ["needless-run"]),
+        ("slow-cpu", True, ["needless-run"]),
+    ],
+)
+def test_only_what_lies_on_a_slow_disk_may_be_run_again(kind, spilled, expected):
+    story = Story()
+    story.record.plan.nodes.append(NodePlan("a", "127.0.0.2", 1 << 28, 1, 0))
+    story.record.injected.append(Injected(Fault(0, kind, "a", "throughout", 0, 1), 0))
+    story.say(story.a, workers.Spilled([SOURCE] * spilled, []))
+    story.now += 2
+    story.tell(story.b, workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0))
+    assert story.broken() == expected
 
 
 @pytest.mark.parametrize(
