@@ -20,6 +20,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import History, Shelf
 from slackwater.core.state.records import Worker
 from slackwater.protocol import workers as link
+from slackwater.protocol.pauses import FULL_OF_TASKS
 from slackwater.protocol.views import LostWorker
 
 PRESENT, DRAINED = 0, 1  # the rows of Shelf.WORKERS
@@ -141,8 +142,9 @@ class Membership:
         self._counted[worker.process] = health
         if len(self._counted) > REMEMBERED_PROCESSES:
             del self._counted[next(iter(self._counted))]
-        if health.stalled != worker.health.stalled:  # brief pauses are too common to note
-            action = "pause" if health.stalled else "resume"
+        stall = health.stalled and health.paused  # brief pauses are too common to note
+        if stall != (worker.health.stalled and worker.health.paused):
+            action = "busy" if stall == FULL_OF_TASKS else "pause" if stall else "resume"
             cluster.note(action, None, worker, health.paused or "it has room again")
         self.room += health.room - worker.health.room
         worker.health = health
