@@ -27,11 +27,17 @@ named after all its tasks, so an exchange changed the seed too.
 | A fixed seed | The same on every run, but never one machine's order |
 | A table from our tokens to Dask's | Not built: it grows with every operation, and is lost by publishing |
 | **Dask's token and then a mark** (`names.py`) | No state. Alone, it makes every run the same |
-| **And describe the frame again when it is sampled** (`seeds.py`, `twins.py`) | One machine's order in 11 of the 15 jobs in `sorting_jobs.py`. A sort of persisted data hashes it on the workers first |
+| **And describe the frame again when it is sampled** (`seeds.py`, `twins.py`) | One machine's order in 13 of the 15 jobs in `sorting_jobs.py`. A sort of persisted data hashes it on the workers first |
 | Hash at every `persist`, as one machine does | Not built. It would cover a frame that is persisted twice, but reads and pins the earlier one for a sort that may never come |
 
-The other four jobs give the same order on every run, but not one machine's. Three need values that
-were unknown when a name was made, and one has other pandas blocks than Dask's shuffle leaves.
+Two of those 13 came later: one once exchanges kept Dask's blocks, and one once a persisted frame
+remembered the expression that it came from, if that has a twin and no futures.
+
+The other two give the same order on every run, but not one machine's, although the synchronous
+scheduler has one answer for each (three processes agreed). Both need values that were unknown when a
+name was made. A frame that is persisted twice could hash the first one's partitions at the second
+`persist`, at the price of reading them again. An array made from a persisted frame passes its name
+on to operations that can't be described again.
 
 Marks alone at first left persisted arrays random: Dask hashes a `TaskRef` by its pickle, which hid
 the mark. Dask also cuts long fused names short, so the mark is put back after that. Those names

@@ -14,9 +14,8 @@ from slackwater import Client
 from tests.graph import sorting_jobs as jobs
 from tests.graph.plain_dask import answers_of
 
-# One machine's seed depends on values that are gone, or on how they lie in memory.
-ONLY_STEADY = {"persisted again", "rechunked and persisted"}
-ONLY_STEADY |= {"through an array"}
+# One machine's seed depends on values that were unknown when a name was made.
+ONLY_STEADY = {"persisted again", "through an array"}
 
 
 @pytest.fixture(scope="module")

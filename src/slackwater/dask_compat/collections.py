@@ -16,7 +16,7 @@ from dask.core import flatten
 from dask.task_spec import Alias
 from dask.utils import key_split
 
-from slackwater.dask_compat import delayeds
+from slackwater.dask_compat import delayeds, seeds
 from slackwater.dask_compat.names import mark_for, unmarked
 
 Futures = Mapping[Any, Any]
@@ -123,5 +123,6 @@ def plan(collections: list[Any], optimize_graph: bool, persist: bool) -> Plan:
                 builders[index] = outputs.persisted_parts(collections[index], expr)
             else:  # optimising may have changed its partitions, but Dask keeps its old label
                 label = key_split(collections[index].expr._name)
-                builders[index] = outputs.persisted(new_collection(expr), keys, label)
+                build = outputs.persisted(new_collection(expr), keys, label)
+                builders[index] = partial(seeds.persisted_from, expr, build)
     return outputs.plan(parts, [builders[index] for index in sorted(builders)])

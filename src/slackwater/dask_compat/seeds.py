@@ -21,6 +21,7 @@ from slackwater.dask_compat.names import Remote, unmarked
 from slackwater.dask_compat.twins import has_twin, twin_of
 
 _TWIN = "slackwater_twin"  # the attribute of an expression that builds its twin's tasks
+_ORIGIN = "slackwater_origin"  # the attribute of a persisted one that has what it was made from
 
 
 def normal_form(value: Any) -> str:
@@ -38,6 +39,17 @@ def install_for_arrays(module: Any) -> None:
 
 def install_for_bags(module: Any) -> None:
     divert(module.Bag.to_dataframe, _from_bag)
+
+
+def persisted_from(expr: Any, build: Callable[[Any], Any], futures: Any) -> Any:
+    """Builds a frame whose keys are named after `expr`, which has another name if it has a twin.
+
+    An expression with futures is not kept, since that would keep their results.
+    """
+    frame = build(futures)
+    if unmarked(expr._name) == expr._name and any(_TWIN in vars(e) for e in expr.walk()):
+        vars(_leaf(frame))[_ORIGIN] = expr
+    return frame
 
 
 def _from_array(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -80,7 +92,13 @@ def _on_one_machine(operands: list[Any]) -> list[Any]:
     for expr in _inputs_first(frame):
         if type(expr).__name__ == "FromGraph":
             source = _leaf(vars(expr)[_TWIN]()) if _TWIN in vars(expr) else expr
-            new = [_with_values(source.operand("layer")), *expr.operands[1:]]
+            layer, meta, divisions, keys, prefix = expr.operands
+            layer = _with_values(source.operand("layer"))
+            if _ORIGIN in vars(expr):
+                (origin,) = _on_one_machine([vars(expr)[_ORIGIN]])
+                layer = {(origin._name, at): value for (_, at), value in layer.items()}
+                keys = sorted(layer)
+            new = [layer, meta, divisions, keys, prefix]
         else:
             new = _replaced(expr.operands, Expr, rebuilt)
         is_same = all(a is b for a, b in zip(new, expr.operands, strict=True))
