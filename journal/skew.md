@@ -59,12 +59,35 @@ section of 420 MiB, on two workers of 1 GiB.
 | The left join, then a group-by | Fails | 18 s (12 s when slices were totalled) |
 | Zipf, inner, then a group-by | Fails | 20 s |
 | Zipf, outer, with the large side on the right | Fails | 24 s |
-| Zipf, then `persist`, `to_parquet` or `map_partitions` | Fails | Fails: they take the partition whole |
+| Zipf, then `persist`, `to_parquet` or `map_partitions` | Fails | Failed then: see the next section |
 | No skew, 200 partitions: workers' CPU seconds, median of three | 9.6 | 9.6 |
 | No skew, 600 tiny partitions: likewise | 24.5 | 24.8 |
 
 The first version looked for merges inside Dask's fused expressions, and did nothing on a cluster,
 where `compute` doesn't use Dask's fusion. Both forms are handled now.
+
+### A partition that is taken whole
+
+`persist`, `map_partitions` and `to_parquet` need the merged partition as one frame, and that did not
+fit beside the section, which stays in memory until the task ends.
+
+| Option | |
+|---|---|
+| Call the user's function on each slice | Not exact: it may look at the whole partition |
+| Let go of the section before the frame is built | Needs a new message to the worker, and the frame must still fit. Not built |
+| **Put the frame together in mapped files** (`task/scratch.py`) | The same values and blocks. The kernel can write those pages out, so they count against no cap |
+
+20 million rows on two workers of 640 MiB, in seconds; single runs on a busy machine. The placeholder
+has 30% of the rows, in a section of 347 MiB.
+
+| | Placeholder, before | Placeholder, after | Zipf, after |
+|---|---|---|---|
+| `persist`, then a sum | Fails | 13 | 16 |
+| `map_partitions` | Fails | 5 | 6 |
+| `to_parquet` | Fails | Fails, needing 627 MiB or more | 11 |
+
+What the last step allocates must still fit beside the section, and in that one case it does not.
+Letting go of the section would be the next step. The error names the skew.
 
 ### Outputs must have Dask's blocks
 

@@ -162,3 +162,10 @@ def test_one_key_may_have_a_third_of_the_cap(client, is_large_first):
     keys = np.concatenate([orders(at).k for at in range(60)])
     counts = np.bincount(keys[keys < 10_000] % 5)
     assert list(client.compute(totals).result().sort_index().v7) == list(7.5 * counts)
+
+
+def test_a_partition_may_be_taken_whole_that_does_not_fit_beside_its_section(client):
+    left, right = dd.from_map(orders, range(60)), dd.from_map(customers, range(10))
+    merged = client.persist(left.merge(right, "left", on="k", broadcast=False))
+    sums = client.compute(merged.map_partitions(lambda part: part.k.sum())).result()
+    assert sums.sum() == sum(orders(at).k.sum() for at in range(60))

@@ -43,8 +43,8 @@ def common(one: Groups, other: Groups) -> Groups:
 class Blocks:
     """A frame that is filled a column at a time. Its columns' labels are their places."""
 
-    def __init__(self, groups: Groups, dtypes: list[Any], rows: int) -> None:
-        self._blocks = [(each, np.empty((len(each), rows), dtypes[each[0]])) for each in groups]
+    def __init__(self, groups: Groups, dtypes: list[Any], rows: int, empty: Any = np.empty) -> None:
+        self._blocks = [(each, empty((len(each), rows), dtypes[each[0]])) for each in groups]
         self._others: dict[int, Any] = {}
         self._places = list(range(len(dtypes)))
         # Where the columns that share a block go. They can be written there directly.

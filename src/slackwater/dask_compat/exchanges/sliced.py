@@ -1,7 +1,7 @@
 """Runs a merge, in slices if one side is too large for the worker. Stored tasks name it.
 
-The row-wise operations that follow the merge do so on each slice. What they give is put together,
-and the rest of the task runs on that.
+The row-wise operations that follow the merge do so on each slice. What they give is put together
+in files, and the rest of the task runs on that.
 """
 
 from __future__ import annotations
@@ -22,6 +22,7 @@ from slackwater.exchange import sharing
 from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.slices import CannotSliceError, Side, Slicing, are_alike, frame_of
 from slackwater.system.linux import trim_heap
+from slackwater.task import scratch
 from slackwater.task.cap import memory_limit
 
 MOST_WHOLE = 0.6  # of the cap, for a merge that is not sliced
@@ -103,7 +104,8 @@ class _Run:
                     total = self._total.run(self._tasks[self._last], self._with_rows, self._width)
                     if total is not None:
                         return {self._last: total}
-                return self._given | self._gather(wanted)
+                with contextlib.closing(scratch.Shelf()) as shelf:
+                    return self._given | self._gather(wanted, shelf)
 
     def _can_run(self, key: Any) -> bool:
         return all(
@@ -116,7 +118,7 @@ class _Run:
             if not self._can_run(key):
                 self._steps.remove(key)
 
-    def _gather(self, wanted: list[Any]) -> dict[Any, Any]:
+    def _gather(self, wanted: list[Any], shelf: scratch.Shelf) -> dict[Any, Any]:
         parts: dict[Any, list[Any]] = defaultdict(list)
         samples: dict[Any, Any] = {}  # with no rows only if no slice left the step any
         groups: dict[Any, sharing.Groups] = {}
@@ -127,7 +129,7 @@ class _Run:
                 if key not in parts:
                     samples[key] = _first_row(values[key])
                 if len(values[key]):
-                    parts[key].append(_taken_apart(values[key]))
+                    parts[key].append(_taken_apart(values[key], shelf))
                     own = sharing.groups_of(values[key]) if values[key].ndim == 2 else []
                     groups[key] = sharing.common(groups.get(key, own), own)
         return samples | {
@@ -174,23 +176,25 @@ def _first_row(value: Any) -> Any:
     return value.iloc[:1].copy() if isinstance(value, pd.DataFrame | pd.Series) else value
 
 
-def _taken_apart(value: Any) -> list[Any]:
-    """Its index and then its columns, each of which can be freed alone."""
+def _taken_apart(value: Any, shelf: scratch.Shelf) -> list[Any]:
+    """Its index, and then a function that gives each column."""
     if isinstance(value, pd.Index):
         return [value]
     columns = [value] if value.ndim == 1 else (column for _, column in value.items())
-    return [value.index, *(each.reset_index(drop=True).copy() for each in columns)]
+    return [value.index, *(shelf.put(each.reset_index(drop=True)) for each in columns)]
 
 
 def _end_to_end(parts: list[list[Any]], sample: Any, count: int, groups: sharing.Groups) -> Any:
-    """A column at a time, so that the rows are never there twice."""
+    """A column at a time, and on disk where the type allows, since the section fills memory."""
     index = _labels((part.pop(0) for part in parts), count)
     if isinstance(sample, pd.Index):
         return index
-    columns = (pd.concat([part.pop(0) for part in parts], ignore_index=True) for _ in repeat(0))
+    columns = (pd.concat([part.pop(0)() for part in parts], ignore_index=True) for _ in repeat(0))
     if sample.ndim == 1:
         return next(columns).set_axis(index)
-    blocks = sharing.Blocks(groups, list(sample.dtypes), len(index))
+    dtypes, grouped = list(sample.dtypes), {place for group in groups for place in group}
+    alone = [[at] for at, t in enumerate(dtypes) if isinstance(t, np.dtype) and at not in grouped]
+    blocks = sharing.Blocks(groups + alone, dtypes, len(index), scratch.empty)
     for place in range(sample.shape[1]):
         blocks.put(place, next(columns))
         trim_heap()  # or malloc would keep the memory of them all

@@ -1,0 +1,57 @@
+"""Values in nameless files on the worker's disk, whose pages count against no cap.
+
+The kernel can write them out and drop them. A file goes with the last reference to its contents.
+"""
+
+from __future__ import annotations
+
+import mmap
+import os
+import tempfile
+from collections.abc import Callable
+from functools import cached_property
+from typing import IO, Any
+
+import numpy as np
+
+from slackwater.serialization import deserialize, serialize
+from slackwater.task import worker
+
+ALIGNMENT = 64
+
+
+def empty(shape: tuple[int, int], dtype: Any) -> Any:
+    """As `np.empty`. Objects can only be in memory."""
+    if dtype.hasobject or not (size := shape[0] * shape[1] * dtype.itemsize):
+        return np.empty(shape, dtype)
+    with _file() as file:
+        os.posix_fallocate(file.fileno(), 0, size)  # or a full disk would give SIGBUS
+        return np.frombuffer(mmap.mmap(file.fileno(), size), dtype).reshape(shape)
+
+
+class Shelf:
+    """All values are put on it before any is taken. Those taken outlast `close`."""
+
+    def __init__(self) -> None:
+        self._file = _file()
+
+    def put(self, value: Any) -> Callable[[], Any]:
+        """Returns the function that takes it."""
+        start, stored = self._file.tell(), serialize(value)
+        self._file.writelines([*stored.parts, bytes(-stored.size % ALIGNMENT)])
+        span = slice(start, start + stored.size)
+        return lambda: deserialize(self._mapped[span])
+
+    def close(self) -> None:
+        self._file.close()
+
+    @cached_property
+    def _mapped(self) -> memoryview:
+        self._file.flush()
+        return memoryview(mmap.mmap(self._file.fileno(), 0))
+
+
+def _file() -> IO[bytes]:
+    folder = worker.current.local_directory if worker.current else tempfile.gettempdir()
+    os.makedirs(folder, exist_ok=True)
+    return tempfile.TemporaryFile(dir=folder)
