@@ -38,7 +38,7 @@ MIXES: dict[str, list[list[Kind]]] = {
     "tiled": [
         [*_WEBS, jobs.nightly, jobs.storm],
         [*_WEBS, *[tiled.half_seeded] * 3],
-        [*_WEBS, jobs.chain, jobs.objects, saved.persisted],
+        [*_WEBS, jobs.chain, jobs.objects, jobs.collection, saved.persisted],
     ],
     "crowded": [
         [tables.spilling_exchange],
