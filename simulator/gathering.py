@@ -40,7 +40,8 @@ class Pieces(Transfer):
         seconds = self.seconds(holder.host, self.size)
         if on_disk:
             size = self.size * len(on_disk) // len(copies)
-            seconds = max(seconds, holder.host.disk.carry(size))
+            seconds = max(seconds, reading := holder.host.disk.carry(size))
+            holder.count_reading(reading)
             holder.report(events.ReadBack(size))
         damaged = [copy for copy in on_disk if not holder.is_intact_on_disk(copy)]
         for copy in damaged:

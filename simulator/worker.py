@@ -58,6 +58,7 @@ class Worker(Peer):
         self.retired = False
         self._process = world.random.getrandbits(62)
         self._gatherings: dict[int, Gathering] = {}
+        self._reading_until = 0.0
         self.senders = Senders(self.report, lambda: world.clock.now)
         self.catalogue: dict[int, Copy] = {}
         self.after(0.0, self._tick)
@@ -131,6 +132,8 @@ class Worker(Peer):
 
     def _tick(self) -> None:
         self.senders.tick()
+        if self._reading_until > self.world.clock.now:
+            self.machine.health.reading += self.world.pace.worker_tick
         self.after(self.world.pace.worker_tick, self._tick)
         self.report(events.Tick())
 
@@ -183,10 +186,13 @@ class Worker(Peer):
     def count_sent(self, size: int) -> None:
         self.machine.health.sent += size
 
+    def count_reading(self, seconds: float) -> None:
+        self._reading_until = max(self._reading_until, self.world.clock.now + seconds)
+
     def _measured(self, disk: float = 0.0, network: float = 0.0) -> None:
         health = self.machine.health
         rates = disk or health.disk_rate, network or health.network_rate
-        self.report(events.Rates(*rates, 1 << 50, health.sent))
+        self.report(events.Rates(*rates, 1 << 50, health.sent, health.reading))
 
     def _carry_out(self, effect: effects.Effect) -> None:
         if (trace := self.world.network.trace) is not None:

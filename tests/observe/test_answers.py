@@ -186,7 +186,7 @@ def test_an_open_page_follows_a_takeover(etcd, visit, tmp_path):  # noqa: F811
     ("fault", "times", "job", "words"),
     [
         ("slow_tasks", 10, lambda client: shapes.flat(client, 400, 0.1), "its CPU is slow"),
-        ("slow_disk", 100, lambda client: shapes.nightly(client, 300), "writing to its disk"),
+        ("slow_disk", 100, lambda client: shapes.nightly(client, 300), "using its disk"),
         ("slow_link", 20, lambda client: shapes.shuffles(client, 64, 4), "copying over its link"),
     ],
 )

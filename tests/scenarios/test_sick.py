@@ -202,3 +202,17 @@ def test_a_worker_whose_bytes_are_arriving_is_not_lost_for_late_heartbeats():
 def test_a_machine_that_stops_for_a_moment_has_nothing_made_again():
     stage, _ = one_shuffle(lambda stage: stage.cause.freeze("w3", 1.5), at=6.0)
     assert not slow_names(stage) and not stage.totals.tasks_recomputed
+
+
+def test_a_disk_that_slows_while_it_is_only_read_is_named_and_not_waited_for():
+    def shuffled(factor):
+        stage = warmed(8, cap=GIB, link_rate=250e6, disk_rate=1e9)
+        stage.add_client(lambda client: shapes.shuffle(client, 320, 64 * MIB))
+        stage.run_until(lambda: stage.totals.bytes_exchanged, within=60)
+        stage.cause.slow_disk("w3", factor)
+        stage.run()
+        return stage
+
+    clean, sick = shuffled(1), shuffled(100)
+    assert sick.clock.now < 1.6 * clean.clock.now and not clean.totals.tasks_recomputed
+    assert "disk" in str(slow := sick.cluster.workers["w3"].slow) and "link" not in str(slow)

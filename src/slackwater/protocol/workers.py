@@ -81,6 +81,7 @@ class Health(Message):
     unclaimed: int = 0  # bytes kept in case the scheduler has the wrong state folder
     disk_room: int = 1 << 50  # bytes that its disk would still take
     sent: int = 0  # to other machines
+    reading: float = 0.0  # seconds in which an exchange's readers waited for its disk
 
 
 class Locate(Message):

@@ -88,6 +88,10 @@ class Peers:
         """Between machines, once that has been measured."""
         return self._rates[True].value or self._rates[False].value
 
+    @property
+    def reading(self) -> float:
+        return self._sections.reading.seconds
+
     def fetch(self, copy: Copy, address: str | None) -> None:
         if copy.source is not None or address is None:
             if (former := self._following.get(copy)) is not None:

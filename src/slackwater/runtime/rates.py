@@ -1,4 +1,4 @@
-"""A running measure of how fast bytes move."""
+"""A running measure of how fast bytes move, and for how long."""
 
 from __future__ import annotations
 
@@ -26,3 +26,22 @@ class Rate:
             memory = _MEMORY * 0.5 ** (gap / _HALF_LIFE_SECONDS)
             self._bytes = self._bytes * memory + size
             self._seconds = self._seconds * memory + seconds
+
+
+class Stopwatch:
+    """Runs while any number of `with` blocks on it do."""
+
+    def __init__(self) -> None:
+        self._inside, self._since, self._earlier = 0, 0.0, 0.0
+
+    @property
+    def seconds(self) -> float:
+        return self._earlier + (time.monotonic() - self._since if self._inside else 0.0)
+
+    def __enter__(self) -> None:
+        self._earlier, self._since = self.seconds, time.monotonic()
+        self._inside += 1
+
+    def __exit__(self, *_: object) -> None:
+        self._earlier, self._since = self.seconds, time.monotonic()
+        self._inside -= 1

@@ -26,6 +26,7 @@ from slackwater.net.blobs import send_slowly
 from slackwater.net.channel import Channel
 from slackwater.protocol.exchanges import Blocks, GetSections, MeasureSections, SectionSizes
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.rates import Stopwatch
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.spill import Damaged, SpillFile
 from slackwater.system.pages import address_of
@@ -69,6 +70,7 @@ class Sections:
         self._report = report
         self._step = step
         self._measuring = Errands()
+        self.reading = Stopwatch()
         self._budget = cap // CAP_SHARE
         self._buffer_bytes = _within(BUFFER_BYTES, self._budget // BUFFERS[-1]) & -PAGE
         count = _within(BUFFERS, self._budget // self._buffer_bytes)
@@ -195,7 +197,8 @@ class Sections:
         """If a read fails, the checksum will tell."""
         work = asyncio.wrap_future(self._readers.submit(read_ranges, self._spill.descriptor, reads))
         try:
-            await asyncio.shield(work)
+            with self.reading:
+                await asyncio.shield(work)
         finally:
             if not work.done():  # cancelled, and the buffer is about to be used again
                 await asyncio.wait([work])

@@ -213,7 +213,8 @@ class Worker:
             calm = 0.0 if self._slots.must_watch else self._machine.calm_until - time.monotonic()
             await asyncio.sleep(pause := max(calm, TICK_SECONDS))
             spill, peers = self._spill, self._peers
-            self._report(events.Rates(spill.rate.value, peers.rate, spill.free_space, peers.sent))
+            rates = spill.rate.value, peers.rate
+            self._report(events.Rates(*rates, spill.free_space, peers.sent, peers.reading))
             self._gathering.senders.tick()
             self._slots.tick()
             spill.catalogue.flush()

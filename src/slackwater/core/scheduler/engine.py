@@ -31,7 +31,7 @@ from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.probes import Probes
 from slackwater.core.scheduler.reachability import Reachability
 from slackwater.core.scheduler.recovery import Recovery
-from slackwater.core.scheduler.rescue import remake_blocks
+from slackwater.core.scheduler.rescue import remake_awaited
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.tiles import Tiles
@@ -237,7 +237,7 @@ class Engine:
         self.generations.tick()
         self.capacity.cycle(elapsed)
         self.placement.tick()
-        remake_blocks(cluster, self.lifecycle)
+        remake_awaited(cluster, self.lifecycle)
         is_at_rest = not (self.accounts.any_running or self.manager.changed)
         if is_at_rest and cluster.now < self._rested + REST_SECONDS_A_WORKER * len(cluster.workers):
             return

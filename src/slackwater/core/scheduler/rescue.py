@@ -6,6 +6,9 @@ The second run is noted and counted like any recomputation. [disk-slows]
 
 from __future__ import annotations
 
+from collections import defaultdict
+from statistics import fmean
+
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement.constraints import tied_to
@@ -21,30 +24,35 @@ from slackwater.core.state.records import Result, Task, Worker
 def remake_inputs(cluster: Cluster, lifecycle: Lifecycle, task: Task) -> None:
     """Called as a task is about to be sent, which it then can't be until its inputs are back."""
     for dep in task.deps:
-        if (holder := _sole_holder(dep)) and (rate := _rate(cluster, dep, far=False)):
-            stranded = min(holder.spilled_bytes, dep.group.job.spilled_bytes)
-            if stranded > LEAST_STRANDED_SECONDS * rate:
+        holder = _sick_holder(cluster, dep)
+        if holder and holder.slow and holder.slow.disk >= SICK_DISK and dep.key in holder.on_disk:
+            rate, stranded = holder.health.disk_rate, dep.group.job.spilled_bytes
+            if 0 < LEAST_STRANDED_SECONDS * rate < min(holder.spilled_bytes, stranded):
                 _remake(cluster, lifecycle, [dep], dep.size * holder.slots / rate, MOST_REMADE)
 
 
-def remake_blocks(cluster: Cluster, lifecycle: Lifecycle) -> None:
-    """Every output of an exchange waits for each block, which all the other slots can remake.
+def remake_awaited(cluster: Cluster, lifecycle: Lifecycle) -> None:
+    """Remakes the blocks on a machine that holds up an exchange, and what is on its slow disk.
 
-    That may take no longer than they have waited already, in case the machine is about to recover.
+    That is cheap while the exchange lasts, and all the other slots share it. It may take no longer
+    than they have waited already, in case the machine is about to recover.
     """
-    blocks: dict[tuple[str, Task], list[Result]] = {}
-    reading: dict[tuple[str, Task], float] = {}
-    for holder in (each for each in cluster.speeds.slow if cluster.speeds.waited_for(each.host)):
+    speeds = cluster.speeds
+    stranded: defaultdict[tuple[str, Task | None], list[Result]] = defaultdict(list)
+    seconds: defaultdict[tuple[str, Task | None], float] = defaultdict(float)
+    for holder in (each for each in speeds.slow if speeds.waited_for(each.host) and each.slow):
+        rate = speeds.best_link / max(holder.slow or (1,))
         for result in holder.held.values():
             user = next((t for t in result.dependents or () if t.exchange and t.needed), None)
-            if user and (rate := _rate(cluster, result, far=True)):
-                blocks.setdefault(key := (holder.host, user), []).append(result)
-                reading[key] = reading.get(key, 0.0) + result.size / rate
-    for (host, user), seconds in reading.items():
-        seconds *= sum(bool(each.refs) for each in user.results) / len(user.results)
-        if seconds > LEAST_STRANDED_SECONDS:
-            budget = min(seconds, cluster.speeds.waited_for(host)) * cluster.slots
-            _remake(cluster, lifecycle, blocks[host, user], budget, None)
+            is_held_up = user or (result.refs and holder.has_on_slow_disk(result))
+            if is_held_up and _sick_holder(cluster, result):
+                stranded[holder.host, user].append(result)
+                seconds[holder.host, user] += result.size / rate
+    for (host, user), results in stranded.items():
+        left = fmean(bool(each.refs) for each in user.results) if user else 1.0
+        if (reading := left * seconds[host, user]) > LEAST_STRANDED_SECONDS:
+            budget = min(reading, speeds.waited_for(host)) * cluster.slots
+            _remake(cluster, lifecycle, [each for each in results if each.ready], budget, None)
 
 
 def drop_stranded(arbiter: Arbiter, result: Result) -> None:
@@ -52,23 +60,13 @@ def drop_stranded(arbiter: Arbiter, result: Result) -> None:
         arbiter.drop(result, holder, "it was made again, as this machine is slow")
 
 
-def _sole_holder(result: Result) -> Worker | None:
-    is_sole = result.ready and not result.literal and len(result.holders or ()) == 1
-    return next(iter(result.holders or ())) if is_sole else None
-
-
-def _rate(cluster: Cluster, result: Result, far: bool) -> float:
-    """Bytes a second at which a result can be had, if only a sick worker has it, or else 0."""
-    holder = _sole_holder(result)
-    if holder is None or (slow := holder.slow) is None or result.key in cluster.steered:
-        return 0.0
-    if slow.disk >= SICK_DISK and holder.has_on_slow_disk(result):
-        return holder.health.disk_rate
-    return (
-        max(cluster.speeds.best_link, cluster.network_rate) / slow.link
-        if far and slow.link > 1
-        else 0.0
-    )
+def _sick_holder(cluster: Cluster, result: Result) -> Worker | None:
+    """Its only holder, if others can get it from there only slowly and it has not been remade."""
+    if not result.ready or result.literal or len(result.holders or ()) != 1:
+        return None
+    holder = next(iter(result.holders or ()))
+    is_slow = holder.has_on_slow_disk(result) or (holder.slow and holder.slow.link > 1)
+    return holder if is_slow and result.key not in cluster.steered else None
 
 
 def _remake(
@@ -86,11 +84,11 @@ def _remake(
             seen.add(dep.task)
             if not dep.ready:
                 tasks.append(dep.task)
-            elif not dep.hot and _rate(cluster, dep, far=True):
+            elif not dep.hot and _sick_holder(cluster, dep):
                 tasks.append(dep.task)
                 stranded.append(dep)
     for result in reversed(stranded):
         reason = "that is sooner than getting it from this machine"
-        cluster.note("recompute", result, _sole_holder(result), reason)
+        cluster.note("recompute", result, _sick_holder(cluster, result), reason)
         cluster.steered[result.key] = []  # marks it as tried
         lifecycle.remake(result)

@@ -321,9 +321,10 @@ class Slowness(NamedTuple):
     link: float
 
     def __str__(self) -> str:
-        words = "its tasks take", "writing to its disk takes", "copying over its link takes"
+        words = "its tasks take", "using its disk takes", "copying over its link takes"
+        times = self._replace(link=1.0) if self.disk > 1 else self  # a slow disk slows copies too
         slow = (
-            f"{what} {n:.0f} times as long" for what, n in zip(words, self, strict=True) if n > 1
+            f"{what} {n:.0f} times as long" for what, n in zip(words, times, strict=True) if n > 1
         )
         return f"{' and '.join(slow)} as elsewhere"
 

@@ -7,7 +7,7 @@ journal/sick-machines.md has the reasons for these numbers.
 
 from __future__ import annotations
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from itertools import islice
 from math import inf
@@ -23,6 +23,7 @@ SLOW_TASKS, SLOW_DISK, SLOW_LINK = 3.5, 12.0, 8.0
 # A machine sends slowly if for so many counts it sends that much less than most have, while a third
 # of the workers wait for it, or so many, and far more than wait for others. Few machines are sick.
 STRAINED_COUNTS, SLOW_SENDER, SLOWEST = 2, 5.0, 100.0
+ALWAYS_READING = 0.8  # seconds a second, summed over its workers
 MOST_WITNESSES, STANDING_OUT, ONE_SICK_IN = 128, 3, 8
 # A disk that moves this share of what most have managed is only busy, however long a write takes.
 DELIVERING, DELIVERY_SECONDS = 1 / 4, 1.0
@@ -74,18 +75,18 @@ def _stands(times: float, when: float, now: float) -> bool:
 class _Deliveries:
     """The bytes a second that each machine has lately moved, and that most have at best."""
 
-    def __init__(self, moved: Callable[[Health], int]) -> None:
+    def __init__(self, moved: Callable[[Health], float]) -> None:
         self.lately: dict[str, float] = {}
         self.typical = 0.0
         self._of = moved
-        self._counted_at, self._moved = 0.0, Counter[str]()
+        self._counted_at, self._moved = 0.0, defaultdict[str, float](float)
         self._best: dict[str, float] = {}
 
     def count(self, workers: Iterable[Worker], now: float) -> bool:
         """False if it is too soon."""
         if (seconds := now - self._counted_at) < DELIVERY_SECONDS:
             return False
-        earlier, self._counted_at, self._moved = self._moved, now, Counter()
+        earlier, self._counted_at, self._moved = self._moved, now, defaultdict(float)
         for worker in workers:
             self._moved[worker.host] += self._of(worker.health)
         self.lately = {h: (n - earlier.get(h, n)) / seconds for h, n in self._moved.items()}
@@ -104,14 +105,18 @@ class _Senders:
     def __init__(self) -> None:
         self.readers: defaultdict[str, set[Worker]] = defaultdict(set)  # that wait, by machine
         self.sent = _Deliveries(lambda health: health.sent)
+        self._reading = _Deliveries(lambda health: health.reading)
+        self.by_disk: set[str] = set()  # those that send little since they are always reading
         self.waited: dict[str, float] = {}  # about how many seconds each has held them up
         self._strained: dict[str, list[float]] = {}  # what each sent, in counts that ran on
         self._verdicts: dict[str, tuple[float, float]] = {}  # times as slow, and when
 
     def slow_machines(self, workers: Collection[Worker], now: float) -> dict[str, float]:
         if self.sent.count(workers, now):
+            self._reading.count(workers, now)
             self._judge(len(workers), now)
         self._verdicts = {h: each for h, each in self._verdicts.items() if _stands(*each, now)}
+        self.by_disk &= self._verdicts.keys()
         return {host: times for host, (times, _) in self._verdicts.items()}
 
     def _judge(self, workers: int, now: float) -> None:
@@ -132,6 +137,8 @@ class _Senders:
             has_place = host in self._verdicts or len(self._verdicts) < few
             if has_place and len(rates) == STRAINED_COUNTS:
                 self._verdicts[host] = typical / max(fmean(rates), typical / SLOWEST), now
+                if self._reading.lately[host] >= ALWAYS_READING:
+                    self.by_disk.add(host)
 
 
 class Speeds:
@@ -193,8 +200,8 @@ class Speeds:
             self._poor_disks = {host for host, n in deliveries.lately.items() if n < least}
         disks = {host: times for host, times in disks.items() if host in self._poor_disks}
         senders = self._senders.slow_machines(workers, now)
-        links = {host: times for host, times in senders.items() if host not in disks}
-        links |= self._links.slow_machines(fetched, now)
+        disks = {host: senders[host] for host in self._senders.by_disk} | disks
+        links = senders | self._links.slow_machines(fetched, now)
         self.slow = {}
         for worker in workers:
             if worker.slow is not None and worker.pace_lapses < now:

@@ -49,6 +49,7 @@ class Rates(Struct, gc=False):
     network: float
     disk_free: int
     sent: int = 0  # bytes so far, to other machines
+    reading: float = 0.0  # as in Health
 
 
 class Measured(Struct, gc=False):

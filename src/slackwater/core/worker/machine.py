@@ -179,7 +179,8 @@ class WorkerMachine:
                 self.ledger.settle()
             case events.Rates():
                 self.health.disk_rate, self.health.network_rate = event.disk, event.network
-                self.store.disk.free_space, self.health.sent = event.disk_free, event.sent
+                self.health.sent, self.health.reading = event.sent, event.reading
+                self.store.disk.free_space = event.disk_free
             case link.Awaited():
                 self._outbox.append(event)
             case events.Lagging():
