@@ -96,6 +96,7 @@ charge by 1 MiB. Task processes passed their grants by at most 3.3 MiB, inside t
 | Seen | Cause | Cure |
 |---|---|---|
 | Seed 2,000,000 logged two stalls, one of a pause that had lasted 1 ms | A wait for other tasks ran the stall's clock | It runs only in a pause, or while a task waits and a write is under way |
+| The same seed, in 1 of 3 runs after that, logged that tasks were using a worker's memory | A true stall: a first wave of 32 tasks filled it for over 2 s. No operator can act on that | It is kept among the decisions as `busy`, with no warning. A change of a stall's reason is now logged, so a disk that then fails is not missed |
 | Tasks started again on small nodes, after another client's `collection` job | `dask.array` left 50 MiB in their process, and their own need was unknown or guessed too low | Such a process is replaced first, unless room is left to spare |
 | The same on two slots | The import was thought to be 15 MiB, so it was shared, or another task started beside it | Its size is 35 MiB, and a task is expected to grow by what it begins to import |
 
