@@ -179,7 +179,7 @@ class Slot:
 
     def _store(self, task: Task, order: link.Execute, checksum: int) -> Steps:
         worker, offset, to_disk = self._worker, order.output_offset, False
-        if task.size > order.output_size or worker.machine.slots.at(self._index).tight:
+        if task.size > order.output_size or worker.machine.slots.at(self._index).denied:
             granted = yield from self._ask(link.NeedOutput(task.size))
             offset, to_disk = granted.offset, granted.to_disk
         if to_disk and worker.disk_full:

@@ -62,7 +62,7 @@ class Busy(Node):
         self.now += 0.001
         self.says(slot, NeedMemory(size * MIB, size * MIB))
         account = self.machine.slots.at(slot)
-        while account.task and not (account.hunger or self.has(slot, size)):  # it was woken
+        while account.task and not (account.request or self.has(slot, size)):  # it was woken
             self.says(slot, NeedMemory(size * MIB, size * MIB))
         if granted := self.has(slot, size):
             self.held[slot] = size, 0
@@ -71,9 +71,9 @@ class Busy(Node):
     def has(self, slot, size):
         return self.machine.slots.at(slot).allowance >= size * MIB
 
-    def finishes(self, slot, loose=0):
-        peak, self.held[slot] = self.held[slot][0], (FRESH + loose, loose)
-        holding = Holding((FRESH + loose) * MIB, peak * MIB, loose * MIB)
+    def finishes(self, slot, free_heap=0):
+        peak, self.held[slot] = self.held[slot][0], (FRESH + free_heap, free_heap)
+        holding = Holding((FRESH + free_heap) * MIB, peak * MIB, free_heap * MIB)
         self.says(slot, holding, process.Result(1, CHECKSUM, 0.1, b"x"))
 
     @property
@@ -81,9 +81,9 @@ class Busy(Node):
         return [slot.task.run.key for slot in self.machine.slots.all if slot.task]
 
     def _holds(self, slot, trims):
-        size, loose = self.held[slot]
-        self.held[slot] = size, loose = (size - loose, 0) if trims else (size, loose)
-        self.tell(events.SlotSaid(slot, Holding(size * MIB, 0, loose * MIB)))
+        size, free_heap = self.held[slot]
+        self.held[slot] = size, free_heap = (size - free_heap, 0) if trims else (size, free_heap)
+        self.tell(events.SlotSaid(slot, Holding(size * MIB, 0, free_heap * MIB)))
 
 
 def test_tasks_start_together_only_if_their_expected_peaks_fit():
@@ -125,7 +125,7 @@ def test_freed_heap_is_given_back_before_any_result_is_spilled():
     node.acquire(200 * MIB, key=9)
     node.run(1)
     node.run(2)
-    node.finishes(1, loose=500)
+    node.finishes(1, free_heap=500)
     assert node.grows(0, 600) and not node.take(effects.Write)
 
 
@@ -133,7 +133,7 @@ def test_what_a_task_needed_is_reported_without_the_heap_that_it_left():
     node = Busy(slots=1)
     node.run(1)
     node.grows(0, 310)
-    node.finishes(0, loose=300)
+    node.finishes(0, free_heap=300)
     assert node.take(Done)[0].scratch == 300 * MIB
 
 

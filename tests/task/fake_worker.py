@@ -84,7 +84,7 @@ class CannotFit(Exception):
 
 class FakeWorker:
     def __init__(self, folder, most=200 * MIB):
-        self.most, self.tight = most, False
+        self.most, self.denied = most, False
         self.files = Path(folder, "files")
         self.files.mkdir(exist_ok=True)
         self.spill = Path(folder, "spill")
@@ -177,7 +177,7 @@ class FakeWorker:
         """Returns the value or the exception. The last message is in `end`."""
         steps = [step(each, *range(len(inputs))) if callable(each) else each for each in steps]
         allowance = self.held + grant
-        self.heard, self.waits, self.overshoot, self.tight = [], [], 0, False
+        self.heard, self.waits, self.overshoot, self.denied = [], [], 0, False
         self.gate.begin_task(allowance)
         source, offset = self.arena, self.reserve(room)
         placed = None if staged else list(inputs)
@@ -215,12 +215,12 @@ class FakeWorker:
     def _grant(self, need):
         self.waits.append(need)
         if need.wanted <= self.most:
-            self.gate.allow(max(need.wanted + MIB, self.gate.limit), self.tight)
-        elif self.tight:
+            self.gate.allow(max(need.wanted + MIB, self.gate.limit), self.denied)
+        elif self.denied:
             raise CannotFit(need.wanted)
         else:
-            self.tight = True
-            self.gate.allow(self.gate.limit, tight=True)
+            self.denied = True
+            self.gate.allow(self.gate.limit, denied=True)
 
     def _move(self, inputs, offset):
         """Puts each step's inputs over the last one's."""

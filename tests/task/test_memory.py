@@ -295,7 +295,7 @@ def test_a_process_is_charged_only_for_what_it_touches_once_its_task_is_over(wor
 
 def test_a_tick_after_a_task_takes_no_credit(worker):
     pid = worker.run(os.getpid)
-    worker.gate.allow(worker.held + 64 * MIB, tight=False)
+    worker.gate.allow(worker.held + 64 * MIB, denied=False)
     os.kill(pid, signal.SIGURG)
     time.sleep(0.1)
     assert worker.gate.lower().size < worker.held + 2 * MIB
@@ -327,7 +327,7 @@ def test_freed_heap_is_reused_without_asking_and_is_not_counted_as_the_tasks(wor
         return len([np.ones(SIZE // 4, "B") for _ in range(4)])
 
     worker.run(task)
-    assert worker.gate.lower().loose == pytest.approx(SIZE, abs=4 * MIB)
+    assert worker.gate.lower().free_heap == pytest.approx(SIZE, abs=4 * MIB)
     assert worker.run(task, grant=16 * MIB) == 4 and not worker.waits
 
 
@@ -387,7 +387,7 @@ def test_a_stopped_task_goes_on_when_its_guard_has_been_replaced(worker):
     the_guard()._process.wait()
     the_guard().revive()
     worker.most = 300 * MIB
-    worker.gate.allow(worker.most, tight=False)
+    worker.gate.allow(worker.most, denied=False)
     while not isinstance(end := worker.receive(), Result | Raised):
         pass
     assert isinstance(end, Result)

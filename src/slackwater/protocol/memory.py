@@ -12,7 +12,7 @@ from enum import IntEnum
 from slackwater.config.limits import MIB
 from slackwater.protocol.base import Message
 
-LEAST_LOOSE = 4 * MIB  # less freed heap is not worth giving back
+LEAST_FREE_HEAP = 4 * MIB  # less freed heap is not worth giving back
 
 
 class Stage(IntEnum):
@@ -28,8 +28,8 @@ class Holding(Message):
     """
 
     size: int
-    peak: int  # the most that it has held since its latest task began, without loose heap
-    loose: int = 0  # the part of `size` that is freed heap, kept warm for its next allocations
+    peak: int  # the most that it has held since its latest task began, without free heap
+    free_heap: int = 0  # the part of `size` that is freed heap, kept warm for its next allocations
 
 
 class NeedMemory(Message):
@@ -38,18 +38,18 @@ class NeedMemory(Message):
     wanted: int  # in all, with blocks that are allocated but untouched
     least: int  # in all, if such blocks are only watched
     stage: Stage = Stage.RUNNING
-    loose: int = 0
+    free_heap: int = 0
 
 
 class Allow(Message):
     allowance: int
-    tight: bool = False  # until its next task, the process must make do with its `least`
+    denied: bool = False  # until its next task, the process must make do with its `least`
 
 
 class Recount(Message):
     """Takes back what the process does not use."""
 
-    keep: int | None = None  # if it holds more than this, its loose heap goes too
+    keep: int | None = None  # if it holds more than this, its free heap goes too
 
 
 class Halt(Message):

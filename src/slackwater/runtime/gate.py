@@ -11,7 +11,7 @@ from collections.abc import Callable
 from functools import cache
 
 from slackwater.config.limits import MIB
-from slackwater.protocol.memory import LEAST_LOOSE, Holding, NeedMemory, Stage
+from slackwater.protocol.memory import LEAST_FREE_HEAP, Holding, NeedMemory, Stage
 from slackwater.runtime.guard import the_guard
 from slackwater.system.build import library
 from slackwater.system.folders import memory_devices
@@ -54,7 +54,7 @@ class Gate:
 
     @property
     def is_over(self) -> bool:
-        return bool(self._total(self._page.tight) > self._page.limit)
+        return bool(self._total(self._page.denied) > self._page.limit)
 
     @property
     def was_refused(self) -> bool:
@@ -71,7 +71,7 @@ class Gate:
 
     def close(self) -> None:
         """Lets go of any process that is spared, such as one that removes shared memory."""
-        self.allow(_UNLIMITED, tight=False)
+        self.allow(_UNLIMITED, denied=False)
         self._page.closed = 1
         the_guard().forget(self._file)
         for descriptor in (self._file, self.bell, self._bell_write_end):
@@ -84,7 +84,7 @@ class Gate:
 
     def begin_task(self, limit: int) -> None:
         page = self._page
-        page.refused = page.peak = page.waited = page.stage = page.tight = 0
+        page.refused = page.peak = page.waited = page.stage = page.denied = 0
         page.begun, page.halt = 1, 0
         page.limit, page.in_task = limit, 1
         if page.dozing:
@@ -97,9 +97,9 @@ class Gate:
         wake_sleepers(self._answers)  # a system call, so that the write comes before the read
         return int(self._page.begun)
 
-    def allow(self, limit: int, tight: bool) -> None:
+    def allow(self, limit: int, denied: bool) -> None:
         page = self._page
-        page.limit, page.tight = limit, tight
+        page.limit, page.denied = limit, denied
         page.answers += 1
         wake_sleepers(self._answers)  # also a memory barrier
 
@@ -108,9 +108,11 @@ class Gate:
         with contextlib.suppress(BlockingIOError):
             os.read(self.bell, 4096)
         self._native.slackwater_survey(self._address, False)
-        need = NeedMemory(self._total(page.tight), self._total(True), Stage(page.stage), page.loose)
+        need = NeedMemory(
+            self._total(page.denied), self._total(True), Stage(page.stage), page.free_heap
+        )
         if need.wanted <= page.limit:
-            self.allow(page.limit, page.tight)
+            self.allow(page.limit, page.denied)
         return need
 
     def lower(self, thoroughly: bool = False) -> Holding:
@@ -118,14 +120,14 @@ class Gate:
         page = self._page
         self._native.slackwater_survey(self._address, thoroughly)
         old = page.limit
-        self.allow(min(self._total(page.tight) + SPARE, old), page.tight)
+        self.allow(min(self._total(page.denied) + SPARE, old), page.denied)
         # A process writes its figure and then reads the limit, so one of us sees the other's.
-        if (taken := min(self._total(page.tight), old)) > page.limit:
-            self.allow(taken, page.tight)
-        return Holding(page.limit, page.peak, min(page.loose, page.limit))
+        if (taken := min(self._total(page.denied), old)) > page.limit:
+            self.allow(taken, page.denied)
+        return Holding(page.limit, page.peak, min(page.free_heap, page.limit))
 
     def trim(self, keep: int | None, then: Callable[[], None]) -> None:
-        """Has the root give back its loose heap, if the tree holds more than `keep`."""
+        """Has the root give back its free heap, if the tree holds more than `keep`."""
         page, loop = self._page, asyncio.get_running_loop()
 
         def look(looks_left: int) -> None:
@@ -135,15 +137,15 @@ class Gate:
                 loop.call_later(0.001, look, looks_left - 1)
                 return
             if page.untidy:
-                page.loose = 0  # or it would be asked for again and again
+                page.free_heap = 0  # or it would be asked for again and again
             loop.call_soon(then)
 
-        if keep is not None and min(page.loose, self.touched - keep) >= LEAST_LOOSE:
+        if keep is not None and min(page.free_heap, self.touched - keep) >= LEAST_FREE_HEAP:
             page.untidy = 1
         look(TRIM_LOOKS)
 
-    def _total(self, tight: bool) -> int:
-        total: int = self._native.slackwater_total(self._address, tight)
+    def _total(self, denied: bool) -> int:
+        total: int = self._native.slackwater_total(self._address, denied)
         return total
 
 

@@ -110,7 +110,7 @@ class SlotDriver:
         for slot in machine.slots.everyone:
             if (process := self._processes.get(slot.index)) and process.is_up:
                 held += process.gate.touched
-                if slot.hunger or process.gate.is_over:  # whoever waited may have ended
+                if slot.request or process.gate.is_over:  # whoever waited may have ended
                     self._report(events.SlotSaid(slot.index, process.gate.need()))
         self._watchdog.compare_with_cgroup(held)
         held += overhead - self._watchdog.slack + machine.ledger.heap
@@ -161,7 +161,7 @@ class SlotDriver:
             self._report(events.SlotSaid(index, Halted(message.key, process.gate.halt())))
             self._loop.call_soon(self._step)
         elif isinstance(message, Allow):
-            process.gate.allow(message.allowance, message.tight)
+            process.gate.allow(message.allowance, message.denied)
         else:
             if isinstance(message, Execute):
                 process.gate.begin_task(message.allowance)

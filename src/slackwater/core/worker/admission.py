@@ -229,13 +229,13 @@ class Admission:
         slot.move(State.RUNNING)
         slot.task, slot.started = task, self._store.now
         slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
-        slot.tight, slot.left_behind = False, slot.growth
+        slot.denied, slot.left_behind = False, slot.growth
         slot.counted_at = slot.stuck_since = None
         slot.output = Copy(run.key, output, 0, offset=offset) if output else None
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
         spare = (ledger.untouched if hint else ledger.available) - task.surprise
         spare //= 2 * slots.count
-        planned = expected + slots.small_grant - slot.loose
+        planned = expected + slots.small_grant - slot.free_heap
         slot.memory.grow(min(max(planned, least, spare), ledger.available))
         task.waiting_since, task.losses_when_staged = None, -1
         placed = None if task.stepwise else slots.pin(slot, task, run.inputs, crowded)

@@ -99,7 +99,7 @@ class Grants:
         if waited <= PATIENCE_SECONDS or first.task is None:
             return first if waited > MOST_WAIT_SECONDS else None
         working, available = self._slots.working(), self._ledger.available
-        short = min(s.hunger.least - s.allowance - available if s.hunger else 0 for s in line)
+        short = min(s.request.least - s.allowance - available if s.request else 0 for s in line)
         last = self._last(line)
         # One that has run far longer than the victim is not likely to end in time.
         oldest = now - LEAST_WAIT_SECONDS - 2 * (now - last.started)
@@ -119,12 +119,12 @@ class Grants:
         line, store = [], self._store
         for slot in self._slots.all + self._slots.parents:
             task = slot.task
-            if slot.hunger is not None and slot in self._slots.parents:
-                self._pay_for_forks(slot, slot.hunger)
+            if slot.request is not None and slot in self._slots.parents:
+                self._pay_for_forks(slot, slot.request)
             staged = task is not None and task.losses_when_staged == store.losses
             if task and staged and have_arrived(store, task):
                 self._serve_inputs(slot, task)  # before anyone can push them out again
-            if slot.hunger is None and (slot.need is None or staged):
+            if slot.request is None and (slot.need is None or staged):
                 slot.waiting_since = None
             else:
                 slot.waiting_since = slot.waiting_since or store.now
@@ -140,11 +140,11 @@ class Grants:
         if 0 < need.wanted - parent.allowance <= FRESH_FORK * len(forks):
             parent.memory.record(need.wanted)
             parent.note_growth(need, self._store.now)
-            self._slots.tell(parent, Allow(parent.allowance, parent.tight))
+            self._slots.tell(parent, Allow(parent.allowance, parent.denied))
 
     def _serve(self, slot: Process, line: list[Process]) -> When:
-        if slot.hunger is not None:
-            return self._serve_memory(slot, slot.hunger, line)
+        if slot.request is not None:
+            return self._serve_memory(slot, slot.request, line)
         assert slot.task is not None
         if isinstance(slot.need, process.NeedOutput):
             return self._serve_output(slot, slot.task, slot.need.size)
@@ -153,12 +153,12 @@ class Grants:
         return When.NOW
 
     def _serve_out_of_turn(self, slot: Process, first_waits: When) -> bool:
-        if slot.hunger is not None:
-            growth = slot.hunger.wanted - slot.allowance
+        if slot.request is not None:
+            growth = slot.request.wanted - slot.allowance
             # Memory that is being freed for the first in line is not for others to use up.
             modest = first_waits is not When.SOON or growth <= self._slots.small_grant
-            yields = first_waits is not When.NEVER and self._must_yield(slot, slot.hunger)
-            return modest and not yields and self._grant(slot, slot.hunger)
+            yields = first_waits is not When.NEVER and self._must_yield(slot, slot.request)
+            return modest and not yields and self._grant(slot, slot.request)
         if slot.task is None or first_waits is When.SOON:
             return False
         if isinstance(slot.need, process.NeedOutput):
@@ -171,8 +171,8 @@ class Grants:
             return When.AFTER_TASKS
         if self._grant(slot, need, self._extra(slot, need) if len(line) == 1 else 0):
             return When.NOW
-        if slot.tight and need.stage is not Stage.STORING and slot.output is not None:
-            self._slots.drop_output(slot)  # a process that is tight asks for that space afresh
+        if slot.denied and need.stage is not Stage.STORING and slot.output is not None:
+            self._slots.drop_output(slot)  # a process that was denied asks for that space afresh
             return When.NOW
         if need.wanted > self._most_for(slot):  # so nothing is spilled or waited for in vain
             self._refuse(slot, need.wanted)
@@ -180,7 +180,7 @@ class Grants:
         short = need.wanted - slot.allowance - ledger.available
         when = self._reclaimer.free(short, slot, (), self.waiting_since)
         if when is When.AFTER_TASKS and self._store.now - self.waiting_since > PATIENCE_SECONDS:
-            if not slot.tight and need.least <= slot.allowance + ledger.available:
+            if not slot.denied and need.least <= slot.allowance + ledger.available:
                 self._tighten(slot)
                 return When.NOW
             if slot.task is None and slot.is_idle:  # a thread that outlived its task
@@ -193,7 +193,7 @@ class Grants:
 
         If all such tasks grew at one pace they would fill memory together, and one would be ousted.
         """
-        wanted, now = need.wanted - need.loose, self._store.now
+        wanted, now = need.wanted - need.free_heap, self._store.now
         if wanted <= slot.expected or need.wanted <= slot.allowance or need.stage is Stage.STORING:
             return False
         if now - (slot.stuck_since or now) > LEAST_WAIT_SECONDS / 2:
@@ -221,7 +221,7 @@ class Grants:
             return 0
         ledger, shares = self._ledger, 2 * self._slots.count
         growth = need.wanted - slot.allowance
-        likely = max(slot.expected - need.wanted, (need.wanted - need.loose - slot.base) // 4)
+        likely = max(slot.expected - need.wanted, (need.wanted - need.free_heap - slot.base) // 4)
         kept = growth + (slot.task.surprise if slot.task else 0)
         cheap = (ledger.untouched - kept) // shares  # it takes no warm page from the arena
         return max(cheap, min(likely, (ledger.available - growth) // 2), 0)
@@ -236,7 +236,7 @@ class Grants:
             if not slot.memory.grow(need.wanted + extra - slot.allowance):
                 return False
             slot.counted_at = None
-            self._slots.tell(slot, Allow(slot.allowance, slot.tight))
+            self._slots.tell(slot, Allow(slot.allowance, slot.denied))
         slot.note_growth(need, self._store.now)
         if slot.need is None:
             slot.waiting_since = slot.stuck_since = None
@@ -244,11 +244,11 @@ class Grants:
 
     def _tighten(self, slot: Process) -> None:
         """The process gives back its free heap, and asks again for only what it must have."""
-        slot.tight, slot.hunger = True, None
-        self._slots.tell(slot, Allow(slot.allowance, tight=True))
+        slot.denied, slot.request = True, None
+        self._slots.tell(slot, Allow(slot.allowance, denied=True))
 
     def _refuse(self, slot: Process, size: int) -> None:
-        if slot.hunger is not None and not slot.tight:
+        if slot.request is not None and not slot.denied:
             self._tighten(slot)
         elif slot.task is None:
             self._slots.end(slot)
@@ -257,16 +257,16 @@ class Grants:
 
     def _break_deadlock(self, line: list[Process], victim: Process | None) -> None:
         """Nothing more can be freed. With no victim, the only running task does not fit."""
-        if hopeful := [slot for slot in line if slot.hunger is not None and not slot.tight]:
+        if hopeful := [slot for slot in line if slot.request is not None and not slot.denied]:
             for slot in hopeful:
                 self._tighten(slot)
         elif victim is None:
-            self._refuse(line[0], line[0].hunger.wanted if line[0].hunger else 0)
+            self._refuse(line[0], line[0].request.wanted if line[0].request else 0)
         elif victim.task is None:
             self._slots.end(victim)
         else:
-            if hunger := line[0].hunger:  # or else the victim might start again in that room
-                line[0].expected = max(line[0].expected, hunger.wanted)
+            if request := line[0].request:  # or else the victim might start again in that room
+                line[0].expected = max(line[0].expected, request.wanted)
             self._endings.oust(victim)
 
     def _serve_output(self, slot: Process, task: Task, size: int) -> When:
@@ -294,7 +294,7 @@ class Grants:
         slots, since = self._slots, self._store.now - size / DISK_ROUND_TRIP_RATE
         young = [s for s in slots.all if s.task and s.waiting_since is None and s.started > since]
         resting = [each for each in slots.all if not (each.task or each.shrunk)]
-        resting = [each for each in resting if each.hunger is None]
+        resting = [each for each in resting if each.request is None]
         scratch = sum(each.allowance - each.base for each in young)
         if scratch + sum(each.allowance - each.fresh_size for each in resting) < short:
             return False
@@ -346,6 +346,6 @@ def _age(slot: Process) -> tuple[bool, int, float, int]:
 
 def _rank(slot: Process) -> tuple[bool, bool, tuple[bool, int, float, int]]:
     storing = isinstance(slot.need, process.NeedOutput) or (
-        slot.hunger is not None and slot.hunger.stage is Stage.STORING
+        slot.request is not None and slot.request.stage is Stage.STORING
     )
     return slot.task is None, not storing, _age(slot)

@@ -8,7 +8,7 @@ from enum import Enum
 from slackwater.core.worker.processes.process import Process, State
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
-from slackwater.protocol.memory import LEAST_LOOSE
+from slackwater.protocol.memory import LEAST_FREE_HEAP
 from slackwater.protocol.slots import NeedInputs
 
 # Waiting this long for running tasks costs about as much as a new process's imports.
@@ -75,19 +75,21 @@ class Reclaimer:
         """The first of the means alone. True while memory may still come from it."""
         everyone, least = self._slots.everyone, min(short, self._slots.share // 8)
         urgent = own is not None and own.task is not None
-        resting = [s for s in everyone if s.is_idle and s is not own and s.loose >= LEAST_LOOSE]
+        resting = [
+            s for s in everyone if s.is_idle and s is not own and s.free_heap >= LEAST_FREE_HEAP
+        ]
         if resting:
-            self._slots.recount(max(resting, key=lambda slot: slot.loose), keep=0)
+            self._slots.recount(max(resting, key=lambda slot: slot.free_heap), keep=0)
             return True
         for slot in everyone:
             if slot.task is None:
-                if slot.is_idle and slot.allowance - slot.held - slot.loose >= LEAST_LOOSE:
+                if slot.is_idle and slot.allowance - slot.held - slot.free_heap >= LEAST_FREE_HEAP:
                     self._slots.recount(
                         slot, keep=None
                     )  # granted to a parent, or to a thread left behind
             elif slot.waiting_since is not None:
-                loose = slot.hunger.loose if slot.hunger else slot.loose
-                if loose >= LEAST_LOOSE:
+                free_heap = slot.request.free_heap if slot.request else slot.free_heap
+                if free_heap >= LEAST_FREE_HEAP:
                     self._slots.recount(slot, keep=0)
             elif _lent(slot, urgent) >= least and self._is_due(slot, RECOUNT_SECONDS):
                 self._slots.recount(slot, keep=slot.expected)
@@ -127,7 +129,7 @@ def next_inputs(slot: Process) -> list[int]:
 def _lent(slot: Process, urgent: bool) -> int:
     """What a running task could do without: for now if `urgent`, or else for good."""
     return slot.allowance - (
-        min(slot.held + slot.loose, slot.expected) if urgent else slot.expected
+        min(slot.held + slot.free_heap, slot.expected) if urgent else slot.expected
     )
 
 
@@ -138,4 +140,4 @@ def _is_about_to_rest(slot: Process) -> bool:
 def _waits_for_memory(slot: Process) -> bool:
     """Itself, or because the process that is to fork it does."""
     origin = None if slot.was_up else slot.origin
-    return slot.hunger is not None or (origin is not None and _waits_for_memory(origin))
+    return slot.request is not None or (origin is not None and _waits_for_memory(origin))

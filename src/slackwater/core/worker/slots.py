@@ -185,7 +185,7 @@ class Slots:
             slot.values, slot.users = set(), set()
         self.tree.order(slot, process.Shrink())
 
-    def rested(self, slot: Process) -> None:
+    def became_idle(self, slot: Process) -> None:
         """A process has started, or has carried out an order."""
         if not slot.was_up:
             self.tree.came_up(slot)
@@ -213,7 +213,7 @@ class Slots:
             self._setup.catch_up()
             self.pool.set_up(user)
         else:
-            self.pool.rested(slot, task)
+            self.pool.became_idle(slot, task)
 
     def pin(
         self, slot: Process, task: Task, inputs: list[Input], crowded: bool

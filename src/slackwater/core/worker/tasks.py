@@ -67,7 +67,7 @@ class Tasks:
             case process.Result():
                 self.finish(slot, message)
             case process.Idle():
-                self._slots.rested(slot)
+                self._slots.became_idle(slot)
             case process.Raised():
                 self.raised(slot, message)
             case Halted():
@@ -76,7 +76,7 @@ class Tasks:
             case Output():
                 self._outbox.append(message)
             case NeedMemory():
-                slot.hunger = message
+                slot.request = message
             case process.NeedOutput():
                 slot.need = message
                 self._slots.drop_output(slot)
@@ -280,7 +280,7 @@ class Tasks:
     def oust(self, slot: Process) -> None:
         task = slot.task
         assert task is not None
-        wanted = slot.hunger.wanted if slot.hunger else slot.held
+        wanted = slot.request.wanted if slot.request else slot.held
         task.least = max(task.least, wanted - slot.base)
         task.scratch = max(task.scratch, 2 * task.least)  # it had not finished growing
         self._stop(slot, Reason.OUSTED)
@@ -363,7 +363,7 @@ class Tasks:
         queue.insert(place, task)
 
     def _stop(self, slot: Process, reason: Reason) -> None:
-        task, has_run = slot.task, slot.hunger is None or slot.hunger.stage is not Stage.LOADING
+        task, has_run = slot.task, slot.request is None or slot.request.stage is not Stage.LOADING
         assert task is not None
         self._slots.end(slot)
         self.restart(task, reason, has_run)

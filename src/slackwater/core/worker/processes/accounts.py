@@ -14,7 +14,7 @@ class Account:
 
     memory: Reservation
     held: int = 0  # when it last said so, or asked
-    loose: int = 0  # and on top of that, freed heap that it can reuse or give back
+    free_heap: int = 0  # and on top of that, freed heap that it can reuse or give back
     base: int = 0  # what it held before its latest task
     left_behind: int = 0  # the part of that which earlier tasks had left
     peak: int = 0  # the most that it has held since
@@ -23,10 +23,10 @@ class Account:
     grew_from: int = 0  # its `peak` until then
     caches: tuple[int, int] = 0, 0  # the two largest gains that tasks have left in it
     leak: int = 0  # and the sum of all others
-    hunger: NeedMemory | None = None  # it is waiting for this
+    request: NeedMemory | None = None  # it is waiting for this
     waiting_since: float | None = None  # for memory, inputs or room for a result
     stuck_since: float | None = None  # as the first in line, for tasks to end, with no grant
-    tight: bool = False  # it has been told that there is no more
+    denied: bool = False  # it has been told that there is no more
     recounting: bool = False  # a Recount is on its way
     counted_at: float | None = None  # None once it has been granted more
 
@@ -36,10 +36,10 @@ class Account:
 
     def note(self, holding: Holding, now: float) -> None:
         self.memory.record(holding.size)
-        self.held, self.loose = holding.size - holding.loose, holding.loose
+        self.held, self.free_heap = holding.size - holding.free_heap, holding.free_heap
         self.peak = max(self.peak, holding.peak)
         self.recounting, self.counted_at = False, now
-        self.hunger = None  # whoever still waits will ask again
+        self.request = None  # whoever still waits will ask again
 
     def note_gain(self) -> None:
         """Since `base`. Imports and a cached model are gained once, but a leak again and again."""
@@ -47,6 +47,10 @@ class Account:
         self.leak, self.caches, self.base = max(self.leak + least, 0), (first, second), self.held
 
     def note_growth(self, need: NeedMemory, now: float) -> None:
-        self.held, self.loose, self.hunger = max(need.wanted - need.loose, 0), need.loose, None
+        self.held, self.free_heap, self.request = (
+            max(need.wanted - need.free_heap, 0),
+            need.free_heap,
+            None,
+        )
         if self.held > max(self.peak, self.expected):
             self.peak, self.grew_from, self.grew_at = self.held, self.peak, now

@@ -30,7 +30,7 @@ class Holders:
     def promote(self, process: Process, values: list[Value], user: int) -> Holder:
         inherited = process.holder.values if process.holder else ()
         holder = Holder(process, {*values, *inherited}, self._store.now)
-        holder.wear = holder.size // 3
+        holder.copied = holder.size // 3
         self.all.append(holder)
         self._tree.leaves.remove(process)
         self._tree.parents.append(process)
@@ -65,7 +65,9 @@ class Holders:
             if running:
                 holder.used_at = store.now
             if not holder.is_tried and any(store.now > fork.started + 1 for fork in running):
-                holder.wear = max(each.growth for each in running)  # or few long tasks would start
+                holder.copied = max(
+                    each.growth for each in running
+                )  # or few long tasks would start
             is_wanted = self.is_wanted(holder)
             patience = UNUSED_SECONDS if is_short and not is_wanted else FORGOTTEN_SECONDS
             if store.now > holder.used_at + patience or self._is_wasteful(holder, is_short):

@@ -114,7 +114,7 @@ class Pool:
         self._start_ahead()
         self.holders.end_retired()
 
-    def rested(self, process: Process, task: Task | None) -> None:
+    def became_idle(self, process: Process, task: Task | None) -> None:
         process.claim = None
         if task and self.setup.has_own(process, task.run.user):
             process.users.add(task.run.user)

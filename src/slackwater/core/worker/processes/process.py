@@ -48,7 +48,7 @@ class Process(Account):
     users: set[int] = field(default_factory=set)  # for whom it has values or caches
     is_used: bool = False  # a task has ended in it
     has_imported: bool = False  # a library that could be shared
-    has_worn: bool = False  # a task in it has used its holder's values
+    has_copied: bool = False  # a task in it has used its holder's values
     is_spent: bool = False  # it takes only the tasks that can run nowhere else
     claim: Task | None = None  # which waits for it to be idle
     # Its task.
@@ -92,8 +92,8 @@ class Holder:
     process: Process
     values: set[Value]  # with those that it has inherited
     used_at: float
-    first_wear: int = 0  # of a new fork, by one task
-    wear: int = 0  # that a fork may have when its next task ends
+    first_copied: int = 0  # of a new fork, by one task
+    copied: int = 0  # that a fork may have when its next task ends
     is_tried: bool = False  # until a task has ended in a fork, that is a guess
     is_retired: bool = False  # it ends with its last fork
 

@@ -1,8 +1,8 @@
 """Has a worker's task processes share one loaded copy of a large value that many tasks take.
 
 The process that loads it becomes a holder, and task processes are forked from that. A fork copies
-the pages that it writes to, and reading an object writes to its reference count. That *wear* is
-charged like any memory. A fork is replaced once it is worn, or once a task has changed the value.
+the pages that it writes to, and reading an object writes to its reference count. Those copies are
+charged like any memory. A fork is replaced once it has copied much, or a task has changed the value.
 A holder's fork may load another value, and become a holder of both.
 """
 
@@ -120,22 +120,22 @@ class Sharing:
         holder, taken, fork.taken, fork.offered = fork.holder, fork.taken, [], []
         if holder is None or holder.values.isdisjoint(taken):
             return
-        wear, added = fork.growth, max(fork.held - fork.base, 0)
-        if not fork.has_worn:
-            holder.first_wear, fork.has_worn = wear, True
-        next_wear = max(wear, min(wear + added, holder.size))
-        holder.wear = max(next_wear, holder.wear * 7 // 8 if holder.is_tried else 0)
+        copied, added = fork.growth, max(fork.held - fork.base, 0)
+        if not fork.has_copied:
+            holder.first_copied, fork.has_copied = copied, True
+        next_copied = max(copied, min(copied + added, holder.size))
+        holder.copied = max(next_copied, holder.copied * 7 // 8 if holder.is_tried else 0)
         holder.is_tried, holder.used_at = True, self._store.now
         # If tasks touch the same pages, a new fork would only copy them again.
         most = max(
-            LEAST_WEAR, 2 * holder.first_wear, holder.size // (2 * self._setup.identity.slots)
+            LEAST_WEAR, 2 * holder.first_copied, holder.size // (2 * self._setup.identity.slots)
         )
-        fork.is_spent |= wear > most and added > holder.first_wear // 2
+        fork.is_spent |= copied > most and added > holder.first_copied // 2
 
 
 def _growth(process: Process, values: list[Value]) -> int:
     """What a process is likely to gain yet by these values, and to keep afterwards."""
     holder, growth = process.holder, total_size(process.lacks(values))
     if holder is not None and not holder.values.isdisjoint(values):
-        growth += max(holder.wear - process.growth, 0)
+        growth += max(holder.copied - process.growth, 0)
     return growth

@@ -57,7 +57,7 @@ class Tree:
         process.move(State.ENDING)
         (self.parents if process in self.parents else self.leaves).remove(process)
         self.ending.append(process)
-        process.task = process.need = process.hunger = None
+        process.task = process.need = process.request = None
         self._emit(End(process.index))
 
     def ended(self, process: Process) -> None:

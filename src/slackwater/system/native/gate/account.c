@@ -138,18 +138,18 @@ static void measure(int64_t allocated) {
 }
 
 /* What the worker must grant for the tree to go on. */
-EXPORT int64_t slackwater_total(struct page *tree, int tight) {
+EXPORT int64_t slackwater_total(struct page *tree, int denied) {
     int64_t sum = tree->shared + tree->correction + tree->foreign + tree->surge;
     for (struct member *each = tree->members; each < tree->members + tree->count; each++) {
         if (!each->pid) continue;
-        int64_t figure = tight ? each->least : each->wanted, touched = each->touched;
+        int64_t figure = denied ? each->least : each->wanted, touched = each->touched;
         int64_t freed = each->freed_in == each->turn ? each->freed : 0;
         sum += MAX(figure - MAX(freed, 0), touched - freed);
     }
     return sum;
 }
 
-static int64_t total(void) { return slackwater_total(page, page->tight); }
+static int64_t total(void) { return slackwater_total(page, page->denied); }
 
 static int is_over(void) { return total() > page->limit; }
 
@@ -212,14 +212,14 @@ static int has_room(int64_t allocated, int64_t next) {
     measure(allocated);
     publish(next);
     int64_t age = measured_at - surveyed_at, unseen = (faults - surveyed_faults) * page_size;
-    int is_needed = doubt > 2 * MOST_CREDIT && is_over() && (page->tight || age > 4 * survey_took);
+    int is_needed = doubt > 2 * MOST_CREDIT && is_over() && (page->denied || age > 4 * survey_took);
     if (is_needed || (inherited + doubt && MAX(unseen, doubt) > 2 * MOST_CREDIT && is_survey_due())) {
         survey();
         publish(next);
     }
     int64_t used = total();
     if (used > page->limit) return 0;
-    if (!page->untidy) page->peak = MAX(page->peak, used - page->loose - surge - page->surge);
+    if (!page->untidy) page->peak = MAX(page->peak, used - page->free_heap - surge - page->surge);
     /* A tick or a fork must not undo a rest: an idle process would stay charged for its credit. */
     if (next || page->in_task) issued = MIN(LEAST_CREDIT + (page->limit - used) / 4, MOST_CREDIT);
     publish(next); /* before the check, as the worker lowers the limit before it reads */
@@ -236,14 +236,14 @@ void settle(int64_t allocated, int64_t coming) {
     inside = 1;
     pthread_mutex_lock(&lock);
     while (join() && !has_room(allocated, MAX(allocated, coming))) {
-        if (page->tight && may_trim) {
+        if (page->denied && may_trim) {
             pthread_mutex_unlock(&lock); /* a thread that holds malloc's lock may want ours */
             malloc_trim(may_trim = 0);
             pthread_mutex_lock(&lock);
         } else await_answer();
     }
     /* Untouched memory is now only sampled, and huge pages would fill it five times as fast. */
-    if ((page->tight && is_sampled()) != huge_pages_off)
+    if ((page->denied && is_sampled()) != huge_pages_off)
         prctl(PR_SET_THP_DISABLE, (long)(huge_pages_off ^= 1), 0L, 0L, 0L);
     pthread_mutex_unlock(&lock);
     inside = 0;
@@ -265,10 +265,10 @@ EXPORT void slackwater_rest(int task_has_ended) {
     inside = 0;
 }
 
-/* The worker sets `tight` and then reads `stage`, so one of us sees the other's write. */
+/* The worker sets `denied` and then reads `stage`, so one of us sees the other's write. */
 EXPORT int slackwater_begin_storing(void) {
     page->stage = 2;
-    return !page->tight;
+    return !page->denied;
 }
 
 /* Likewise with `halt` and `begun`. */
@@ -277,7 +277,7 @@ EXPORT int slackwater_begin_member(void) {
     return !page->halt;
 }
 
-EXPORT int64_t slackwater_pending(void) { return page->tight ? 0 : pending; }
+EXPORT int64_t slackwater_pending(void) { return page->denied ? 0 : pending; }
 
 EXPORT void slackwater_hold(int64_t size) { held_for_forks += size; }
 
@@ -290,7 +290,7 @@ static void begin(void) {
 
 static void before_fork(void) {
     struct rusage usage;
-    if (is_root && page->loose > MIB) malloc_trim(0); /* or both would copy it as they reuse it */
+    if (is_root && page->free_heap > MIB) malloc_trim(0); /* or both would copy it on reuse */
     settle(0, 0);
     getrusage(RUSAGE_SELF, &usage);
     faults = usage.ru_minflt;

@@ -27,7 +27,7 @@
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define MIB ((int64_t)1 << 20)
-#define LARGE (128 << 10) /* a block that is counted as loose once it is freed */
+#define LARGE (128 << 10) /* a block that is counted as free heap once it is freed */
 #define MOST_MEMBERS 1000
 #define MOST_DEVICES 256
 #define MOST_PAID_FOR 64
@@ -60,10 +60,10 @@ struct sized_file { struct file file; int64_t size; };
 
 struct page {
     cell limit;
-    cell tight;   /* the worker has no more, so `least` counts instead of `wanted` */
+    cell denied;   /* the worker has no more, so `least` counts instead of `wanted` */
     cell largest; /* a larger allocation can never fit, and is refused */
     cell refused; /* one such was asked for */
-    cell loose;   /* the part of the total that is freed heap */
+    cell free_heap; /* the part of the total that is freed heap */
     cell untidy;  /* set by the worker until that has been given back */
     cell peak;    /* of the total without it, */
     cell waited;  /* and microseconds spent waiting, since the latest task began */
@@ -110,7 +110,7 @@ extern PER_THREAD int resolving;
 
 void settle(int64_t allocated, int64_t coming);
 int64_t now_us(void);
-EXPORT int64_t slackwater_total(struct page *tree, int tight);
+EXPORT int64_t slackwater_total(struct page *tree, int denied);
 void ring_bell(struct page *tree);
 int read_numbers(const char *path, int64_t *numbers, int count);
 int is_in_heap(void *block);

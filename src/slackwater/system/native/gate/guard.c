@@ -141,7 +141,7 @@ static void survey(struct tree *tree, int64_t now, int is_urgent) {
         list_family(page->root, &tree->family);
         tree->newest_pid = newest_pid, is_urgent |= count != tree->family.count;
     }
-    int64_t room = page->limit - slackwater_total(page, page->tight);
+    int64_t room = page->limit - slackwater_total(page, page->denied);
     int64_t used = tree->cpu - tree->surveyed_cpu;
     /* Twice the rate, for huge pages. A process that has ended takes its time with it. */
     int64_t safe_ms = MIN(room / (2 * FILL_A_MS), MOST_UNSEEN_MS);
@@ -177,13 +177,13 @@ static int look(struct tree *tree, int64_t now) {
     struct holding holding = holding_of(page);
     int64_t growth = holding.held - tree->last.held;
     /* While one thread waits at the gate, what it has announced is no cover for the others. */
-    int is_waiting = slackwater_total(page, page->tight) - page->surge > page->limit;
+    int is_waiting = slackwater_total(page, page->denied) - page->surge > page->limit;
     int has_waited = is_waiting && tree->waited_under == page->limit;
     int64_t unannounced =
         has_waited ? growth : MIN(holding.unannounced - tree->last.unannounced, growth);
     tree->waited_under = is_waiting ? page->limit : 0;
     /* A wide tree has a wider margin, but never one that keeps it from fitting. */
-    int64_t most_surge = page->largest / (is_wide(tree) && !page->tight ? 8 : 32);
+    int64_t most_surge = page->largest / (is_wide(tree) && !page->denied ? 8 : 32);
     if (page->surge > most_surge) page->surge = most_surge;
     if (unannounced >= LEAST_GROWTH) {
         page->surge = MIN(MAX(2 * unannounced, page->surge / 2), most_surge);
@@ -192,7 +192,7 @@ static int look(struct tree *tree, int64_t now) {
     if (unannounced <= 0 || unannounced >= LEAST_GROWTH || is_waiting != has_waited)
         tree->last = holding; /* or it adds up */
 
-    /* The margin is lent to a process that is asked to give its loose heap back. */
+    /* The margin is lent to a process that is asked to give its free heap back. */
     int is_over = holding.held + (page->untidy ? 0 : page->surge) > page->limit;
     if (page->stopped && !is_over) resume(tree);
     else if (is_over && unannounced >= LEAST_GROWTH) {

@@ -1,4 +1,4 @@
-/* Counts a task process's loose heap: large blocks that are free and still have their pages.
+/* Counts a task process's free heap: large blocks that are free and still have their pages.
  *
  * They are kept for the next allocation, since making a page costs more than most uses of it. The
  * count only guides the worker, which has them given back when it needs the room.
@@ -37,9 +37,9 @@ static int64_t absent_from(char *block, int64_t size) {
 int64_t take_from_heap(void *block, int64_t size) {
     if (size < LARGE || !is_in_heap(block)) return size;
     int is_small = size < LEAST_LOOKED_AT;
-    int64_t absent = is_small ? MAX(size - page->loose, 0) : absent_from(block, size);
+    int64_t absent = is_small ? MAX(size - page->free_heap, 0) : absent_from(block, size);
     if (absent) absent = MIN(absent + 2 * MIB, size); /* malloc's write may have made a huge page */
-    page->loose -= MIN(size - absent, page->loose);
+    page->free_heap -= MIN(size - absent, page->free_heap);
     reopened += absent;
     return is_small ? size : absent;
 }
@@ -63,13 +63,13 @@ EXPORT void free(void *block) {
     char *end = sbrk(0);
     NEXT(free)(block);
     int64_t released = MAX(end - (char *)sbrk(0), 0);
-    page->loose = MAX(page->loose + size - absent - released, 0);
+    page->free_heap = MAX(page->free_heap + size - absent - released, 0);
     if (released) trimmed = 1;
     reopened -= absent;
 }
 
 EXPORT int malloc_trim(size_t pad) {
-    if (is_root) page->loose = 0;
+    if (is_root) page->free_heap = 0;
     trimmed = 1;
     int released = NEXT(malloc_trim)(pad);
     trimmed = 1;
@@ -86,7 +86,7 @@ static void *keep_trimming(void *unused) {
     return unused;
 }
 
-/* Starts a thread that gives loose heap back when the worker asks, whatever the task is doing. */
+/* Starts a thread that gives free heap back when the worker asks, whatever the task is doing. */
 void start_trimmer(void) {
     pthread_t thread;
     sigset_t all, old;

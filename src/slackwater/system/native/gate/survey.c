@@ -257,7 +257,7 @@ struct holding holding_of(struct page *tree) {
     int64_t unannounced = tree->correction + tree->foreign, held = unannounced + tree->shared;
     for (struct member *each = tree->members; each < tree->members + tree->count; each++) {
         if (!each->pid) continue;
-        int64_t figure = tree->tight ? each->least : each->wanted, touched = each->touched;
+        int64_t figure = tree->denied ? each->least : each->wanted, touched = each->touched;
         touched -= each->freed_in == each->turn ? each->freed : 0;
         held += MAX(touched, 0), unannounced += MAX(touched - figure, 0);
     }
