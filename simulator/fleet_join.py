@@ -39,14 +39,19 @@ SMALLER_SIDE = 1 / 9  # of the partitions
 FAN_IN = 32
 TASK_RATE = 600e6  # bytes a second that a slot cuts, regroups or joins
 SAMPLED_HOLDERS = 4
+BLOCK_NAME_BYTES = 19  # a key and a checksum, encoded
 BATCH_TASKS = 2_000
 
 
 class JoinWorker(MeasuredWorker):
     """Reads each section from a few of its holders in turn, which stand in for hundreds."""
 
+    told = 0  # bytes of directories
+
     def receive(self, messages: list[link.ToWorker]) -> None:
         for message in messages:
+            if isinstance(message, Directory):
+                self.told += BLOCK_NAME_BYTES * sum(len(blocks) for _, blocks in message.holders)
             if isinstance(message, Directory | Assemble):
                 self.report(message)  # the answer is checked, but not every block of every section
             else:
@@ -70,6 +75,7 @@ class Join:
     disk_floor: float  # what no memory holds is written, and then read
     slot_floor: float
     read_back: int
+    directories: int  # bytes, from the scheduler
     remade: float  # the share of sources that were made twice
     costs: Costs  # where only what crosses a link counts as copied
 
@@ -86,6 +92,7 @@ class Join:
             "sent": f"{self.costs.copied / 1e9:,.0f} GB, between machines",
             "spilled": f"{self.costs.spilled / 1e9:,.0f} GB",
             "read back": f"{self.read_back / 1e9:,.0f} GB",
+            "directories": f"{self.directories / 1e6:,.0f} MB",
         }
         return "\n".join(f"{name:<12}{value}" for name, value in rows.items())
 
@@ -184,6 +191,7 @@ def run_join(
         slot_floor=sum(task.seconds for task in graph) / (workers * SLOTS),
         remade=sum(task.finishes > 1 for task in sources) / len(sources),
         read_back=sum(worker.machine.store.read_back for worker in world.workers.values()),
+        directories=sum(w.told for w in world.workers.values() if isinstance(w, JoinWorker)),
         costs=world.costs,
     )
 

@@ -2,7 +2,7 @@
 
 The process that loads it becomes a holder, and task processes are forked from that. A fork copies
 the pages that it writes to, and reading an object writes to its reference count. Those copies are
-charged like any memory. A fork is replaced once it has copied much, or a task has changed the value.
+charged like any memory. A fork is replaced once it has copied much, or changed the value.
 A holder's fork may load another value, and become a holder of both.
 """
 
