@@ -16,11 +16,10 @@ import numpy as np
 from dask.task_spec import Alias, GraphNode, Task, TaskRef
 
 from slackwater.exchange import steps
-from slackwater.exchange.blocks import MOST_PEERS
 from slackwater.exchange.declaring import Meeting, Section
 from slackwater.graph.batch import Handle
 from slackwater.graph.edges import Numbers
-from slackwater.graph.grids import AtReaders, Grid, Place, grid_for
+from slackwater.graph.grids import AtReaders, Grid, Team, grid_for
 from slackwater.graph.grids import Survey as Survey
 from slackwater.graph.topology import Topology
 
@@ -36,7 +35,7 @@ class Plan:
             for key, node in zip(topology.keys, topology.nodes, strict=True)
             if node is not None
         }
-        self.teams: dict[Hashable, Place] = {}  # where a source, or a section's user, should run
+        self.teams: dict[Hashable, Team] = {}  # where a source, or a section's user, should run
         self._topology = topology
         self._starts, self._users = topology.edges.reversed().by_owner()
         self._input_counts = topology.edges.reversed().uses()
@@ -84,12 +83,7 @@ class Plan:
         topology, graph = self._topology, self.graph
         count, *sources = topology.nodes[number].args
         keys = [topology.keys[topology.target[topology.index[each.key]]] for each in sources]
-        is_placed = 2 * self._futures >= len(sources) or (
-            len(sources) > MOST_PEERS
-            and self._follows_exchange(keys[0])
-            and survey()[0] > MOST_PEERS  # its outputs then go to their teams
-        )
-        grid = grid_for(len(sources), count, survey, is_placed)
+        grid = grid_for(len(sources), count, survey, 2 * self._futures >= len(sources))
         for source, key in enumerate(keys):
             graph[key] = Task(
                 key, steps.divide, graph[key], source, count, grid.teams if grid else 0
@@ -99,17 +93,6 @@ class Plan:
         if grid is not None:
             self._add_hop(number, keys, grid)
 
-    def _follows_exchange(self, key: Hashable) -> bool:
-        """Whether a source is likely to be one task with another exchange's output."""
-        level, seen = {key}, set[Hashable]()
-        while 0 < len(level) <= MOST_INLINED:
-            seen |= level
-            nodes = [self.graph[each] for each in level if each in self.graph]
-            if any(type(node) is Section for node in nodes):
-                return True
-            level = {each for node in nodes for each in node.dependencies} - seen
-        return False
-
     def _add_hop(self, number: int, keys: list[Hashable], grid: Grid) -> None:
         """Replaces a meeting by one for each group of sources, and one for each team."""
         topology, graph, teams = self._topology, self.graph, grid.teams
@@ -117,27 +100,28 @@ class Plan:
         (name, index), (count, *sources) = meeting.key, meeting.args
         wanted = {each: topology.nodes[each].args[1] for each in self._users_of(number)}
         regrouped: dict[int, list[TaskRef]] = {output % teams: [] for output in wanted.values()}
-        within = -(-count // teams)
-        for group in grid.groups(len(sources), len(self.teams)):
-            start, stop = group.sources.start, group.sources.stop
-            self.teams.update(zip(keys[start:stop], cycle(group.makers), strict=False))
+        within, groups = -(-count // teams), grid.groups(len(sources))
+        for group, members in enumerate(groups):
+            start, stop = members.start, members.stop
+            makers = cycle(grid.makers(group, len(groups)))
+            self.teams.update(zip(keys[start:stop], makers, strict=False))
             first = name, index, "from", start
             graph[first] = Meeting(first, steps.meet, teams, *sources[start:stop])
             for team, blocks in regrouped.items():
                 section = self._section((f"team-{name}", index, start, team), first, team)
-                self.teams[section.key] = group.regroupers[team]
+                self.teams[section.key] = grid.regrouper(group, len(groups), team)
                 key = f"regroup-{name}", index, start, team
                 graph[key] = Task(key, steps.regroup, section, within)
                 blocks.append(TaskRef(key))
         for team, blocks in regrouped.items():
             second = name, index, "for", team
             graph[second] = Meeting(second, steps.meet, within, *blocks)
-            self.teams[second] = (team, teams), None
+            self.teams[second] = team, teams
         for each, output in wanted.items():
             place, team = divmod(output, teams)
             section = self._section(topology.keys[each], (name, index, "for", team), place)
             if grid.places_outputs:
-                self.teams[section.key] = (team, teams), None
+                self.teams[section.key] = team, teams
 
     def _section(self, key: Any, meeting: Any, number: int) -> TaskRef:
         self.graph[key] = Section(key, steps.section, TaskRef(meeting), number)
@@ -165,7 +149,7 @@ def of_kind(topology: Topology, kind: type) -> list[int]:
 class Layout:
     """Where a planned graph's meetings and sections go among its scheduled tasks."""
 
-    def __init__(self, topology: Topology, teams: Mapping[Hashable, Place]) -> None:
+    def __init__(self, topology: Topology, teams: Mapping[Hashable, Team]) -> None:
         self._topology = topology
         self.meetings = of_kind(topology, Meeting)
         self.sections = of_kind(topology, Section)

@@ -56,8 +56,6 @@ class Options(Record):
     depth: Annotated[int, Meta(ge=0, le=1 << 20)] = 0  # of tasks that submitted it, one in another
     resources: dict[str, Annotated[float, Meta(ge=0, le=1e30)]] = {}  # taken while it runs
     logs: dict[str, int] | None = None  # loggers whose records go to the client, from these levels
-    # (group, machines a site, parts): `team` is then of the group's site. See graph/grids.py.
-    site: tuple[Count, Count, Annotated[int, Meta(ge=1, le=1 << 32)]] | None = None
 
 
 class Literal(Record):

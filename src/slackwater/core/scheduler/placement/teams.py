@@ -3,12 +3,10 @@
 from __future__ import annotations
 
 from collections import Counter, deque
-from collections.abc import Hashable
 from itertools import chain, islice
 from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
-from slackwater.core.scheduler.placement.sites import Sites, Slots
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_LEAVING_SECONDS,
     LINK_SHARE,
@@ -22,7 +20,6 @@ from slackwater.core.state.records import Task, Worker
 from slackwater.exchange.blocks import MOST_PEERS
 
 STRAND_COPIES = 6  # of its data, that a task must outlast to leave its strand's machine
-NEW_LINKS_SECONDS = 0.2  # to open one to each site
 RESTING_SECONDS = 2.0  # with no task of any team, after which workers are weighed again
 
 
@@ -48,9 +45,7 @@ def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker)
         return 0.0
     if task.group.job.received < task.group.job.declared:
         return inf  # the thief's own part may be yet to arrive
-    is_source, is_early = is_two_hop_source(task), task.group.report.tasks < task.group.active
-    if _reads_every_site(task):
-        return inf if is_early else NEW_LINKS_SECONDS
+    is_source = is_two_hop_source(task)
     if len(cluster.workers) > MOST_PEERS:  # a moved task opens links, and so do its block's readers
         running = islice(victim.assigned.values(), victim.slots)
         if task.group.seconds < LEAST_LEAVING_SECONDS and all(map(has_team, running)):
@@ -63,18 +58,10 @@ def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker)
         size = max(task.group.size, sum(dep.size for dep in task.deps if not dep.hot))
         if task.group.seconds < STRAND_COPIES * size / cluster.network_rate:
             return inf
-    if is_early and not is_source:
+    if not is_source and task.group.report.tasks < task.group.active:
         return inf  # until half have run, the thief's own part may be about to become ready
     moved = task.group.size if is_source else sum(d.size for d in task.deps if not d.holders)
     return moved / (cluster.network_rate * LINK_SHARE)
-
-
-def _reads_every_site(task: Task) -> bool:
-    """Whether it takes an output that was regrouped at its senders, and so is near no worker."""
-    hops = (
-        dep.task for dep in islice(task.deps, SAMPLE) if dep.task.exchange and has_team(dep.task)
-    )
-    return any((made := hop.deps[0].task.options) and made.site for hop in hops)
 
 
 def _weight(worker: Worker) -> int:
@@ -83,22 +70,20 @@ def _weight(worker: Worker) -> int:
 
 
 class Teams:
-    """Team r of K is the r-th of K equal parts of all slots, or of its task's site's.
+    """Team r of K is the r-th of K equal parts of all slots, laid out by machine and name.
 
-    Slots are laid out by machine and name. So a team may be part of one worker or span several,
-    and it changes little when one worker joins or leaves. A paused worker keeps its place, and
-    while teams are at work so does one that turns out to be slow: every team would shift away from
-    its blocks and its links.
+    So a team may be part of one worker or span several, and it changes little when one worker
+    joins or leaves. A paused worker keeps its place, and while teams are at work so does one that
+    turns out to be slow: every team would shift away from its blocks and its links.
     """
 
     def __init__(self, cluster: Cluster, backlogs: Backlogs) -> None:
         self._cluster = cluster
         self._backlogs = backlogs
-        self._sites = Sites()
-        self._slots: Slots = []
+        self._slots: list[Worker] = []
         self._weights: dict[Worker, int] = {}
         self._worked = 0.0  # when teams were last seen at work
-        self._members: dict[Hashable, deque[Worker]] = {}
+        self._members: dict[tuple[int, int], deque[Worker]] = {}
 
     def reset(self) -> None:
         """The workers may have changed."""
@@ -109,39 +94,30 @@ class Teams:
         if self._slots or any(map(has_team, sent)):
             self._worked = now
         elif now - self._worked > RESTING_SECONDS:
-            self._weights, self._sites = {}, Sites()
-        self._sites.forget_idle_jobs()
+            self._weights = {}
         self._slots, self._members = [], {}
 
     def member_for(self, task: Task) -> Worker | None:
-        """The least loaded of the next few members that take work, or None if there are none."""
-        options = task.options
-        assert options is not None and options.team is not None
-        key = options.team, options.site and (options.site, task.group.job, is_two_hop_source(task))
-        if (members := self._members.get(key)) is None:
-            slots = self._find(task, options.team, options.site) if self._lay_out() else []
-            members = self._members[key] = deque(dict.fromkeys(slots))
+        assert task.options is not None and task.options.team is not None
+        return self.least_loaded(task.options.team)
+
+    def least_loaded(self, team: tuple[int, int]) -> Worker | None:
+        """Of the next few members that take work, or None if there are none."""
+        if (members := self._members.get(team)) is None:
+            members = self._members[team] = self._find(*team)
         members.rotate(-1)
         sample = islice((each for each in members if each.worth_waiting_for), MEMBERS_COMPARED)
         return min(sample, key=lambda w: self._backlogs[w].queued_and_sent / w.slots, default=None)
 
-    def _lay_out(self) -> Slots:
+    def _find(self, index: int, count: int) -> deque[Worker]:
         if not self._slots:
             workers = sorted(self._cluster.workers.values(), key=lambda w: (w.host, w.name))
             self._weights = weights = {w: self._weights.get(w, _weight(w)) for w in workers}
             self._slots = [w for w in workers if not w.retiring for _ in range(weights[w])]
             self._slots = self._slots or [w for w in workers if not w.retiring]
-            self._sites.lay_out(self._slots)
-        return self._slots
-
-    def _find(self, task: Task, team: tuple[int, int], site: tuple[int, int, int] | None) -> Slots:
-        slots, (index, count) = self._slots, team
-        if site is not None:
-            seat = self._sites.seat(task.group.job, *site)
-            if is_two_hop_source(task):
-                return seat.makers()
-            slots = seat.site
-        start, stop = (len(slots) * each // count for each in (index, index + 1))
-        slots = slots[start : max(stop, start + 1)]
-        host, share = Counter(each.host for each in slots).most_common(1)[0]
-        return [w for w in slots if w.host == host] if share >= ONE_MACHINE * len(slots) else slots
+        start, stop = (len(self._slots) * each // count for each in (index, index + 1))
+        slots = self._slots[start : max(stop, start + 1)]
+        for host, share in Counter(each.host for each in slots).most_common(1):
+            if share >= ONE_MACHINE * len(slots):
+                slots = [each for each in slots if each.host == host]
+        return deque(dict.fromkeys(slots))
