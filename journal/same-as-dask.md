@@ -15,6 +15,23 @@ We worked on the files one by one, multiplied int32s, and a total came out 36% t
 | Filter each file, and join first after all if types differ | It had to guess which errors and which kind of index the joined frame would give. On 16 files of 600,000 rows and two slots it took 0.36 s against 0.37 s without (medians of 5). Removed |
 | **Read as Dask does** | 229 lines fewer. A task holds a partition's files twice while it joins them, and a shuffle has fewer sources |
 
+Those removals cost TPC-H something. At scale 3, on two workers of two slots and a busy machine, with
+the versions alternating, in CPU seconds of all processes:
+
+| | 0.2 | 0.2 without its shortcuts | Now |
+|---|---|---|---|
+| All 22 queries, sum of medians of 3 | 63.6 | | 66.9 |
+| The same, in wall seconds | 22.0 | | 24.4 |
+| A shuffle of 10 partitions, half of whose columns are integers; median of 6 | 1.69 | | 1.50 |
+| Q3, in a second series; median of 6 | 2.46 | 2.96 | 2.67 |
+| Q4, likewise | 2.17 | 2.50 | 2.13 |
+| Q8, likewise | 3.00 | 3.23 | 3.42 |
+| Q1, likewise; median of 3 | 6.43 | 8.02 | 6.01 |
+
+Runs vary by more than the versions do: in the first series Q1 took 8.1 against 10.5. But without its
+shortcuts 0.2 was slower than with them on every query tried, and slower than now on all but Q8. An
+exact shortcut would read each file's types and null counts from its footer first. It is not built.
+
 ## The seed of a sort
 
 Dask samples divisions with a seed that is the token of the frame, and the divisions decide the
