@@ -76,6 +76,32 @@ The early bytes moved at about half the links' rate, probably because each group
 slowest source, and sources then wait for memory. A lost machine would also have cost two fifths of
 all sources. It was deleted in `436388b`.
 
+## Past 64 workers, regrouping at the senders' machines was not adopted
+
+Past 64 workers a group is regrouped at its readers, so a lost machine has fed every block, and every
+source is made again. We built the other way (`05d69cf`): a group is made and regrouped at one *site*,
+which is a machine, or a run of machines if there are over 64. A reader then needs one link a site.
+
+| | At the readers | At sites |
+|---|---|---|
+| Real machines, 53 GiB on 1,000 nodes: seconds | 94.5, 113.6 | **82.7, 83.9** |
+| The same, GiB written | 9.1, 11.1 | **2.3, 1.7** |
+| Simulated, 2.6 TB on 130 machines: seconds | **49.3** | 67.9 |
+| The same, GB between machines | **2,580** | 4,299 |
+| Simulated, 128 machines, in sites of 8: clean, and with a machine lost | 50.3, 114.9 | 53.5, **72.7** |
+| The same, sources made again | All | **6%** |
+| Clean, in sites of 2 machines and of 1 | | 82.8, 168.6 |
+
+A group must fit in its site's memory, or it is written twice, and in a site of several machines a byte
+crosses two links. So sites win where many nodes share a machine, and after a loss, but lose on a clean
+night of the fleet. The way forward is probably sites of about eight machines, chosen by the size of the
+data, which the client does not know when it plans.
+
+Neither comes near the target of 30 s on 1,000 nodes. The first 20 s pass before any task ends: the
+client builds the graph, and 72 processes on each machine import pandas. At the readers, TLS handshakes
+then take a sixth of a worker's samples. At sites the slowest machine decides: the same work cost
+workers from 76 to 209 s of CPU, by machine.
+
 ## Not built
 
 - **Sealing large pieces with AES-GCM outside TLS** takes 0.09 s a GiB, against 0.7 for `ssl`. But it

@@ -102,6 +102,17 @@ In the simulator the remade blocks at first changed nothing, since the new direc
 the slow machine's copies. With a healthy holder preferred, a shuffle with one link 100 times slower
 took 26 s, against 147 before and 20 clean.
 
+## A disk that slows while it is only read
+
+`sessions` takes 35 s. With one disk held to 30 MiB/s from halfway, it gave no answer in 75. Only
+writes were timed, so the machine was found by its readers, and its link was blamed. Its blocks were
+made again. But the outputs that it had already spilled stayed, and by the time they were wanted the
+exchange was gone, so that remaking one meant remaking every source.
+
+Workers now report for how long readers waited for their disk. If that is always, the verdict is on the
+disk, and everything needed that lies on it is remade at once, while the exchange still exists. The
+job then took 40.1 s.
+
 ## What is left
 
 - A disk that is under 12 times slower, or a link under 8, is treated as healthy.

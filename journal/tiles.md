@@ -69,10 +69,12 @@ tasks a second. Templates with native encoding would bring it near 1 µs, and we
   graph, and the table is copied. Slots then report 53 ms for a task of 50, since 71 nodes share 8
   cores and each sleep ends in a queue for one. The model's barrier costs 5 to 8 s more.
 - **The scheduler** spends 12 µs a task with 2,000 stand-ins, and the aim was 5. Its profile is
-  flat, so only wider tiles would do it, and nodes of 256 MiB have no room for those.
+  flat, so only wider tiles would do it, and nodes of 256 MiB have no room for those. With stand-ins
+  on a busy machine, bands of 8, 16 and 32 roots cost 13.2, 9.3 and 6.2 µs a task.
 - **First touches.** In these virtual machines new pages take up to half of the CPU in the first
   phase. A run that follows another is up to a fifth faster, which misled one comparison.
-- **`client.map`** gains nothing: every result has a future, and so needs a record.
+- **`client.map`** gains nothing: every result has a future, and so needs a record. Routing alike
+  tasks together took its cost in the scheduler's core from 87 calls a task to 73.
 
 ## What was wrong at first
 
