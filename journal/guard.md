@@ -117,8 +117,8 @@ The soak's mix starts few tasks again even in version 0.2 (2 of 4,321), so it is
 - Two tasks that attach one segment are each charged for it. Charging one would leave it uncharged
   between that task's end and the other's next grant.
 - Under 1 GiB a core, many threads can still fill more than the slack between two looks.
-- An idle image stays charged about 1.5 MiB for each fork in its latest burst, for pages that it
-  rewrote while that fork may have kept the old ones.
 - A fork can come to be charged for the 20 to 30 MiB that it still shares with its template. With
-  six users on 8 slots and 512 MiB, the ledger was then 14 to 16% of the cap above what was held.
-  The likely cause is that a survey can't raise an estimate of zero in a process that has forked.
+  six users on 8 slots and 512 MiB, the ledger was 11 to 16% of the cap above what was held. Letting a
+  survey raise an estimate of zero in a process that has forked left 11 to 13%, so that was not kept.
+  Most of the excess was 1.5 MiB for each idle fork and 3 to 7 for each image. A holder's idle forks now
+  end at rest and images are measured again, which left 8.8%; with that survey too, 8.6 and 11.7%.

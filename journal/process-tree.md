@@ -46,6 +46,7 @@ and 15 s. It is skipped if the end of the tasks that may end soon would not be e
 | Repeat it in each holder | Its side effects happen again |
 | Other users keep only processes with their large values, for tasks on those values | Those tasks miss the call, and a model in an `lru_cache` is still lost |
 | They also keep a process in which their tasks have left 4 MiB, until it is idle for 10 s | Whether a user at work sees another's call depends on what was cached. A smaller cache is still lost |
+| They keep any process that has run their tasks, until it is idle for 10 s | A user at work never sees another's call |
 
 The last was built. Plugins still reach those tasks, since a process sets up any that it lacks.
 

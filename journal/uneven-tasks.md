@@ -34,6 +34,21 @@ light one before it runs. So when many are heavy they collect in the slots, wait
 behind them can't start. Those that grow in steps also each hold part of what the oldest needs. Lending
 a waiting task's slot to another would cure the first, and was not built.
 
+That best packing leaves out the time to fill the memory. So the rules were chosen on the worker's state
+machine alone, in virtual time, where the floor includes it: 200 tasks of 1 s on 8 slots and 1,000 MiB,
+with light ones of 10 MiB that, like the heavy, grow 16 MiB every 10 ms.
+
+| Rule, each on top of the last | 30% take 400 | 50% | 80% | 30% take 700 | Log-normal | Even, 10 to 300 |
+|---|---|---|---|---|---|---|
+| By the greatest need | 2.73 | 1.85 (4) | 1.23 (10) | 2.46 (9) | 2.64 | 2.03 |
+| By the usual need | 2.19 (42) | 2.13 (91) | 1.49 (116) | 1.38 (86) | 1.02 | 2.24 (7) |
+| A growing task claims up to 8 times its growth, if a sibling needed that | 1.43 | 1.96 (4) | 1.72 (17) | 1.16 (38) | 1.23 | 3.29 (1) |
+| None that may be heavy starts while one waits, or is lent what a heavy one may need | 1.20 | 1.20 (5) | 1.27 (11) | 1.04 (10) | 1.17 | 2.20 |
+
+Claims alone did little, because seven waiting tasks held the room that a second heavy one needed, much
+of it lent without their asking. Tasks that take their memory at once came to 1.00 to 1.14 in every
+two-size mix, and 1.25 in the even one. Growing tasks in the even mix are a little slower than before.
+
 ## Leaks
 
 A cache and a leak both leave a process larger. Imports and a model are gained once, but a leak again
@@ -44,5 +59,7 @@ spilled nothing, and started no task twice.
 ## Many slots
 
 A worker starts at most eight Pythons, and forks the rest from the one that has the libraries, as tasks
-want them. The job on 64 slots takes 11.6 s. One on 32 slots that each import pandas takes 3.9 s, and 3.5
-with `preload`.
+want them. The job on two workers of 32 slots takes 11.6 s, against a floor of 10. One on 32 slots that each import pandas takes 3.9 s, and 3.5
+with `preload`. On 1 GiB, 128 slots ran six rounds of 1 s in 7.5 s. With pandas in each, 80 fitted at
+once and the job took 13.8 s, with no second start. Forks that are already idle when a job first imports a
+library still each import it.
