@@ -54,6 +54,6 @@ class Departure:
                     continue
                 if copy.data is None or store.move_off_heap(copy):
                     copy.elsewhere = False  # the other holders may be leaving too
-                    store.spilling.push_out(copy)
+                    store.push_out(copy)
             del self._unsaved[-WRITES_AT_ONCE:]
         return not (self._unsaved or store.leaving)

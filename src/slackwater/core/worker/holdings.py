@@ -9,7 +9,6 @@ from slackwater.core.worker.effects import Busy, Copy, Effect, Uncatalogue
 from slackwater.core.worker.eviction import Eviction
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.ledger import Ledger
-from slackwater.core.worker.residence import Residence
 from slackwater.core.worker.unclaimed import Unclaimed
 from slackwater.protocol import workers as link
 
@@ -29,13 +28,14 @@ class Holdings:
     """
 
     def __init__(
-        self, ledger: Ledger, disk: Disk, effects: list[Effect], outbox: list[link.FromWorker]
+        self, ledger: Ledger, disk_limit: int, effects: list[Effect], outbox: list[link.FromWorker]
     ) -> None:
         self.copies: dict[int, Copy] = {}
         self.uses: dict[int, int] = {}  # by tasks that are queued or running here
         self.eviction = Eviction()  # the copies on record that could leave memory now
         self.unclaimed = Unclaimed()
-        self.residence = Residence()
+        self.newly_written: list[int] = []  # keys, since the scheduler was last told
+        self._moved: dict[int, None] = {}  # likewise those that have left memory or come back
         self.offers: dict[Copy, float] = {}  # with the time by which each must be answered
         self.now = 0.0
         self.connected = False
@@ -43,9 +43,9 @@ class Holdings:
         self.losses = 0  # rises whenever a task's input leaves memory
         self.leaving = 0  # bytes being written out or offered
         self.fetching = 0  # copies
-        self._ledger = ledger
+        self.ledger = ledger
         self._heap = ledger.for_heap()
-        self._disk = disk
+        self.disk = Disk(disk_limit, effects)
         self._effects = effects
         self._outbox = outbox
         self._last_number = 0
@@ -127,20 +127,30 @@ class Holdings:
 
     def unload(self, copy: Copy) -> None:
         """Frees the memory of a copy that is on disk."""
-        self._ledger.arena.free(copy.offset, copy.size)
+        self.ledger.arena.free(copy.offset, copy.size)
         copy.offset, copy.ready = -1, False
         self.losses += copy.key in self.uses
-        self.residence.moved(copy)
+        self._moved[copy.key] = None
         self.eviction.evicted(copy)
+
+    def take_moves(self) -> link.Spilled | None:
+        """One message for the scheduler, which gives each moved copy's latest place."""
+        if not (self._moved or self.newly_written):
+            return None
+        report = link.Spilled([], [], self.newly_written)
+        for copy in filter(None, map(self.copies.get, self._moved)):
+            (report.loaded if copy.ready else report.keys).append(copy.key)
+        self.newly_written, self._moved = [], {}
+        return report
 
     def free_disk(self, copy: Copy) -> None:
         if copy.disk >= 0:
             self._effects.append(Uncatalogue(copy.disk))
-            self._disk.free(copy.disk, copy.size)
+            self.disk.free(copy.disk, copy.size)
         copy.disk, copy.disk_damaged = -1, False
 
     def _release(self, copy: Copy) -> None:
         if copy.offset >= 0:
-            self._ledger.arena.free(copy.offset, copy.size)
+            self.ledger.arena.free(copy.offset, copy.size)
         self.free_disk(copy)
         copy.offset, copy.ready = -1, False

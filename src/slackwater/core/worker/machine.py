@@ -22,7 +22,6 @@ from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.core.worker.timesheet import Timesheet
 from slackwater.core.worker.vouching import Vouching
-from slackwater.core.worker.waits import Waits
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.stamps import Stamps
@@ -73,8 +72,7 @@ class WorkerMachine:
         self._acquiring = Acquiring(store, self._pausing, health, outbox)
         self._vouching = Vouching(store, effects, outbox)
         self._assembling = Assembling(store, effects, outbox)
-        self._timesheet = Timesheet()
-        self._waits = Waits(self.slots, self.admission, store, health, self._timesheet)
+        self._timesheet = Timesheet(self.slots, self.admission, store, health)
         self._enrolment = Enrolment(settings, store, effects)
         self._departure = Departure(store, settings.drain_timeout)
         self._connecting: events.Connected | None = None
@@ -110,7 +108,7 @@ class WorkerMachine:
                     store.damaged_on_disk(event.copy)
                 store.returned(event.copy)
             case events.Written():
-                store.spilling.written(event.copy, event.error)
+                store.written(event.copy, event.error)
             case events.Loaded():
                 store.loaded(event.copy, event.intact)
             case link.Acquire():
@@ -145,7 +143,7 @@ class WorkerMachine:
                 self._connecting, running, seceded, self._measure(), recent
             )
             self._connecting = None
-        elif self._outbox and self.store.residence.written:
+        elif self._outbox and self.store.newly_written:
             self._report_residence()  # while the scheduler still knows whose results they are
         if self._outbox and now - self._reported_at > self._heartbeat / 2:
             self._report_health()  # a frame costs the scheduler more than a message does
@@ -226,7 +224,7 @@ class WorkerMachine:
         if depth is not None and pausing.queue_depth != depth:
             self.admission.advance(pausing.queue_depth)
         self._vouching.advance()
-        self._waits.update()
+        self._timesheet.update()
         if self._departure.begun and self._departure.advance(bool(self.assigned)):
             self._effects.append(Exit())
         self.store.disk.end_run()  # a page on disk is written only once
@@ -234,7 +232,7 @@ class WorkerMachine:
 
     def _tick(self) -> None:
         store, now = self.store, self.store.now
-        store.spilling.expire_offers()
+        store.expire_offers()
         for copy in store.unclaimed.expired(now):
             store.delete(copy)
         self._report_residence()
@@ -243,9 +241,9 @@ class WorkerMachine:
         self.slots.tick(self.admission.blocked, stuck)
         # Punching holds up reads of the same file, and peers may still be fetching from it.
         quiet = not self.assigned and all(now - s.started > QUIET_SECONDS for s in self.slots.all)
-        if store.disk.warm > store.disk.used and (quiet or store.disk_error):
+        if store.disk.warm > store.disk.used and (quiet or store.disk.error):
             store.disk.trim()
-        if store.disk_error and not self.assigned and self._pausing.excess_to_spill <= 0:
+        if store.disk.error and not self.assigned and self._pausing.excess_to_spill <= 0:
             store.disk.error = ""  # no write is coming that could clear it
         if now - self._reported_at > 0.9 * self._heartbeat:
             self._report_health()
@@ -266,7 +264,7 @@ class WorkerMachine:
         self._timesheet.hand_in(self.store.now, self._outbox)
 
     def _report_residence(self) -> None:
-        if report := self.store.residence.take(self.store.copies):
+        if report := self.store.take_moves():
             self._outbox.append(report)
 
     def _pause_changed(self) -> None:

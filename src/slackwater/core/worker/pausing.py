@@ -76,8 +76,8 @@ class Pausing:
                 store.evict(self._excess(self._resume_at))
             store.evict(self.excess_to_spill, idly=True)
             past = self._is_past_pause_at(has_tasks)
-        if past and store.disk_error and not store.leaving and not health.out_of_room:
-            self.out_of_room(f"memory is full, and {store.disk_error}")
+        if past and store.disk.error and not store.leaving and not health.out_of_room:
+            self.out_of_room(f"memory is full, and {store.disk.error}")
         elif past and not health.paused:
             self._set("memory is nearly full")
         elif health.paused and not past and self._may_resume(has_tasks):
@@ -103,7 +103,7 @@ class Pausing:
         if not self._health.out_of_room:
             disk_moves = store.spilled > self._spilled_before or not self._health.stalled
             return not store.leaving or (disk_moves and self._excess(self._resume_at) <= 0)
-        settled = not (store.leaving or store.disk_error or has_tasks)
+        settled = not (store.leaving or store.disk.error or has_tasks)
         relieved = settled or self.excess_to_spill <= 0
         return relieved and store.now - self._since > OUT_OF_ROOM_SECONDS
 

@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections.abc import Container
 
 from slackwater.config.limits import KIB
-from slackwater.core.worker.disk import Disk
 from slackwater.core.worker.effects import DISK_FULL, Busy, Catalogue, Copy, Effect, Write
 from slackwater.core.worker.extents import MOST_PACKED, footprint
 from slackwater.core.worker.holdings import Holdings, heap_of
@@ -26,25 +25,16 @@ def _disk_of(copy: Copy) -> int:
     return footprint(copy.size) if copy.disk >= 0 else 0
 
 
-class Spilling:
+class Spilling(Holdings):
     """Never removes the bytes of a copy that is on record: they are in memory, on disk or both."""
 
     def __init__(
-        self,
-        ledger: Ledger,
-        disk: Disk,
-        holdings: Holdings,
-        effects: list[Effect],
-        outbox: list[link.FromWorker],
+        self, ledger: Ledger, disk_limit: int, effects: list[Effect], outbox: list[link.FromWorker]
     ) -> None:
+        super().__init__(ledger, disk_limit, effects, outbox)
         self.spilled = 0  # bytes written
         self.reading = 0  # copies that tasks are waiting for, which writes would hold up
         self.ahead: set[int] = set()  # keys that are being written, but will stay in memory
-        self._ledger = ledger
-        self._disk = disk
-        self._held = holdings
-        self._effects = effects
-        self._outbox = outbox
         self._owed = 0.0  # bytes to write ahead of need
 
     def evict(self, size: int, wanted: Container[int] | None = None, idly: bool = False) -> bool:
@@ -53,31 +43,31 @@ class Spilling:
         With `wanted`, inputs of queued tasks may go too, except those keys. `idly` means that
         no task waits for the memory, so only a disk with time to spare is written to.
         """
-        ledger, held = self._ledger, self._held
+        ledger = self.ledger
         target = ledger.available + size
-        while held.unclaimed and ledger.available + held.leaving < target:
-            if (stray := held.unclaimed.take_from_arena()) is None:
+        while self.unclaimed and ledger.available + self.leaving < target:
+            if (stray := self.unclaimed.take_from_arena()) is None:
                 break
             if not self.push_out(stray):
-                held.delete(stray)
+                self.delete(stray)
         while ledger.available < target:
-            victim = held.eviction.choose(held.now)
+            victim = self.eviction.choose(self.now)
             if victim is None or victim.disk < 0 or victim.hot:
-                if ledger.available + held.leaving >= target:
+                if ledger.available + self.leaving >= target:
                     self.ahead.clear()  # counted on, so they may not stay after all
                     break
                 if idly and victim and not (self._is_spare(victim) or self._disk_has_time()):
                     return False
             # Deleting what is on disk frees only its bookkeeping, so that must be what is too big.
             excess = min(target - ledger.available, ledger.heap - ledger.usable // MOST_HEAP_SHARE)
-            if victim is None and held.delete_unclaimed(excess, heap_of):
+            if victim is None and self.delete_unclaimed(excess, heap_of):
                 continue
             if (victim := victim or self._queued_input(wanted)) is None:
                 return False
             if self.push_out(victim):
                 if victim.busy is Busy.WRITING and victim.size <= MOST_PACKED:
                     self._write_more_small()
-            elif spare := next(filter(self._is_spare, held.eviction), None):
+            elif spare := next(filter(self._is_spare, self.eviction), None):
                 self.push_out(spare)
             else:
                 return False
@@ -92,24 +82,20 @@ class Spilling:
         self._owed += size
         self._keep_writing()
 
-    def stop_writing_ahead(self) -> None:
-        self._owed = 0.0
-
     def push_out(self, copy: Copy) -> bool:
         """Starts moving a copy out of memory. False if the disk won't take it."""
-        held = self._held
         if copy.assembled:
-            held.delete(copy)
+            self.delete(copy)
         elif copy.disk >= 0:
-            held.eviction.discard(copy)
-            held.unload(copy)
+            self.eviction.discard(copy)
+            self.unload(copy)
         elif self._is_spare(copy):
             self._begin(copy, Busy.OFFERED)
-            vouching = min(held.leaving / VOUCHING_RATE, MOST_VOUCHING_SECONDS)
-            held.offers[copy] = held.now + OFFER_SECONDS + vouching
+            vouching = min(self.leaving / VOUCHING_RATE, MOST_VOUCHING_SECONDS)
+            self.offers[copy] = self.now + OFFER_SECONDS + vouching
             self._outbox.append(link.Offer(copy.key, copy.number))
         else:
-            needed = bool(copy.number) or copy.key in held.uses
+            needed = bool(copy.number) or copy.key in self.uses
             if (start := self.reserve_disk(copy.size, packed=True, needed=needed)) is None:
                 return False
             copy.disk = start
@@ -119,68 +105,65 @@ class Spilling:
         return True
 
     def written(self, copy: Copy, error: str) -> None:
-        held = self._held
-        held.leaving -= footprint(copy.size)
+        self.leaving -= footprint(copy.size)
         copy.busy = Busy.NO
-        stays = copy.pins or copy.key in held.uses or copy.key in self.ahead
+        stays = copy.pins or copy.key in self.uses or copy.key in self.ahead
         self.ahead.discard(copy.key)
         if error:
-            held.free_disk(copy)
+            self.free_disk(copy)
             # What is deleted stays allocated on the disk, so the next write there succeeds.
-            curable = error == DISK_FULL and copy not in held.unclaimed
-            if not (curable and held.delete_unclaimed(copy.size, _disk_of)):
-                self._disk.failed(error, held.now)
+            curable = error == DISK_FULL and copy not in self.unclaimed
+            if not (curable and self.delete_unclaimed(copy.size, _disk_of)):
+                self.disk.failed(error, self.now)
         else:
-            self._disk.error = ""
+            self.disk.error = ""
             self.is_on_disk(copy)
             if not stays:
-                held.unload(copy)
-        held.rest(copy, used=False)
+                self.unload(copy)
+        self.rest(copy, used=False)
         self._keep_writing()
 
     def is_on_disk(self, copy: Copy) -> None:
         """Records a write that has succeeded."""
         self.spilled += copy.size
-        self._held.residence.written.append(copy.key)
-        self._effects.append(Catalogue(copy, copy.disk, copy.recorded_by or self._held.scheduler))
+        self.newly_written.append(copy.key)
+        self._effects.append(Catalogue(copy, copy.disk, copy.recorded_by or self.scheduler))
 
-    def reserve_disk(self, size: int, packed: bool, needed: bool = True) -> int | None:
+    def reserve_disk(self, size: int, packed: bool = False, needed: bool = True) -> int | None:
         """Only what is `needed` displaces unclaimed copies, or counts as the disk's failure."""
-        disk, held = self._disk, self._held
-        if disk.is_resting(held.now):
+        disk = self.disk
+        if disk.is_resting(self.now):
             return None
         while (start := disk.reserve(size, packed)) is None and needed:
-            if not held.delete_unclaimed(size, _disk_of):
-                disk.failed("the spill limit is reached", held.now)
+            if not self.delete_unclaimed(size, _disk_of):
+                disk.failed("the spill limit is reached", self.now)
                 break
         return start
 
-    def keep(self, copy: Copy) -> None:
+    def spill_offered(self, copy: Copy) -> None:
         """An offer was turned down or not answered, so the copy is spilled instead."""
-        held = self._held
-        held.end_offer(copy)
+        self.end_offer(copy)
         copy.elsewhere = False
-        if copy.pins or copy.key in held.uses or not self.push_out(copy):
-            held.rest(copy)
+        if copy.pins or copy.key in self.uses or not self.push_out(copy):
+            self.rest(copy)
 
     def expire_offers(self) -> None:
-        held = self._held
-        for copy in [copy for copy, deadline in held.offers.items() if deadline <= held.now]:
-            self.keep(copy)
+        for copy in [copy for copy, deadline in self.offers.items() if deadline <= self.now]:
+            self.spill_offered(copy)
 
     def _begin(self, copy: Copy, busy: Busy) -> None:
         copy.busy = busy
-        self._held.eviction.discard(copy)
-        self._held.leaving += footprint(copy.size)
+        self.eviction.discard(copy)
+        self.leaving += footprint(copy.size)
 
     def _disk_has_time(self) -> bool:
-        return not self.reading and self._held.leaving < self._ledger.cap // IDLE_WRITE_SHARE
+        return not self.reading and self.leaving < self.ledger.cap // IDLE_WRITE_SHARE
 
     def _keep_writing(self) -> None:
         if self._owed < LEAST_WRITTEN:
             return
-        while self._owed > 0 and self._disk_has_time() and not self._disk.error:
-            if (copy := self._held.eviction.worth_writing()) is None:
+        while self._owed > 0 and self._disk_has_time() and not self.disk.error:
+            if (copy := self.eviction.worth_writing()) is None:
                 self._owed = 0.0
             elif copy.size > self._owed:
                 return
@@ -188,18 +171,18 @@ class Spilling:
                 self.ahead.add(copy.key)
 
     def _write_more_small(self) -> None:
-        held, size = self._held, 0
+        size = 0
         while size < LEAST_WRITTEN:
-            copy = held.eviction.worth_writing()
+            copy = self.eviction.worth_writing()
             if copy is None or copy.size > MOST_PACKED or not self.push_out(copy):
                 return
             size += copy.size
 
     def _queued_input(self, wanted: Container[int] | None) -> Copy | None:
         """The one that was asked for last, unless it would cost much more to get back."""
-        best, held = None, self._held
-        for key in reversed(held.uses) if wanted is not None else ():
-            copy = held.copies.get(key)
+        best = None
+        for key in reversed(self.uses) if wanted is not None else ():
+            copy = self.copies.get(key)
             if copy is None or copy.offset < 0 or copy.pins or copy.busy or key in (wanted or ()):
                 continue
             if not (copy.assembled or copy.hot):
@@ -210,6 +193,5 @@ class Spilling:
 
     def _is_spare(self, copy: Copy) -> bool:
         """Whether it may leave memory without a write."""
-        held = self._held
-        worth_asking = copy.elsewhere and copy.size >= LEAST_OFFERED and held.connected
-        return copy.disk >= 0 or (worth_asking and copy.number > 0 and copy.key not in held.uses)
+        worth_asking = copy.elsewhere and copy.size >= LEAST_OFFERED and self.connected
+        return copy.disk >= 0 or (worth_asking and copy.number > 0 and copy.key not in self.uses)

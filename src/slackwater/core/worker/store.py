@@ -2,15 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.disk import Disk
-from slackwater.core.worker.effects import Busy, Copy, Effect, Fetch, Fill, Move, Read, Warm
+from slackwater.core.worker.effects import Busy, Copy, Fetch, Fill, Move, Read, Warm
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING as COPY_BOOKKEEPING
-from slackwater.core.worker.holdings import Holdings
-from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.spilling import Spilling
 from slackwater.protocol import workers as link
 from slackwater.protocol.tasks import Input
@@ -20,31 +17,16 @@ LEAST_MOVED = 128  # a smaller result would need more bookkeeping in the arena t
 LEAST_WARMED = 256 * MIB  # from this size, making a copy's pages while it waits for a source pays
 
 
-class Store(Holdings):
-    """Brings copies into memory and lends them out. `spilling` takes them out again."""
+class Store(Spilling):
+    """Brings copies into memory and lends them out."""
 
-    def __init__(
-        self, ledger: Ledger, disk_limit: int, effects: list[Effect], outbox: list[link.FromWorker]
-    ) -> None:
-        self.ledger = ledger
-        self.disk = Disk(disk_limit, effects)
-        super().__init__(ledger, self.disk, effects, outbox)
-        self.spilling = Spilling(ledger, self.disk, self, effects, outbox)
-        self.read_back = 0
-        self._lent = 0
+    read_back = 0  # bytes
+    _lent = 0
 
     @property
     def in_flight(self) -> int:
         """Reads, fetches and loans, whose end may free memory."""
-        return self.spilling.reading + self.fetching + self._lent
-
-    @property
-    def spilled(self) -> int:
-        return self.spilling.spilled
-
-    @property
-    def disk_error(self) -> str:
-        return self.disk.error
+        return self.reading + self.fetching + self._lent
 
     # For tasks.
 
@@ -56,8 +38,8 @@ class Store(Holdings):
             if copy.size > LEAST_MOVED and ledger.heap > ledger.cap // HEAP_SHARE:
                 self.move_off_heap(copy)
         elif not copy.ready:
-            self.spilling.is_on_disk(copy)
-            self.residence.moved(copy)
+            self.is_on_disk(copy)
+            self._moved[copy.key] = None
         elif copy.size <= MOST_PACKED and (offset := ledger.reserve_packed(copy.size)) is not None:
             self._effects.append(Move(copy.offset, offset, copy.size))
             ledger.arena.free(copy.offset, copy.size)
@@ -122,15 +104,9 @@ class Store(Holdings):
         else:
             copy.offset, copy.busy = offset, Busy.READING
             self._effects.append(Read(copy))
-            self.spilling.reading += 1
-            self.spilling.stop_writing_ahead()  # results are being used, so the forecast is over
+            self.reading += 1
+            self._owed = 0.0  # results are being used, so the forecast is over
         return copy
-
-    def evict(self, size: int, wanted: Container[int] | None = None, idly: bool = False) -> bool:
-        return self.spilling.evict(size, wanted, idly)
-
-    def write_ahead(self, copy: Copy, share: float) -> None:
-        self.spilling.write_ahead(share * copy.size)
 
     def put_on_disk(self, copy: Copy) -> bool:
         """Starts moving a task's input out of memory. False if the disk won't take it."""
@@ -138,14 +114,7 @@ class Store(Holdings):
             return False
         if copy.offset < 0 or copy.busy or (copy.pins and copy.disk >= 0):
             return True
-        return self.spilling.push_out(copy)
-
-    def reserve_disk(self, size: int) -> int | None:
-        """Whole pages, for a result that its task writes straight to disk."""
-        return self.spilling.reserve_disk(size, packed=False)
-
-    def disk_failed(self, error: str) -> None:
-        self.disk.failed(error, self.now)
+        return self.push_out(copy)
 
     # For what comes from a peer or the disk.
 
@@ -199,11 +168,11 @@ class Store(Holdings):
                 self.delete(copy)
 
     def loaded(self, copy: Copy, intact: bool) -> None:
-        self.spilling.reading -= 1
+        self.reading -= 1
         copy.busy, copy.ready = Busy.NO, intact
         if intact:
             self.read_back += copy.size
-            self.residence.moved(copy)
+            self._moved[copy.key] = None
             self.rest(copy)
         else:
             self.damaged(copy)
@@ -278,14 +247,14 @@ class Store(Holdings):
 
     def keep(self, key: int) -> None:
         if (copy := self.copies.get(key)) is not None and copy.busy is Busy.OFFERED:
-            self.spilling.keep(copy)
+            self.spill_offered(copy)
 
     def inventory(self) -> Iterator[link.Held]:
         """Numbers every copy afresh, so that no order from an earlier connection can name one.
 
         Unclaimed copies are offered again. Nothing else may happen until this has been used up.
         """
-        self.residence.take(self.copies)
+        self.take_moves()
         for copy in self.copies.values():
             if (unclaimed := copy in self.unclaimed) or copy.number:
                 self.number(copy)

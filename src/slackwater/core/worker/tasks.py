@@ -199,7 +199,7 @@ class Tasks:
         self._forget(task)
         self._store.add(copy)
         if run.overflow:
-            self._store.write_ahead(copy, run.overflow)
+            self._store.write_ahead(run.overflow * copy.size)
         self.recent.append((run.key, copy.checksum, copy.basis))
         self._outbox.append(
             link.Done(
@@ -244,7 +244,7 @@ class Tasks:
             return
         how = f"signal {-code}" if code < 0 else f"exit code {code}"
         if code == process.DISK_FAILED_EXIT and to_disk:
-            self._store.disk_failed("a result could not be written")
+            self._store.disk.failed("a result could not be written", self._store.now)
             self.end(task, Cause.NO_ROOM)
         elif event.outgrew:
             task.scratch = self._ledger.usable
@@ -382,8 +382,8 @@ class Tasks:
         descriptions = sum(t.description.size for t in self.assigned.values() if t.description)
         if ledger.overhead > ledger.cap // 2:
             return "half of it is no task's or result's, such as files left in /dev/shm"
-        if self._store.disk_error or ledger.heap - descriptions <= ledger.usable // 2:
-            return self._store.disk_error
+        if self._store.disk.error or ledger.heap - descriptions <= ledger.usable // 2:
+            return self._store.disk.error
         return "holds too many results"
 
     def _too_large(self, what: str) -> Failure:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
+from itertools import takewhile
 
 from slackwater.core.worker.effects import Copy
 
@@ -47,9 +48,4 @@ class Unclaimed:
         return None
 
     def expired(self, now: float) -> list[Copy]:
-        copies = []
-        for copy, until in self._until.items():
-            if until > now:
-                break
-            copies.append(copy)
-        return copies
+        return list(takewhile(lambda copy: self._until[copy] <= now, self._until))

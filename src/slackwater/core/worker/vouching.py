@@ -54,7 +54,7 @@ class Vouching:
 
     def advance(self) -> None:
         store = self._store
-        idle = store.connected and not (self._checking or store.leaving or store.spilling.reading)
+        idle = store.connected and not (self._checking or store.leaving or store.reading)
         size = 0
         while self.unchecked and idle and size < IDLE_CHECK_BYTES:
             copy = self.unchecked.pop()
