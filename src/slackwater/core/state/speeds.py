@@ -23,7 +23,7 @@ SLOW_TASKS, SLOW_DISK, SLOW_LINK = 3.5, 12.0, 8.0
 # A machine sends slowly if for so many counts it sends that much less than most have, while a third
 # of the workers wait for it, or so many, and far more than wait for others. Few machines are sick.
 STRAINED_COUNTS, SLOW_SENDER, SLOWEST = 2, 5.0, 100.0
-ALWAYS_READING = 0.8  # seconds a second, summed over its workers
+ALWAYS_READING = 0.6  # of the time, on average over its workers
 MOST_WITNESSES, STANDING_OUT, ONE_SICK_IN = 128, 3, 8
 # A disk that moves this share of what most have managed is only busy, however long a write takes.
 DELIVERING, DELIVERY_SECONDS = 1 / 4, 1.0
@@ -114,17 +114,17 @@ class _Senders:
     def slow_machines(self, workers: Collection[Worker], now: float) -> dict[str, float]:
         if self.sent.count(workers, now):
             self._reading.count(workers, now)
-            self._judge(len(workers), now)
+            self._judge(workers, now)
         self._verdicts = {h: each for h, each in self._verdicts.items() if _stands(*each, now)}
         self.by_disk &= self._verdicts.keys()
         return {host: times for host, (times, _) in self._verdicts.items()}
 
-    def _judge(self, workers: int, now: float) -> None:
+    def _judge(self, workers: Collection[Worker], now: float) -> None:
         lately, typical = self.sent.lately, self.sent.typical
         few = -(-len(lately) // ONE_SICK_IN)
         ranked = sorted(self.readers.items(), key=lambda each: -len(each[1]))
         usual = len(ranked[few][1]) if len(ranked) > few else 0
-        least = max(min(workers // 3, MOST_WITNESSES), STANDING_OUT * usual, 2)
+        least = max(min(len(workers) // 3, MOST_WITNESSES), STANDING_OUT * usual, 2)
         self._strained = {
             host: [*self._strained.get(host, []), rate][-STRAINED_COUNTS:]
             for host, readers in ranked[:few]
@@ -137,7 +137,9 @@ class _Senders:
             has_place = host in self._verdicts or len(self._verdicts) < few
             if has_place and len(rates) == STRAINED_COUNTS:
                 self._verdicts[host] = typical / max(fmean(rates), typical / SLOWEST), now
-                if self._reading.lately[host] >= ALWAYS_READING:
+                if self._reading.lately[host] >= ALWAYS_READING * sum(
+                    w.host == host for w in workers
+                ):
                     self.by_disk.add(host)
 
 
