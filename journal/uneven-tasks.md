@@ -63,3 +63,9 @@ want them. The job on two workers of 32 slots takes 11.6 s, against a floor of 1
 with `preload`. On 1 GiB, 128 slots ran six rounds of 1 s in 7.5 s. With pandas in each, 80 fitted at
 once and the job took 13.8 s, with no second start. Forks that are already idle when a job first imports a
 library still each import it.
+
+## Other uneven work, checked again
+
+Single runs on a busy machine. Of 120 tasks on a table of 5 million rows, none built its index. A threaded
+native program took 0.32 s in a task and 0.34 outside. On one worker of 8 slots, `lookup` took 4.2 s
+against Dask's 9.0 with a dict of 512 MiB, and 24.8 s against 17.3 with one of 2 GiB. Nothing here changed that job.
