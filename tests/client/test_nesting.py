@@ -3,7 +3,9 @@
 import os
 import pickle
 import socket
+import threading
 import time
+import weakref
 from collections import defaultdict
 from concurrent.futures import CancelledError
 from operator import itemgetter, neg
@@ -157,6 +159,23 @@ def test_a_result_that_stayed_in_a_dead_process_is_made_again(client, tmp_path):
     (tmp_path / "text").write_text("whole")
     opened = client.submit(open, tmp_path / "text", "rb", buffering=0)
     assert client.submit(use, opened).result(60) == b"whole"
+
+
+def test_a_task_that_keeps_ending_the_process_of_its_input_fails(client, tmp_path):
+    def crash(lock):
+        with open(tmp_path / "runs", "a") as runs:
+            runs.write("x")
+        os._exit(1)
+
+    with pytest.raises(KilledWorker, match="3 times"):
+        client.submit(crash, client.submit(threading.Lock, pure=False)).result(60)
+    assert (tmp_path / "runs").read_text() == "xxx"
+
+
+def test_a_result_that_raises_when_it_is_looked_at_fails_only_its_user(client):
+    dead = client.submit(lambda: weakref.proxy(threading.Event()), pure=False)
+    with pytest.raises(ReferenceError):
+        client.submit(lambda event: event.is_set(), dead).result(60)
 
 
 def test_ranks_run_at_once_and_fail_together(client, tmp_path):

@@ -112,9 +112,10 @@ class Erred(Message):
 
 
 class Returned(Message):
-    """Tasks that this worker gives back, unfinished and blameless."""
+    """Tasks that this worker gives back, unfinished."""
 
     keys: list[int]
+    crashes: int = 0  # times that each has ended its process here, which may have lost an input
 
 
 class Seceded(Message):

@@ -50,7 +50,7 @@ def has_results() -> bool:
 
 def iterators() -> tuple[int, ...]:
     """The keys of the results that are used up by reading them."""
-    return tuple(key for key, (_, value) in _kept.items() if isinstance(value, Iterator))
+    return tuple(key for key, (_, value) in _kept.items() if issubclass(type(value), Iterator))
 
 
 def forget(keys: Iterable[int]) -> None:

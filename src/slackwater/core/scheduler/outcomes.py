@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from slackwater.config.limits import LEAST_TIMED_BYTES
+from slackwater.config.limits import LEAST_TIMED_BYTES, MOST_CRASHES
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
 from slackwater.core.replicas.transfers import Transfers
@@ -158,6 +158,12 @@ class Outcomes:
 
     def returned(self, worker: Worker, returned: link.Returned) -> None:
         for task in filter(None, map(worker.task, returned.keys)):
+            if returned.crashes:
+                crashes = self._cluster.crashes.pop(task.key, 0) + returned.crashes
+                if crashes > MOST_CRASHES:
+                    failure = Failure(Cause.CRASHED, f"ended its process {crashes} times")
+                    return self.erred(worker, link.Erred(task.key, failure))
+                self._cluster.crashes[task.key] = crashes
             self._gangs.returned(task, worker)
             self._lifecycle.requeue(task)
 

@@ -46,6 +46,7 @@ class Cluster:
         # What has been learnt of a few tasks. Their users' options never change.
         self.steered: dict[int, list[str]] = {}  # to these workers, as others had no room
         self.retries_used: dict[int, int] = {}
+        self.crashes: dict[int, int] = {}  # of tasks that were given back afterwards
         self.workers: dict[str, Worker] = {}  # by name
         self.addresses: dict[str, Worker] = {}
         self.hosts: Counter[str] = Counter()
@@ -101,8 +102,8 @@ class Cluster:
                 del self.hot[result.key]
             if self.requested_copies:
                 self.requested_copies.pop(result.key, None)
-        if self.meanings or self.steered or self.retries_used:
-            for notes in self.meanings, self.steered, self.retries_used:
+        if self.meanings or self.steered or self.retries_used or self.crashes:
+            for notes in self.meanings, self.steered, self.retries_used, self.crashes:
                 notes.pop(task.key, None)
         task.deps, task.payload, task.result = (), b"", NO_RESULT
         task.exchange = task.tile = None

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from enum import Enum
 
+from slackwater.config.limits import MOST_CRASHES
 from slackwater.protocol.base import Cause
 
 
@@ -15,7 +16,7 @@ class Reason(Enum):
 
     MOVED = 1_000, Cause.CRASHED, "its process became a holder, or had a changed value"
     WANTED_AGAIN = 100, Cause.CANCELLED, "it was cancelled, and then wanted again"
-    CRASHED = 2, Cause.CRASHED, "its process ended"  # three runs in all, as in Dask
+    CRASHED = MOST_CRASHES, Cause.CRASHED, "its process ended"
     OUSTED = 10, Cause.NO_ROOM, "it did not fit beside the tasks that were running with it"
     OUTGREW = 1, Cause.MEMORY, "it filled memory inside one system call, which can't wait"
     LEFT_BEHIND = 2, Cause.MEMORY, "earlier tasks had left too much in its process"

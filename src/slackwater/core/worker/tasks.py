@@ -396,7 +396,9 @@ class Tasks:
         if cause is None:
             self._forget(task)
             if not task.abandoned:
-                self._outbox.append(link.Returned([task.run.key]))
+                self._outbox.append(
+                    link.Returned([task.run.key], task.reasons.count(Reason.CRASHED))
+                )
         elif obstacle := self._obstacle():
             reason = f"memory is full, and {obstacle}"
             self._out_of_room(reason)
