@@ -20,6 +20,7 @@ from slackwater import (
     Client,
     ClusterError,
     Event,
+    KilledWorker,
     Lock,
     Queue,
     get_client,
