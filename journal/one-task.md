@@ -63,3 +63,7 @@ a busy machine that took the scheduler from 40-41 µs to 32-35. On the quiet one
 | `latency`, ms, three runs | 1.74 (1.64-2.01) | 1.66 (1.58-1.87) |
 
 A worker still spends about 140 µs of CPU on each such task, against 110 to 120.
+
+Routing alike tasks together, and looking for an earlier step once a window, took the core from 87
+Python calls and 2,681 bytecodes a task to 73 and 2,444. Version 0.2 has 87 and 2,564. Gathering
+workers' reports for 15 ms in place of 3 gained nothing: 40 to 45 µs of the scheduler's CPU either way.

@@ -177,3 +177,8 @@ What the rewrite changed by itself: `resources` went from 5.8 s and 1,080 MiB co
 since a freed worker now takes a task whose inputs it holds. `dear-table` went from 4.9 s to 0.9,
 since a copy that is on its way no longer counts as free. `large-parts` went from 23.2 s to 21.4, but
 copies 3,184 MiB against 2,544. The scheduler makes 6% to 20% fewer calls, and 10% more with resources.
+
+After the rewrite, 19 rules were switched off again, and 17 made a recorded scenario worse. One of
+the others, joining the lane that is shortest of workers, was deleted and put back: another order
+failed the test of hot keys, and `hot-keys` copied 5,376 MiB against 4,544. The last, making a result
+hot by its uses, has only unit tests to show for it.

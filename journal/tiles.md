@@ -89,3 +89,30 @@ The fault harness and the simulator found these, and each has a test.
 | A member far larger than its neighbours did not fit when it was opened | Opening copied it out of its bundle | Such a member is mapped where it lies |
 | The first half of a cut tile did not fit | It still took the inputs of the members that had left | A cut tile takes only its own inputs |
 | Recovery ended with a stall of 0.3 to 0.5 s (the harness's seed 75) | For each forgotten key that a worker had made lately, it looked for a tile with 256 calls in Python | The search runs in one page of the map, with no call. At 5,650 tasks the view comes right in 106 ms, against 386 to 561 |
+
+## Wider and narrower bands
+
+Single runs on a busy machine. Neither change is made.
+
+| Bands for each slot | Roots in a band | The deciding process, µs a task, with 2,000 stand-ins |
+|---|---|---|
+| 32, as now | 8 | 13.2 |
+| 16 | 16 | 9.3 |
+| 8 | 32 | 6.2 |
+
+So width does nearly reach the aim of 5, where the profile has no line above 6%. What wider bands
+cost at the night's end is not known: stand-ins hand back no tails.
+
+**Many users' medium jobs gain nothing yet.** Each job is judged against all of the cluster's slots,
+and so is too small for tiles. Eight users each reduced arrays on 16 slots:
+
+| Blocks a job, and jobs a user | Version | Seconds | The scheduler's CPU | Workers' CPU |
+|---|---|---|---|---|
+| 1,500, 3 | 0.2 | 9.5 | 8.6 | 56.6 |
+| | Now | 10.7 | 9.8 | 58.8 |
+| | 4 bands a slot | 2.1 | 1.7 | 19.1 |
+| | 16 bands a slot | 1.7 | 1.5 | 6.8 |
+| 500, 6 | Now | 5.8 | 5.9 | 42.2 |
+| | 4 bands a slot, and tiles from 1,024 chains | 1.4 | 1.2 | 12.2 |
+
+Judging a job against its user's share of the slots should give that gain, and leave a lone job as it is.
