@@ -102,6 +102,11 @@ def test_the_sentence_names_what_made_a_job_slow(ana, ben, tmp_path, job, causes
         future.result()
     report = ana.report()
     assert report["cause"] in causes and re.search(words, report["summary"]), report
+    for count, each in re.findall(
+        r"(?:(\d+) tasks of|straggler took) ([\d.]+) s", report["summary"]
+    ):
+        turns = max(1, int(count or 1) // 4)  # on four slots; the figure is rounded
+        assert turns * (float(each) - 0.05) <= report["job"]["seconds"], report
     assert sum(report["elapsed"].values()) == pytest.approx(report["job"]["seconds"], rel=0.01)
     assert bool(sum(g["restarts"] for g in report["groups"])) >= (report["cause"] == "restarts")
 
