@@ -70,7 +70,7 @@ class MeasuredWorker(Worker):
         if now - self._ticked > CALM_TICK_SECONDS and not machine.health.paused:
             self._ticked = now
             # A whole step of its own, as it may end the process that now speaks.
-            super().perform(self.report, (events.Tick(),))
+            super().perform(self.report, (events.Signal.TICK,))
         super().perform(action, arguments)
         self._slots_by_state = self._classify_slots()
         if not self._timed and (machine.admission.blocked or machine.health.paused):
@@ -93,14 +93,14 @@ class MeasuredWorker(Worker):
                 working += 1
         if machine.health.paused:
             return working, free + stalled, 0, 0
-        wanted = free and min(free, len(machine.admission.queue))
+        wanted = free and min(free, len(machine.slots.queue))
         if machine.admission.blocked:
             return working, 0, stalled + wanted, 0
         return working, 0, stalled, wanted
 
     def _tick(self) -> None:
         self._timed, self._ticked = False, self.clock.now
-        self.report(events.Tick())
+        self.report(events.Signal.TICK)
 
     def _written(self, copy: Copy, offset: int, disk: int, content: Content) -> None:
         self._costs.spilled += copy.size

@@ -19,7 +19,7 @@ RETRY_SECONDS = 0.2
 
 def measure(worker: Worker, question: MeasureSections) -> None:
     """Each block is divided evenly, into as many sections as its task's habits say."""
-    copies = [worker.machine.find(*block) for block in question.blocks]
+    copies = [worker.machine.store.find(*block) for block in question.blocks]
     ends = array("Q")
     if all(copies):
         count = worker.world.work.tasks[question.blocks[0][0]].habits.sections
@@ -35,7 +35,7 @@ class Pieces(Transfer):
     size: int
 
     def read_at(self, holder: Worker) -> None:
-        copies = [holder.machine.find(*block) for block in self.blocks]
+        copies = [holder.machine.store.find(*block) for block in self.blocks]
         on_disk = [copy for copy in copies if copy and not copy.ready]
         seconds = self.seconds(holder.host, self.size)
         if on_disk:

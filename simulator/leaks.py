@@ -54,7 +54,7 @@ _RECORD = [
 ]
 _WORKER = [
     "machine.assigned",
-    "machine.admission.queue",
+    "machine.slots.queue",
     "machine.health.paused",
     "machine.store.copies",
     "machine.store.uses",

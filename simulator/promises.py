@@ -14,7 +14,7 @@ from simulator.clock import Violation
 from simulator.work import checksum_of
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.worker.store import COPY_BOOKKEEPING
+from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import Assemble, Directory
 

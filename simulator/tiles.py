@@ -24,7 +24,7 @@ from simulator.work import LEAST_SIZE, Task, tiny_bytes
 from simulator.worker import Worker
 from simulator.world import Pace, World
 from slackwater.config.limits import ALWAYS_SHARED, MAX_BATCH_TASKS, MIB
-from slackwater.core.worker import effects, slot_effects
+from slackwater.core.worker import effects
 from slackwater.protocol import clients, slots
 from slackwater.protocol.base import Cause, Failure, as_checksum
 from slackwater.protocol.live import Loaded
@@ -143,7 +143,7 @@ def _divide(tasks: list[Task], wanted: set[Task], random: Random) -> list[list[T
 class TiledWorker(Worker):
     def _carry_out(self, effect: effects.Effect) -> None:
         match effect:
-            case slot_effects.Start(index, parent):
+            case effects.Start(index, parent):
                 self.slots[index] = TiledSlot(self, index, is_fork=parent is not None)
             case _:
                 super()._carry_out(effect)

@@ -20,7 +20,7 @@ from simulator.transfers import Transfer
 from simulator.work import checksum_of, key_of
 from slackwater.config.limits import MIB, STALL_SECONDS
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker import effects, events, slot_effects
+from slackwater.core.worker import effects, events
 from slackwater.core.worker.disk import NO_LIMIT
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.machine import WorkerMachine
@@ -91,13 +91,13 @@ class Worker(Peer):
 
     def heartbeat(self) -> None:
         self.report(events.Measured(OVERHEAD + self.world.random.randrange(WOBBLE)))
-        self.report(events.Heartbeat())
+        self.report(events.Signal.HEARTBEAT)
 
     def disconnected(self) -> None:
-        self.report(events.Disconnected())
+        self.report(events.Signal.DISCONNECTED)
 
     def drain(self) -> None:
-        self.report(events.Terminated())
+        self.report(events.Signal.TERMINATED)
 
     def receive(self, messages: list[link.ToWorker]) -> None:
         for message in messages:
@@ -135,7 +135,7 @@ class Worker(Peer):
         if self._reading_until > self.world.clock.now:
             self.machine.health.reading += self.world.pace.worker_tick
         self.after(self.world.pace.worker_tick, self._tick)
-        self.report(events.Tick())
+        self.report(events.Signal.TICK)
 
     def _inherit(self, former: Worker) -> None:
         """Starts in an earlier worker's folder, whose catalogue has lost some rows."""
@@ -198,17 +198,17 @@ class Worker(Peer):
         if (trace := self.world.network.trace) is not None:
             trace(f"{self.name} does {effect!r}")
         match effect:
-            case slot_effects.Tell(index, message):
+            case effects.Tell(index, message):
                 self.after(MESSAGE_SECONDS, self.slots[index].resume, message)
-            case slot_effects.Start(index, parent):
+            case effects.Start(index, parent):
                 self.slots[index] = Slot(self, index, is_fork=parent is not None)
-            case slot_effects.End(index):
+            case effects.End(index):
                 self.slots[index].kill()
             case effects.Punch(offset, size, on_disk):
                 (self.spill_file if on_disk else self.arena).punch(offset, size)
-            case effects.Fill(offset, data):
+            case effects.Fill(bytes(data), offset, _):
                 self.arena.write(offset, Content(key_of(data), checksum_of(data), len(data)))
-            case effects.Move(source, offset, _):
+            case effects.Fill(int(source), offset, _):
                 self.arena.write(offset, dataclasses.replace(self.arena.contents[source]))
             case effects.Catalogue(copy, disk, scheduler):
                 self.catalogue[disk] = Copy(

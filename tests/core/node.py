@@ -34,14 +34,14 @@ class Node:
 
     def connect(self, scheduler, strangers=()):
         """Returns the number of each copy in its inventory, by key."""
-        self.tell(events.Disconnected())
+        self.tell(events.Signal.DISCONNECTED)
         self.tell(events.Connected("host:1", 1, {}))
         self.tell(link.WorkerWelcome(scheduler, b"", list(strangers)))
         return {held.key: held.copy for held in self.greeting[-1].inventory}
 
     def wait(self, seconds):
         self.now += seconds
-        self.tell(events.Tick())
+        self.tell(events.Signal.TICK)
 
     def take(self, kind):
         """Removes and returns the effects or messages of one kind."""

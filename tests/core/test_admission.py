@@ -4,8 +4,8 @@ import pytest
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker import effects, events
+from slackwater.core.worker.effects import End, Start, Tell
 from slackwater.core.worker.restarts import Reason
-from slackwater.core.worker.slot_effects import End, Start, Tell
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import COUNTER_BITS, Cause, Output
 from slackwater.protocol.libraries import Importing
@@ -259,7 +259,7 @@ def test_every_restart_is_announced_and_limited(reason):
     node.run(2)
     tasks, task = node.machine._tasks, node.machine.assigned[2]
     for _ in range(reason.limit + 1):
-        tasks.admission.queue.remove(task)
+        node.machine.slots.queue.remove(task)
         tasks.restart(task, reason)
     node.tell()
     assert [reason.words in each.text for each in node.take(Output)] == [True] * reason.limit

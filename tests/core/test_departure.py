@@ -11,7 +11,7 @@ from tests.core.node import CHECKSUM, Node
 def test_told_to_stop_while_the_scheduler_is_away_it_waits_and_then_hands_over():
     node = Node()
     copy = node.acquire(MIB)
-    node.tell(events.Disconnected(), events.Terminated())
+    node.tell(events.Signal.DISCONNECTED, events.Signal.TERMINATED)
     node.finish_writes()
     node.wait(20)
     assert not node.take(effects.Exit)
@@ -22,14 +22,14 @@ def test_told_to_stop_while_the_scheduler_is_away_it_waits_and_then_hands_over()
 
 def test_with_nothing_to_hand_over_it_does_not_wait():
     node = Node()
-    node.tell(events.Disconnected(), events.Terminated())
+    node.tell(events.Signal.DISCONNECTED, events.Signal.TERMINATED)
     assert node.take(effects.Exit)
 
 
 def test_it_waits_no_longer_than_drain_timeout():
     node = Node(drain_timeout=10)
     node.acquire(MIB)
-    node.tell(events.Disconnected(), events.Terminated())
+    node.tell(events.Signal.DISCONNECTED, events.Signal.TERMINATED)
     node.wait(10)
     assert node.take(effects.Exit)
 
@@ -37,7 +37,7 @@ def test_it_waits_no_longer_than_drain_timeout():
 def test_what_nobody_can_take_is_written_out_and_offered_by_the_next_worker():
     node = Node()
     keys = {node.acquire(size).key for size in (100, 5_000, MIB)}
-    node.tell(events.Terminated(), link.Stop())
+    node.tell(events.Signal.TERMINATED, link.Stop())
     assert not node.take(effects.Exit)
     node.finish_writes()
     assert node.take(effects.Exit)

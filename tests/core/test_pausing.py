@@ -80,5 +80,5 @@ def test_a_full_disk_stalls_it_at_once_and_it_tries_again_each_second():
 
 def test_an_empty_worker_is_never_paused():
     node = Node(spill_at=0.01, pause_at=0.02)
-    node.tell(events.Tick())
+    node.tell(events.Signal.TICK)
     assert not node.health.paused

@@ -7,10 +7,10 @@ from unittest import mock
 import pytest
 
 from slackwater.config.limits import MIB
+from slackwater.core.worker.effects import Tell
 from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.processes.pool import MOST_FRESH
 from slackwater.core.worker.processes.process import ALLOWED, State
-from slackwater.core.worker.slot_effects import Tell
 from slackwater.protocol.base import Output
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Hold, Loaded
@@ -82,7 +82,7 @@ def test_set_up_makes_only_its_own_user_load_again(slots):
         node.end(node.start(table))
         node.end(node.start(user=user, sets_up=True))
         node.end(process := node.start(user=user))
-        assert process.origin is node.slots.pool.setup.template
+        assert process.origin is node.slots.setup.template
         node.end(node.start(table))
         assert len(node.loads) == loads
 
@@ -101,7 +101,7 @@ def test_what_tasks_have_cached_outlives_other_users_set_up(cached, user, pause,
     node.wait(pause)
     node.answer()
     node.end(other := node.start(user=user))
-    assert other.origin is node.slots.pool.setup.template
+    assert other.origin is node.slots.setup.template
     assert (node.start() is first) == is_kept
 
 
@@ -232,7 +232,7 @@ def test_a_worker_with_many_slots_imports_once_for_all_but_the_first_few():
     assert len(node.running) == MOST_FRESH
     node.says(0, Importing("pandas"))
     node.answer()
-    forks = [each for each in node.slots.all if each.origin is node.slots.pool.setup.template]
+    forks = [each for each in node.slots.all if each.origin is node.slots.setup.template]
     assert len(node.running) == 64 and len(forks) == 64 - MOST_FRESH
 
 
@@ -284,9 +284,9 @@ def test_every_task_ends_and_only_what_is_shared_stays_charged(seed):
     node.wait(11)
     node.answer()
     charged = {each for living in node.slots.everyone for each in living.lineage()}
-    assert charged == set(node.slots.tree.by_index.values()) and not node.slots.pool.holders.all
+    assert charged == set(node.slots.tree.by_index.values()) and not node.slots.holders.all
     assert node.machine.ledger.allowances == sum(each.allowance for each in charged)
-    assert node.slots.pool.least <= len(node.slots.all) <= 4
+    assert node.slots.least <= len(node.slots.all) <= 4
     assert all(node.start() for _ in range(4))
 
 

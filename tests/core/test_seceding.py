@@ -1,7 +1,7 @@
 """A worker whose tasks give up their slots, and what it does when they fill its memory."""
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.slot_effects import End
+from slackwater.core.worker.effects import End
 from slackwater.protocol.base import Cause
 from slackwater.protocol.memory import Holding
 from slackwater.protocol.slots import Secede

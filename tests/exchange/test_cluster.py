@@ -96,8 +96,8 @@ def test_an_exchange_that_the_disks_cannot_hold_fails_before_they_fill(monkeypat
 
 
 def test_readers_stop_asking_a_holder_that_the_scheduler_has_given_up_on():
-    machine = SimpleNamespace(assemble=lambda key: "copy")
-    assembling = Assembling(machine, effects := [], [])
+    store = SimpleNamespace(assemble=lambda key: "copy", effects=(effects := []))
+    assembling = Assembling(store)
     old, new = [("frozen:1", [(1, 1)])], [("other:1", [(1, 1)])]
     for event in Directory(7, old), Assemble(8, 7, 0), Directory(7, list(old)), Directory(7, new):
         assembling.handle(event)

@@ -27,7 +27,7 @@ MECHANISMS = {
         "written",
         lambda spilling, copy, _: copy.key in spilling.ahead,
     ),
-    "a Run in outline": (Tasks, "describe", lambda *_: True),
+    "a Run in outline": (Tasks, "accept", lambda _, run: run.bulk and not run.outline),
     "inputs read from disk": (Store, "put_on_disk", lambda *_: True),
     "an answer that is not final": (
         Client,

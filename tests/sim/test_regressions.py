@@ -183,15 +183,15 @@ def test_a_crash_for_lack_of_memory_is_not_taken_for_a_write_for_good(steps):
 def test_an_outline_that_is_no_longer_assigned_does_not_block_its_worker():
     world = cluster_of("a")
     machine = world.workers["a"].machine
-    describe = machine._tasks.describe
+    describe = machine.admission._describe
 
-    def after_a_late_return(key):
+    def after_a_late_return(task, slot):
         """As when a task was given back just as it was stopped and sent again."""
-        machine._tasks.describe = describe
-        machine._outbox.append(Returned([key]))
-        describe(key)
+        machine.admission._describe = describe
+        machine._outbox.append(Returned([task.run.key]))
+        return describe(task, slot)
 
-    machine._tasks.describe = after_a_late_return
+    machine.admission._describe = after_a_late_return
 
     def program(client):
         bulky = client.task("bulky", habits=Habits(payload=100 * KIB))

@@ -6,8 +6,8 @@ from contextlib import ExitStack
 import pytest
 
 from slackwater import Client, LocalCluster
+from slackwater.core.worker.effects import Uninstall
 from slackwater.core.worker.files import Files
-from slackwater.core.worker.slot_effects import Uninstall
 from slackwater.protocol.slots import INSTALLED, Context, Identity
 from slackwater.protocol.tasks import File
 
@@ -22,10 +22,9 @@ def test_a_task_sees_its_own_clients_version_or_else_the_newest():
     ann, bob = ((f"{each.folder}/a.py",) for each in effects)
     assert [files.code(2, who, who) for who in (ANN, BOB, CAROL)] == [ann, bob, (INSTALLED, *bob)]
     assert [files.code(newest, CAROL, CAROL) for newest in (0, 1)] == [(), (INSTALLED, *ann)]
-    files.forget(1)
-    files.remove_unused(running=set(ann))
+    files.forget(1, running=[ann])
     assert len(effects) == 2
-    files.remove_unused(running=set())
+    files.forget(1, running=[])
     assert effects[2:] == [Uninstall(effects[0].folder)]
 
 

@@ -13,8 +13,7 @@ from typing import Any
 
 from slackwater.config.limits import MIB
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker import events
-from slackwater.core.worker import slot_effects as effects
+from slackwater.core.worker import effects, events
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.net.schedulers import Schedulers

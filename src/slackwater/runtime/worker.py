@@ -97,7 +97,7 @@ class Worker:
             Sightings(self._send_later),
         )
         self._sections = sections = Sections(
-            settings.memory_limit, arena, spill, machine.find, self._report, self._step
+            settings.memory_limit, arena, spill, machine.store.find, self._report, self._step
         )
         self._gathering = Gathering(
             settings.memory_limit, settings.slots, arena, sections, schedulers, token, self._act_on
@@ -116,13 +116,13 @@ class Worker:
         settings, loop = self._settings, self._loop
         stop_on_error(self._stopped)
         loop.add_signal_handler(signal.SIGINT, self._interrupt)
-        loop.add_signal_handler(signal.SIGTERM, self._act_on, events.Terminated())
+        loop.add_signal_handler(signal.SIGTERM, self._act_on, events.Signal.TERMINATED)
         try:
             peers = count_links(settings.memory_limit) + COPY_LINKS
             self._listener = await listen_or_refuse(
                 settings.host, settings.port, self._token, self._peers.serve, peers
             )
-            self._act_on(events.Tick())
+            self._act_on(events.Signal.TICK)
             gc.freeze()
             duties: asyncio.Future[Any] = asyncio.gather(self._stay_connected(), self._keep_time())
             try:
@@ -156,7 +156,7 @@ class Worker:
             self._act_on(events.Connected(address, process_id, known))
             await channel.pump(_TO_WORKER, self._hear)
             self._channel = None
-            self._act_on(events.Disconnected())
+            self._act_on(events.Signal.DISCONNECTED)
             log.info("lost the scheduler; reconnecting")
             await asyncio.sleep(RECONNECT_SECONDS)
 
@@ -218,7 +218,7 @@ class Worker:
             self._gathering.senders.tick()
             self._slots.tick()
             spill.catalogue.flush()
-            self._act_on(events.Tick())
+            self._act_on(events.Signal.TICK)
             if (channel := self._channel) is not None:
                 # Any byte counts, since on a busy link one frame may take long.
                 is_silent = channel.last_heard == heard
@@ -295,11 +295,9 @@ class Worker:
                     outputs = (slot.output for slot in self._machine.slots.all)
                     if not any(each and each.offset == effect.offset for each in outputs):
                         arena.warm(effect.offset, effect.size)  # while it waits for a source
-                case effects.Fill():
-                    arena.view(effect.offset, len(effect.data))[:] = effect.data
-                case effects.Move():
-                    moved = arena.view(effect.source, effect.size)
-                    arena.view(effect.offset, effect.size)[:] = moved
+                case effects.Fill(source, offset, size):
+                    data = arena.view(source, size) if isinstance(source, int) else source
+                    arena.view(offset, size)[:] = data
                 case effects.Catalogue():
                     spill.catalogue.add(effect.copy, effect.disk, effect.scheduler)
                 case effects.Uncatalogue():

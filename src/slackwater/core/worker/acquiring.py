@@ -4,8 +4,9 @@ from __future__ import annotations
 
 from slackwater.core.worker.effects import Busy
 from slackwater.core.worker.extents import footprint
+from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.pausing import Pausing
-from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
+from slackwater.core.worker.store import Store
 from slackwater.protocol import workers as link
 
 ACQUIRE_SECONDS = 10.0  # without room, after which the scheduler had better ask another worker
@@ -14,18 +15,14 @@ ACQUIRE_SECONDS = 10.0  # without room, after which the scheduler had better ask
 class Acquiring:
     """Ends every Acquire in a fetch or a Declined."""
 
-    def __init__(
-        self, store: Store, pausing: Pausing, health: link.Health, outbox: list[link.FromWorker]
-    ) -> None:
+    def __init__(self, store: Store, pausing: Pausing) -> None:
         self.pending: list[tuple[link.Acquire, float]] = []  # with their deadlines
         self._store = store
         self._pausing = pausing
-        self._health = health
-        self._outbox = outbox
 
     def ask(self, acquire: link.Acquire) -> None:
-        if self._health.paused and acquire.key not in self._store.copies:
-            self._outbox.append(link.Declined(acquire.key))
+        if self._pausing.health.paused and acquire.key not in self._store.copies:
+            self._store.outbox.append(link.Declined(acquire.key))
         else:
             self.pending.append((acquire, self._store.now + ACQUIRE_SECONDS))
 
@@ -33,7 +30,7 @@ class Acquiring:
         self.pending = [each for each in self.pending if not self._settle(*each, tasks_wait)]
 
     def decline_all(self) -> None:
-        self._outbox.extend(link.Declined(acquire.key) for acquire, _ in self.pending)
+        self._store.outbox.extend(link.Declined(acquire.key) for acquire, _ in self.pending)
         self.pending.clear()
 
     def _settle(self, acquire: link.Acquire, deadline: float, tasks_wait: bool) -> bool:
@@ -49,9 +46,9 @@ class Acquiring:
                 return True
         fits = size < (ledger.usable if acquire.to_disk else -self._pausing.excess_to_spill)
         if copy is not None or not fits or store.now > deadline:
-            self._outbox.append(link.Declined(acquire.key))
+            self._store.outbox.append(link.Declined(acquire.key))
             return True
-        if tasks_wait or self._health.paused or self._pausing.excess_to_pause > 0:
+        if tasks_wait or self._pausing.health.paused or self._pausing.excess_to_pause > 0:
             return False
         if size > ledger.available:
             store.evict(size - ledger.available)

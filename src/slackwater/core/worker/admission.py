@@ -8,11 +8,12 @@ available then. If it grows past that, it waits while room is made: see grants.p
 from __future__ import annotations
 
 from itertools import islice
+from math import inf
 
 from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
-from slackwater.core.worker.grants import Endings, Grants
+from slackwater.core.worker.grants import Grants
 from slackwater.core.worker.processes.process import Process, State
 from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, When
 from slackwater.core.worker.records import Task
@@ -20,8 +21,9 @@ from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
+from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol import slots as process
-from slackwater.protocol.base import Cause
+from slackwater.protocol.tasks import Describe
 
 LEAST_GRANT = 2 * MIB  # enough to receive a task and begin it
 LEAST_LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early; four a slot if more
@@ -41,35 +43,18 @@ class Admission:
     may get further.
     """
 
-    def __init__(self, store: Store, slots: Slots, endings: Endings, reserve_share: float) -> None:
+    def __init__(self, store: Store, slots: Slots, tasks: Tasks, reserve_share: float) -> None:
         """Inputs that are brought in early leave `reserve_share` of usable memory free."""
-        self.queue: list[Task] = []
         self.blocked = False  # a task waits for memory to be freed
         self.holding_back = False  # a task has a slot, but is not expected to fit beside the others
-        self.reclaimer = Reclaimer(store, slots)
-        self._grants = Grants(store, slots, self.reclaimer, endings)
+        self._reclaimer = Reclaimer(store, slots)
+        self._grants = Grants(store, slots, self._reclaimer, tasks)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
-        self._endings = endings
+        self._tasks = tasks
         self._reserve_share = reserve_share
         self._lookahead = max(LEAST_LOOKAHEAD, 4 * len(slots.all))
-
-    @property
-    def held(self) -> int:
-        """What task processes are known to hold, without what is only lent to them."""
-        return sum([slot.held for slot in self._slots.everyone])
-
-    @property
-    def foreseen(self) -> int:
-        """What running tasks, and those about to start, are expected to take on top of that."""
-        growth, free = 0, self._slots.count
-        for slot in self._slots.all:
-            if slot.task is not None:
-                free -= free > 0
-                if slot.expected > slot.held:
-                    growth += slot.expected - slot.held
-        return growth + sum([task.scratch for task in self.queue[:free]])
 
     def advance(self, count: int | None = None) -> None:
         """Answers running tasks, then works on the first `count` queued ones (default: all)."""
@@ -81,23 +66,23 @@ class Admission:
             if not (when is When.AFTER_TASKS and waited_long and self._runs_older_task(since)):
                 return
         may_reclaim = not self.blocked
-        beyond = 0 if count is None else max(len(self.queue) - count, 0)
-        while (left := len(self.queue) - beyond) > 0:
+        beyond = 0 if count is None else max(len(self._slots.queue) - count, 0)
+        while (left := len(self._slots.queue) - beyond) > 0:
             if not self._pass_over_queue(min(left, self._lookahead), may_reclaim):
                 return
 
     def _pass_over_queue(self, count: int, may_reclaim: bool) -> bool:
         """`may_reclaim` holds while no earlier task is waiting for memory."""
         store, slots = self._store, self._slots
-        free = slots.pool.free_slots
+        free = slots.free_slots
         may_start = True  # no earlier task keeps this one from an idle process
-        for place, task in enumerate(islice(self.queue, count)):
+        for place, task in enumerate(islice(slots.queue, count)):
             if task.reused:
-                slots.pool.sharing.note_holders(task)
+                slots.sharing.note_holders(task)
             has_slot = may_start and (free > 0 or task.run.sets_up)
             slot = slots.idle_for(task) if has_slot else None
-            if has_slot and slots.pool.short and may_reclaim:
-                return self._make_room(task, None, slots.pool.short)
+            if has_slot and slots.short and may_reclaim:
+                return self._make_room(task, None, slots.short)
             if slot is not None and not self._fits_beside_running(task, slot):
                 task.waiting_since = task.waiting_since or store.now
                 self.holding_back, may_reclaim, slot = True, False, None
@@ -111,7 +96,8 @@ class Admission:
                 keep_free = 0 if first_in_line else self._keep_free()
                 short = stage(store, task, task.resident_inputs, keep_free)
                 if short is None:
-                    return self._dismiss(task, None)
+                    self._tasks.end(task)
+                    return True
                 if short > 0 and first_in_line is not None:
                     return self._make_room(task, first_in_line, short)
                 if short > 0:
@@ -142,7 +128,7 @@ class Admission:
         if self.blocked and task.surprise > slots.share:
             return False  # it might only join those that wait, and hold memory meanwhile
         expected = task.expected_growth(task.is_crowded(slots.share))
-        expected += slots.pool.sharing.foreseen(task, slot) if task.reused else 0
+        expected += slots.sharing.foreseen(task, slot) if task.reused else 0
         expected += usable if task.reasons and task.ousted >= OUSTED_BEFORE_ALONE else 0
         if expected <= slots.small_grant or not (running := [s for s in slots.all if s.task]):
             return True
@@ -164,26 +150,25 @@ class Admission:
     def _make_room(self, task: Task, slot: Process | None, short: int) -> bool:
         task.waiting_since = task.waiting_since or self._store.now
         inputs = {each.key for each in task.resident_inputs}
-        when = self.reclaimer.free(short, slot, inputs, task.waiting_since)
+        when = self._reclaimer.free(short, slot, inputs, task.waiting_since)
         if when is When.NEVER:
-            return self._dismiss(task, Cause.MEMORY)
+            self._tasks.refuse(task)
+            return True
         self.blocked = when is not When.NOW
         return when is When.NOW
 
     def _make_way(self, short: int, slot: Process | None) -> None:
         """For a task that is not first in line, so only by means that cost others little."""
-        if not self.reclaimer.take_back(short, slot):
+        if not self._reclaimer.take_back(short, slot):
             self._store.evict(short)
 
     def _describe(self, task: Task, slot: Process) -> bool:
         """Makes room for the whole of a Run that came in outline, and asks for it."""
-        if task.description is not None:
-            return False
-        description = self._ledger.for_heap()
-        if not description.grow(task.run.bulk):
-            return self._make_room(task, slot, task.run.bulk - self._ledger.available)
-        task.description = description
-        self._endings.describe(task.run.key)
+        if not task.description:
+            if not self._ledger.reserve(heap=task.run.bulk):
+                return self._make_room(task, slot, task.run.bulk - self._ledger.available)
+            task.description = task.run.bulk
+            self._store.outbox.append(Describe(task.run.key))
         return False
 
     def _start_from_disk(self, task: Task, slot: Process) -> bool:
@@ -191,9 +176,11 @@ class Admission:
         for each in task.stored:
             copy = store.copies.get(each.key)
             if copy is None or copy.checksum != each.checksum:
-                return self._dismiss(task, None)
+                self._tasks.end(task)
+                return True
             if not store.put_on_disk(copy):
-                return self._dismiss(task, Cause.MEMORY)
+                self._tasks.refuse(task)
+                return True
             waiting |= bool(copy.busy)
         self.blocked = waiting
         return not waiting and self._start(task, slot, may_reclaim=True)
@@ -205,13 +192,10 @@ class Admission:
         if slots.is_cramped(slot, task, expected):
             slots.clear(slot)
             return True
-        needs_much = run.once or task.reasons or expected > slots.small_grant
-        if needs_much and self._clears_process(task, slot, expected):
-            return True
         least = LEAST_GRANT + run.bulk // 2
         if Reason.OUTGREW in task.reasons:  # it can't wait, so all that can be is spilled first
             inputs = sum(each.size for each in task.resident_inputs)
-            least = max(least, ledger.usable * 15 // 16 - ledger.heap - inputs - self.held)
+            least = max(least, ledger.usable * 15 // 16 - ledger.heap - inputs - slots.held)
         hint = run.size_hint
         # Space that is set aside now saves asking for it later.
         output = whole_pages(hint) if INLINE_BYTES < hint <= slots.share // 8 else 0
@@ -225,42 +209,20 @@ class Admission:
         offset = ledger.reserve_pages(output) if 0 < output <= ledger.available - least else None
         if offset is None:
             output = offset = 0
-        self.queue.remove(task)
+        slots.queue.remove(task)
         slot.move(State.RUNNING)
         slot.task, slot.started = task, self._store.now
         slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
         slot.denied, slot.left_behind = False, slot.growth
-        slot.counted_at = slot.stuck_since = None
+        slot.counted_at, slot.stuck_since = -inf, None
         slot.output = Copy(run.key, output, 0, offset=offset) if output else None
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
         spare = (ledger.untouched if hint else ledger.available) - task.surprise
         spare //= 2 * slots.count
         planned = expected + slots.small_grant - slot.free_heap
-        slot.memory.grow(min(max(planned, least, spare), ledger.available))
+        slot.grow(min(max(planned, least, spare), ledger.available))
         task.waiting_since, task.losses_when_staged = None, -1
         placed = None if task.stepwise else slots.pin(slot, task, run.inputs, crowded)
         order = process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)
         slots.execute(slot, task, order)
-        return True
-
-    def _clears_process(self, task: Task, slot: Process, expected: int) -> bool:
-        """Shrinks or replaces a process in which only what earlier tasks left is in the way.
-
-        A task that can't start again is taken to need nearly all that there is.
-        """
-        slots = self._slots
-        inputs = sum(each.size for each in task.resident_inputs)
-        room = self._ledger.usable - self._ledger.heap - inputs - expected
-        room -= sum(each.fresh_size for each in slots.all if each is not slot)
-        if task.run.once or {Reason.LEFT_BEHIND, Reason.OUTGREW} & set(task.reasons):
-            room = slot.fresh_size + self._ledger.usable // (8 if task.run.once else 32)
-        if task.run.sets_up or not (
-            slot.fresh_size <= room < slot.held and slots.pool.is_bloated(slot)
-        ):
-            return False
-        slots.clear(slot)
-        return True
-
-    def _dismiss(self, task: Task, cause: Cause | None) -> bool:
-        self._endings.end(task, cause)
         return True

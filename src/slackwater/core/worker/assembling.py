@@ -2,52 +2,43 @@
 
 from __future__ import annotations
 
-from slackwater.core.worker.effects import Effect, Gather, StopGathering
+from slackwater.core.worker.effects import Gather, StopGathering
 from slackwater.core.worker.store import Store
-from slackwater.protocol.exchanges import (
-    Assemble,
-    Directory,
-    Holders,
-    MeasureSections,
-    SectionSizes,
-)
-from slackwater.protocol.workers import FromWorker
+from slackwater.protocol import exchanges
 
 
 class Assembling:
     """What it knows holds for one link to the scheduler only."""
 
-    def __init__(self, store: Store, effects: list[Effect], outbox: list[FromWorker]) -> None:
-        self.directories: dict[int, Holders] = {}
+    def __init__(self, store: Store) -> None:
+        self._directories: dict[int, exchanges.Holders] = {}
         self._store = store
-        self._effects = effects
-        self._outbox = outbox
         self._measuring: set[tuple[int, int]] = set()  # exchanges and rounds
 
-    def handle(self, event: Assemble | Directory | MeasureSections | SectionSizes) -> None:
+    def handle(self, event: object) -> None:
         match event:
-            case Assemble():
+            case exchanges.Assemble():
                 if (copy := self._store.assemble(event.key)) is None:
                     return
-                if holders := self.directories.get(event.exchange):
-                    self._effects.append(Gather(copy, event.section, holders))
+                if holders := self._directories.get(event.exchange):
+                    self._store.effects.append(Gather(copy, event.section, holders))
                 else:
                     self._store.fetched(copy, "", intact=False)
-            case Directory(exchange, holders):
-                outdated = self.directories.pop(exchange, None)
+            case exchanges.Directory(exchange, holders):
+                outdated = self._directories.pop(exchange, None)
                 if outdated == holders:
                     holders = outdated
                 elif outdated:
-                    self._effects.append(StopGathering(outdated))
+                    self._store.effects.append(StopGathering(outdated))
                 if holders:
-                    self.directories[exchange] = holders
-            case MeasureSections():
+                    self._directories[exchange] = holders
+            case exchanges.MeasureSections():
                 self._measuring.add((event.exchange, event.round))
-                self._effects.append(event)
-            case SectionSizes(exchange, round) if (exchange, round) in self._measuring:
+                self._store.effects.append(event)
+            case exchanges.SectionSizes(exchange, round) if (exchange, round) in self._measuring:
                 self._measuring.remove((exchange, round))
-                self._outbox.append(event)
+                self._store.outbox.append(event)
 
     def disconnected(self) -> None:
-        self.directories.clear()
+        self._directories.clear()
         self._measuring.clear()

@@ -52,7 +52,7 @@ class Departure:
                 wanted = copy.number or copy in store.unclaimed
                 if not wanted or copy.busy or copy.disk >= 0:
                     continue
-                if copy.data is None or store.move_off_heap(copy):
+                if copy.data is None or store.pack(copy):
                     copy.elsewhere = False  # the other holders may be leaving too
                     store.push_out(copy)
             del self._unsaved[-WRITES_AT_ONCE:]

@@ -6,8 +6,9 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from slackwater.core.worker.slot_effects import SlotEffect
 from slackwater.protocol.exchanges import Holders, MeasureSections
+from slackwater.protocol.memory import ToGate
+from slackwater.protocol.slots import ToSlot
 from slackwater.protocol.workers import Source
 
 DISK_FULL = "the spill disk is full"  # the error of a Write that freeing other space would cure
@@ -66,14 +67,9 @@ class Warm(Struct, gc=False):
 
 
 class Fill(Struct, gc=False):
-    offset: int
-    data: bytes
+    """Put a small result at this place in the arena: these bytes, or those at another offset."""
 
-
-class Move(Struct, gc=False):
-    """Copy a small result within the arena."""
-
-    source: int
+    source: bytes | int
     offset: int
     size: int
 
@@ -154,5 +150,42 @@ class Exit(Struct, gc=False):
     """The worker has handed over or written out all that it could, and ends."""
 
 
-CopyEffect = Punch | Warm | Fill | Move | Write | Read | Check | Fetch | Gather | Send
+class Tell(Struct, gc=False):
+    slot: int
+    message: ToSlot | ToGate
+
+
+class Start(Struct, gc=False):
+    """Start a process, which has this number from now on. Report Idle when it is up."""
+
+    slot: int
+    parent: int | None = None  # to fork, once it has carried out its earlier orders
+
+
+class End(Struct, gc=False):
+    """Kill a process and its tasks' children. Report nothing more of it but Ended."""
+
+    slot: int
+
+
+class Interrupt(Struct, gc=False):
+    """Raise an exception in the slot's task, so that it unwinds."""
+
+    slot: int
+
+
+class Install(Struct, gc=False):
+    """Store an uploaded file, alone in a folder of that name."""
+
+    folder: str
+    name: str
+    content: bytes
+
+
+class Uninstall(Struct, gc=False):
+    folder: str
+
+
+SlotEffect = Tell | Start | End | Interrupt | Install | Uninstall
+CopyEffect = Punch | Warm | Fill | Write | Read | Check | Fetch | Gather | Send
 Effect = StopGathering | CopyEffect | Catalogue | Uncatalogue | SlotEffect | MeasureSections | Exit

@@ -6,15 +6,15 @@ from collections.abc import Iterator
 from itertools import islice
 
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker.effects import Copy, Effect, Punch, Uncatalogue
+from slackwater.core.worker.effects import Copy, Punch, Uncatalogue
 from slackwater.core.worker.events import Connected
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.store import Store
+from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import superseded
 from slackwater.protocol.stamps import Stamps
-from slackwater.protocol.tasks import Made
 
 INVENTORY_PAGE = 8_192  # copies; a page is 300 KiB, and only one is held at a time
 MOST_RECORDERS = 16
@@ -23,11 +23,11 @@ MOST_RECORDERS = 16
 class Enrolment:
     """Offers everything that the worker holds on each new link, what it found on disk included."""
 
-    def __init__(self, settings: WorkerSettings, store: Store, effects: list[Effect]) -> None:
+    def __init__(self, settings: WorkerSettings, store: Store, tasks: Tasks) -> None:
         self.stamps = Stamps()
         self._settings = settings
         self._store = store
-        self._effects = effects
+        self._tasks = tasks
         self._schedulers: list[int] = []  # the instances that it has worked for, in order
         self._recorders: list[int] = []  # those that recorded what it holds, the latest last
 
@@ -49,21 +49,17 @@ class Enrolment:
                 ranges.append((copy.disk, copy.size))
                 end = copy.disk + copy.size
             else:
-                self._effects.append(Uncatalogue(copy.disk))
+                store.effects.append(Uncatalogue(copy.disk))
         store.disk.restore(ranges)
         if (rest := file_size - whole_pages(end)) > 0:
-            self._effects.append(Punch(whole_pages(end), rest, on_disk=True))
+            store.effects.append(Punch(whole_pages(end), rest, on_disk=True))
         self._recorders = sorted({copy.recorded_by for copy in taken} - {0})[-MOST_RECORDERS:]
         return taken
 
     def greeting(
-        self,
-        link_up: Connected,
-        running: list[int],
-        seceded: list[int],
-        health: link.Health,
-        recent: list[Made],
+        self, link_up: Connected, health: link.Health
     ) -> Iterator[link.Inventory | link.Register]:
+        running = {key: task for key, task in self._tasks.assigned.items() if not task.abandoned}
         inventory, settings = self._store.inventory(), self._settings
         page = list(islice(inventory, INVENTORY_PAGE))
         while following := list(islice(inventory, INVENTORY_PAGE)):
@@ -78,13 +74,13 @@ class Enrolment:
             link_up.versions,
             superseded(self._schedulers),
             page,
-            running,
+            list(running),
             health,
-            recent,
+            list(reversed(self._tasks.recent)),
             self.stamps,
             self._recorders,
             settings.resource_amounts,
-            seceded,
+            [key for key, task in running.items() if task.has_seceded],
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from enum import Enum, auto
+
 from msgspec import Struct
 
 from slackwater.core.worker.effects import Copy
@@ -26,20 +28,11 @@ class Connected(Struct, gc=False):
     versions: dict[str, str]
 
 
-class Disconnected(Struct, gc=False):
-    """The link to the scheduler has broken."""
-
-
-class Terminated(Struct, gc=False):
-    """SIGTERM: hand over the results, and then exit."""
-
-
-class Tick(Struct, gc=False):
-    """About ten times a second."""
-
-
-class Heartbeat(Struct, gc=False):
-    """Report health now, for a driver whose ticks are rarer than heartbeats."""
+class Signal(Enum):
+    DISCONNECTED = auto()  # the link to the scheduler has broken
+    TERMINATED = auto()  # SIGTERM: hand over the results, and then exit
+    TICK = auto()  # about ten times a second
+    HEARTBEAT = auto()  # report health now, for a driver whose ticks are rarer than heartbeats
 
 
 class Rates(Struct, gc=False):
@@ -139,8 +132,7 @@ class Ended(Struct, gc=False):
     slot: int
 
 
-LinkEvent = Found | Connected | Disconnected | Terminated | ToWorker
-ClockEvent = Tick | Heartbeat | Rates | Measured
+NodeEvent = Found | Connected | Signal | Rates | Measured
 PeerEvent = Received | Requested | Lagging | Sent | Awaited
 CopyEvent = Written | Loaded | Checked | PeerEvent | FoundDamaged | ReadBack
-Event = LinkEvent | ClockEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended
+Event = ToWorker | NodeEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended

@@ -8,7 +8,7 @@ from functools import lru_cache
 
 from xxhash import xxh3_128
 
-from slackwater.core.worker.slot_effects import Install, SlotEffect, Uninstall
+from slackwater.core.worker.effects import Effect, Install, Uninstall
 from slackwater.protocol.slots import INSTALLED, PLUGIN_SUFFIX
 from slackwater.protocol.tasks import File
 
@@ -31,7 +31,7 @@ class Files:
     Plugins come as files too, and the newest of each name applies to every task.
     """
 
-    def __init__(self, emit: Callable[[SlotEffect], None]) -> None:
+    def __init__(self, emit: Callable[[Effect], None]) -> None:
         self.plugins: tuple[str, ...] = ()  # in the order that they were registered
         self._plugins: dict[str, tuple[int, str]] = {}  # the version and path for each name
         self._registrar = -1, -1  # the session and user of the latest plugin
@@ -58,19 +58,17 @@ class Files:
     def newest_code(self) -> Code:
         return self.code(max(self._versions, default=(0,))[0], *self._registrar)
 
-    def forget(self, version: int) -> None:
-        self._versions = {at: each for at, each in self._versions.items() if at[0] != version}
-        self.code.cache_clear()
-
     def forget_all(self) -> None:
         """For a new connection, on which the scheduler sends every version again."""
         self._versions.clear()
         self.code.cache_clear()
 
-    def remove_unused(self, running: set[str]) -> None:
-        """Deletes forgotten files, but for those in the code of running tasks."""
+    def forget(self, version: int, running: list[Code]) -> None:
+        """Deletes the files of forgotten versions, but for those in the code of running tasks."""
+        self._versions = {at: each for at, each in self._versions.items() if at[0] != version}
+        self.code.cache_clear()
         kept = {each.folder for each in self._versions.values()}
-        kept.update(path.partition("/")[0] for path in (*running, *self.plugins))
+        kept.update(path.partition("/")[0] for paths in (*running, self.plugins) for path in paths)
         for folder in sorted(self._installed - kept):
             self._emit(Uninstall(folder))
         self._installed &= kept

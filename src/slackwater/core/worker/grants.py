@@ -2,25 +2,19 @@
 
 from __future__ import annotations
 
-from typing import Protocol
+from math import inf
 
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
-from slackwater.core.worker.processes.process import Process, State
+from slackwater.core.worker.processes.process import Process, State, pinned_bytes
 from slackwater.core.worker.processes.tree import FRESH_FORK
-from slackwater.core.worker.reclaiming import (
-    PATIENCE_SECONDS,
-    Reclaimer,
-    When,
-    next_inputs,
-    pinned_bytes,
-)
+from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, When
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
+from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol import slots as process
-from slackwater.protocol.base import Cause
 from slackwater.protocol.memory import Allow, NeedMemory, Stage
 
 DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read it back
@@ -28,25 +22,6 @@ DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read i
 LEAST_WAIT_SECONDS, MOST_WAIT_SECONDS = 6.0, 15.0
 HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still growing
 MOST_FORESEEN = 8  # or up to this many times that growth, if a similar task has needed so much
-
-
-class Endings(Protocol):
-    """What can become of a task that waits for memory. A running one loses its process."""
-
-    def oust(self, slot: Process) -> None:
-        """It must give way to other tasks, and start again later."""
-
-    def cannot_fit(self, slot: Process, size: int) -> None:
-        """It needs this much in all, and there would be less even with no other task running."""
-
-    def end(self, task: Task, cause: Cause | None) -> None:
-        """Fails a task that will never fit here, or with no cause gives it back."""
-
-    def crowd_out(self, task: Task, reason: str) -> None:
-        """Refuses a queued or running task for want of room, so that other workers are tried."""
-
-    def describe(self, key: int) -> None:
-        """Asks for the whole of a Run that came in outline."""
 
 
 class Grants:
@@ -60,13 +35,13 @@ class Grants:
     be long, or be waiting for a lock. So the oldest always gets what it asks for or all there is.
     """
 
-    def __init__(self, store: Store, slots: Slots, reclaimer: Reclaimer, endings: Endings) -> None:
+    def __init__(self, store: Store, slots: Slots, reclaimer: Reclaimer, tasks: Tasks) -> None:
         self.waiting_since = 0.0  # of the first in line, if `advance` left it waiting
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
         self._reclaimer = reclaimer
-        self._endings = endings
+        self._tasks = tasks
 
     def advance(self) -> When:
         """Returns what the first process that is left waiting waits for: NOW if there is none."""
@@ -133,12 +108,9 @@ class Grants:
 
     def _pay_for_forks(self, parent: Process, need: NeedMemory) -> None:
         """A fork counts as its parent's for a moment, although its own slot has reserved for it."""
-        everyone = self._slots.everyone
-        forks = [
-            each for each in everyone if each.origin is parent and each.state is State.STARTING
-        ]
-        if 0 < need.wanted - parent.allowance <= FRESH_FORK * len(forks):
-            parent.memory.record(need.wanted)
+        forks = sum(s.origin is parent and s.state is State.STARTING for s in self._slots.everyone)
+        if 0 < need.wanted - parent.allowance <= FRESH_FORK * forks:
+            parent.charge(need.wanted)
             parent.note_growth(need, self._store.now)
             self._slots.tell(parent, Allow(parent.allowance, parent.denied))
 
@@ -149,7 +121,8 @@ class Grants:
         if isinstance(slot.need, process.NeedOutput):
             return self._serve_output(slot, slot.task, slot.need.size)
         if short := self._serve_inputs(slot, slot.task):
-            return self._reclaimer.free(short, slot, next_inputs(slot), self.waiting_since)
+            inputs = [each.key for each in slot.next_inputs]
+            return self._reclaimer.free(short, slot, inputs, self.waiting_since)
         return When.NOW
 
     def _serve_out_of_turn(self, slot: Process, first_waits: When) -> bool:
@@ -205,10 +178,8 @@ class Grants:
             if each.task and _age(each) < _age(slot):
                 lately = now - each.grew_at < max(each.grew_at - each.started, PATIENCE_SECONDS)
                 if is_growing := lately and each.started < each.grew_at:
-                    grown, claim = (
-                        each.peak - each.base,
-                        max(each.peak, _foreseen(each, each.grew_from)),
-                    )
+                    grown = each.peak - each.base
+                    claim = max(each.peak, _foreseen(each, each.grew_from))
                     if grown > each.task.run.most_scratch * 9 // 8:  # as no similar task has
                         claim += int(grown * HEADROOM)
                 is_worth_waiting |= (is_growing or own > wanted) and each.waiting_since is None
@@ -233,9 +204,9 @@ class Grants:
 
     def _grant(self, slot: Process, need: NeedMemory, extra: int = 0) -> bool:
         if need.wanted > slot.allowance:
-            if not slot.memory.grow(need.wanted + extra - slot.allowance):
+            if not slot.grow(need.wanted + extra - slot.allowance):
                 return False
-            slot.counted_at = None
+            slot.counted_at = -inf
             self._slots.tell(slot, Allow(slot.allowance, slot.denied))
         slot.note_growth(need, self._store.now)
         if slot.need is None:
@@ -253,7 +224,7 @@ class Grants:
         elif slot.task is None:
             self._slots.end(slot)
         else:
-            self._endings.cannot_fit(slot, size)
+            self._tasks.cannot_fit(slot, size)
 
     def _break_deadlock(self, line: list[Process], victim: Process | None) -> None:
         """Nothing more can be freed. With no victim, the only running task does not fit."""
@@ -267,7 +238,7 @@ class Grants:
         else:
             if request := line[0].request:  # or else the victim might start again in that room
                 line[0].expected = max(line[0].expected, request.wanted)
-            self._endings.oust(victim)
+            self._tasks.oust(victim)
 
     def _serve_output(self, slot: Process, task: Task, size: int) -> When:
         ledger, store = self._ledger, self._store
@@ -286,7 +257,7 @@ class Grants:
             slot.output = Copy(task.run.key, size, 0, disk=offset)
             self._answer(slot, process.Granted(offset=offset, to_disk=True))
         else:
-            self._endings.cannot_fit(slot, slot.allowance + size)
+            self._tasks.cannot_fit(slot, slot.allowance + size)
         return When.NOW
 
     def _others_may_free(self, size: int, short: int) -> bool:
@@ -308,11 +279,10 @@ class Grants:
 
         Returns the bytes that are lacking.
         """
-        assert isinstance(slot.need, process.NeedInputs)
-        inputs = [task.run.inputs[position] for position in slot.need.positions]
+        inputs = slot.next_inputs
         short = stage(self._store, task, [each for each in inputs if each.data is None])
         if short is None:
-            self._endings.end(task, None)  # an input is out of date
+            self._tasks.end(task)  # an input is out of date
         elif not short and have_arrived(self._store, task):
             task.losses_when_staged = -1
             self._answer(slot, process.Granted(self._slots.pin(slot, task, inputs, crowded=True)))

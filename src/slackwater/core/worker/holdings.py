@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from slackwater.core.worker.disk import Disk
-from slackwater.core.worker.effects import Busy, Copy, Effect, Uncatalogue
+from slackwater.core.worker.effects import Busy, Copy, Uncatalogue
 from slackwater.core.worker.eviction import Eviction
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.ledger import Ledger
@@ -27,9 +27,7 @@ class Holdings:
     unclaimed. Either way its space is freed only once nothing reads or writes there.
     """
 
-    def __init__(
-        self, ledger: Ledger, disk_limit: int, effects: list[Effect], outbox: list[link.FromWorker]
-    ) -> None:
+    def __init__(self, ledger: Ledger, disk_limit: int) -> None:
         self.copies: dict[int, Copy] = {}
         self.uses: dict[int, int] = {}  # by tasks that are queued or running here
         self.eviction = Eviction()  # the copies on record that could leave memory now
@@ -44,27 +42,25 @@ class Holdings:
         self.leaving = 0  # bytes being written out or offered
         self.fetching = 0  # copies
         self.ledger = ledger
-        self._heap = ledger.for_heap()
-        self.disk = Disk(disk_limit, effects)
-        self._effects = effects
-        self._outbox = outbox
+        self.effects = ledger.effects  # these two are for every part of the worker to add to
+        self.outbox: list[link.FromWorker] = []
+        self.disk = Disk(disk_limit, self.effects)
         self._last_number = 0
+
+    def has(self, copy: Copy) -> bool:
+        """False once it has been deleted or replaced."""
+        return self.copies.get(copy.key) is copy
 
     def insert(self, copy: Copy) -> None:
         if (old := self.copies.get(copy.key)) is not None:
             self.delete(old)
         self.copies[copy.key] = copy
-        self._heap.record(self._heap.size + heap_of(copy))
+        self.ledger.charge(heap=heap_of(copy))
 
     def number(self, copy: Copy) -> None:
         """Names a copy as it goes on record. No two have the same number."""
         self.unclaimed.discard(copy)
         self._last_number = copy.number = self._last_number + 1
-
-    def drop_data(self, copy: Copy) -> None:
-        """A tiny copy's bytes have moved from the heap to the arena."""
-        self._heap.shrink(len(copy.data or b""))
-        copy.data = None
 
     def rest(self, copy: Copy, used: bool = True) -> None:
         """Puts a copy where it belongs once something has finished with it."""
@@ -74,7 +70,7 @@ class Holdings:
             self.delete(copy)
         elif copy.pins or copy.busy:
             return
-        elif self.copies.get(copy.key) is not copy:
+        elif not self.has(copy):
             self._release(copy)
         elif copy.key in self.uses:
             return
@@ -91,14 +87,14 @@ class Holdings:
     def delete(self, copy: Copy) -> None:
         """Takes a copy out of the index. Its space follows when nothing is using it."""
         copy.number = 0
-        if self.copies.get(copy.key) is copy:
+        if self.has(copy):
             del self.copies[copy.key]
             self.eviction.discard(copy)
             self.unclaimed.discard(copy)
-            self._heap.shrink(heap_of(copy))
+            self.ledger.charge(heap=-heap_of(copy))
             self.losses += copy.key in self.uses
             if copy.busy >= Busy.LOCATING:
-                self._outbox.append(link.Declined(copy.key))
+                self.outbox.append(link.Declined(copy.key))
         if copy.busy is Busy.OFFERED:
             self.end_offer(copy)
         elif copy.busy is Busy.LOCATING:
@@ -133,19 +129,17 @@ class Holdings:
         self._moved[copy.key] = None
         self.eviction.evicted(copy)
 
-    def take_moves(self) -> link.Spilled | None:
-        """One message for the scheduler, which gives each moved copy's latest place."""
-        if not (self._moved or self.newly_written):
-            return None
-        report = link.Spilled([], [], self.newly_written)
-        for copy in filter(None, map(self.copies.get, self._moved)):
-            (report.loaded if copy.ready else report.keys).append(copy.key)
-        self.newly_written, self._moved = [], {}
-        return report
+    def report_moves(self) -> None:
+        """In one message for the scheduler, which gives each moved copy's latest place."""
+        if self._moved or self.newly_written:
+            self.outbox.append(report := link.Spilled([], [], self.newly_written))
+            for copy in filter(None, map(self.copies.get, self._moved)):
+                (report.loaded if copy.ready else report.keys).append(copy.key)
+            self.newly_written, self._moved = [], {}
 
     def free_disk(self, copy: Copy) -> None:
         if copy.disk >= 0:
-            self._effects.append(Uncatalogue(copy.disk))
+            self.effects.append(Uncatalogue(copy.disk))
             self.disk.free(copy.disk, copy.size)
         copy.disk, copy.disk_damaged = -1, False
 

@@ -13,16 +13,18 @@ class Ledger:
         cap = overhead + heap + allowances + arena.used + available
 
     `available` is negative only after memory was found to be in use already (a larger
-    `overhead`, or `Reservation.record`). Every request is then refused until enough is freed.
+    `overhead`, or a charge). Every request is then refused until enough is freed.
     """
 
-    def __init__(self, cap: int, overhead: int, effects: list[Effect]) -> None:
+    def __init__(self, cap: int, overhead: int, effects: list[Effect], span: int = 0) -> None:
+        """`span` is the arena's address space, if that is limited, as by `ulimit -v`."""
         self.cap = cap
         self.overhead = overhead  # the worker process as measured, and slack
         self.heap = 0  # bookkeeping and tiny results, inside the worker process
         self.allowances = 0  # what task processes may hold
-        self.arena = Extents(cap * ARENA_SPAN)  # results, in shared memory
-        self._effects = effects
+        self._may_fragment = 0 < span < cap * ARENA_SPAN  # so that the widest gap is a limit too
+        self.arena = _Narrow(span, effects) if self._may_fragment else Extents(cap * ARENA_SPAN)
+        self.effects = effects
 
     @property
     def usable(self) -> int:
@@ -30,57 +32,46 @@ class Ledger:
 
     @property
     def available(self) -> int:
-        return self.cap - self.overhead - self.heap - self.allowances - self.arena.used
+        free = self.cap - self.overhead - self.heap - self.allowances - self.arena.used
+        return min(free, self.arena.widest) if self._may_fragment else free
 
     @property
     def untouched(self) -> int:
         """What is available without giving up warm pages: freed ones that the arena still has."""
         return self.available - self.arena.warm
 
-    def for_heap(self) -> Reservation:
-        """An empty reservation for memory inside the worker process."""
-        return Reservation(self, in_worker=True)
+    def charge(self, heap: int = 0, allowances: int = 0) -> None:
+        """Adds what is in use already, which it is too late to refuse, or takes off what is not."""
+        self.heap += heap
+        self.allowances += allowances
+        if heap + allowances > 0:
+            self.settle()
 
-    def for_process(self) -> Reservation:
-        """An empty reservation for a task process and its children."""
-        return Reservation(self, in_worker=False)
+    def reserve(self, heap: int = 0, allowances: int = 0) -> bool:
+        """False, with nothing changed, if it does not fit."""
+        if fits := heap + allowances <= max(self.available, 0):
+            self.charge(heap, allowances)
+        return fits
 
-    def reserve_pages(self, size: int) -> int | None:
-        """The offset of a new range of the arena, or None if it does not fit."""
-        offset = self.arena.allocate(size) if whole_pages(size) <= self.available else None
-        self.settle()
-        return offset
+    def reserve_pages(self, size: int, packed: bool = False) -> int | None:
+        """The offset of a new range of the arena, or None if it does not fit.
 
-    def reserve_packed(self, size: int) -> int | None:
-        """The same, but a small range shares its pages, and so may round up by one page."""
-        if size > MOST_PACKED:
-            return self.reserve_pages(size)
-        offset = self.arena.pack(size) if size <= self.available else None
+        A small range that is `packed` shares its pages, and so may round up by one page.
+        """
+        if packed and size <= MOST_PACKED:
+            offset = self.arena.pack(size) if size <= self.available else None
+        else:
+            offset = self.arena.allocate(size) if whole_pages(size) <= self.available else None
         self.settle()
         return offset
 
     def settle(self) -> None:
         """Gives back as many warm pages as stand in the way of what has been reserved."""
         if (short := -self.untouched) > 0:
-            self._effects.extend(Punch(*extent) for extent in self.arena.cool(short))
+            self.effects.extend(Punch(*extent) for extent in self.arena.cool(short))
 
 
-class NarrowLedger(Ledger):
-    """For an arena whose address space is limited, as by `ulimit -v`, and so can fragment.
-
-    No more is available than fits in its widest gap, and freed pages are given back at once.
-    """
-
-    def __init__(self, cap: int, overhead: int, effects: list[Effect], span: int) -> None:
-        super().__init__(cap, overhead, effects)
-        self.arena = _ColdExtents(span, effects)
-
-    @property
-    def available(self) -> int:
-        return min(super().available, self.arena.widest)
-
-
-class _ColdExtents(Extents):
+class _Narrow(Extents):
     """Keeps nothing warm, since a warm gap can't merge with a cold one."""
 
     def __init__(self, span: int, effects: list[Effect]) -> None:
@@ -90,38 +81,3 @@ class _ColdExtents(Extents):
     def free(self, start: int, size: int) -> None:
         super().free(start, size)
         self._effects.extend(Punch(*extent) for extent in self.cool(self.warm))
-
-
-class Reservation:
-    """One holder's part of the ledger. `size` changes only through these methods."""
-
-    __slots__ = ("_in_worker", "_ledger", "size")
-
-    def __init__(self, ledger: Ledger, in_worker: bool) -> None:
-        self.size = 0
-        self._ledger = ledger
-        self._in_worker = in_worker
-
-    def grow(self, size: int) -> bool:
-        """Adds this much. False, with nothing changed, if it does not fit."""
-        if size > max(self._ledger.available, 0):
-            return False
-        self.record(self.size + size)
-        return True
-
-    def shrink(self, size: int) -> None:
-        assert 0 <= size <= self.size
-        self.record(self.size - size)
-
-    def release(self) -> None:
-        self.record(0)
-
-    def record(self, total: int) -> None:
-        """Sets the size to what is in use already, which it is too late to refuse."""
-        change, self.size = total - self.size, total
-        if self._in_worker:
-            self._ledger.heap += change
-        else:
-            self._ledger.allowances += change
-        if change > 0:
-            self._ledger.settle()

@@ -7,16 +7,18 @@ from collections.abc import Iterator
 from msgspec import Struct
 from msgspec.structs import replace
 
-from slackwater.config.limits import ARENA_SPAN, HEARTBEAT_SECONDS, MIB
+from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import events
 from slackwater.core.worker.acquiring import Acquiring
+from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.assembling import Assembling
 from slackwater.core.worker.departure import Departure
-from slackwater.core.worker.effects import Copy, Effect, Exit, Send
+from slackwater.core.worker.effects import Effect, Exit, Send
 from slackwater.core.worker.enrolment import Enrolment
-from slackwater.core.worker.ledger import Ledger, NarrowLedger
+from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.pausing import Pausing
+from slackwater.core.worker.seceding import Seceding
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
@@ -47,33 +49,24 @@ class WorkerMachine:
         settings: WorkerSettings,
         overhead: int,
         heartbeat: float = HEARTBEAT_SECONDS,
-        span: int | None = None,
+        span: int = 0,
     ) -> None:
         """`span` is the arena's address space, if that is limited."""
         self.settings = settings
-        self._effects: list[Effect] = []
-        self._outbox: list[link.FromWorker] = []
-        effects, outbox = self._effects, self._outbox
-        self.health = health = link.Health()
-        cap = settings.memory_limit
-        if span is None or span >= cap * ARENA_SPAN:
-            self.ledger = Ledger(cap, overhead, effects)
-        else:
-            self.ledger = NarrowLedger(cap, overhead, effects, span)
-        self.store = store = Store(self.ledger, settings.spill_limit, effects, outbox)
-        self.slots = Slots(settings.slots, store, effects)
-        self._pausing = Pausing(
-            settings, store, health, lambda: self.admission, self._pause_changed
-        )
-        self._tasks = Tasks(
-            store, self.slots, health, outbox, self._pausing.out_of_room, 1 - settings.pause_at
-        )
-        self.assigned, self.admission = self._tasks.assigned, self._tasks.admission
-        self._acquiring = Acquiring(store, self._pausing, health, outbox)
-        self._vouching = Vouching(store, effects, outbox)
-        self._assembling = Assembling(store, effects, outbox)
-        self._timesheet = Timesheet(self.slots, self.admission, store, health)
-        self._enrolment = Enrolment(settings, store, effects)
+        self.ledger = Ledger(settings.memory_limit, overhead, [], span)
+        self.store = store = Store(self.ledger, settings.spill_limit)
+        self._effects, self._outbox = store.effects, store.outbox
+        self.slots = slots = Slots(settings.slots, store)
+        self._pausing = pausing = Pausing(settings, store, slots, self._pause_changed)
+        self._tasks = tasks = Tasks(store, slots, pausing)
+        self.health, self.assigned = pausing.health, tasks.assigned
+        self.admission = Admission(store, slots, tasks, 1 - settings.pause_at)
+        self._seceding = Seceding(store, slots, tasks, self.admission)
+        self._acquiring = Acquiring(store, pausing)
+        self._vouching = Vouching(store)
+        self._assembling = Assembling(store)
+        self._timesheet = Timesheet(slots, self.admission, store, self.health)
+        self._enrolment = Enrolment(settings, store, tasks)
         self._departure = Departure(store, settings.drain_timeout)
         self._connecting: events.Connected | None = None
         self._heartbeat = heartbeat
@@ -136,20 +129,15 @@ class WorkerMachine:
             self._outbox.clear()
             self.store.connected = True
             self.slots.connected(self.settings, self._connecting.address)
-            running = [key for key, task in self.assigned.items() if not task.abandoned]
-            seceded = [key for key in running if self.assigned[key].has_seceded]
-            recent = list(reversed(self._tasks.recent))
-            greeting = self._enrolment.greeting(
-                self._connecting, running, seceded, self._measure(), recent
-            )
+            greeting = self._enrolment.greeting(self._connecting, self._measure())
             self._connecting = None
         elif self._outbox and self.store.newly_written:
-            self._report_residence()  # while the scheduler still knows whose results they are
+            self.store.report_moves()  # while the scheduler still knows whose results they are
         if self._outbox and now - self._reported_at > self._heartbeat / 2:
             self._report_health()  # a frame costs the scheduler more than a message does
         elif self._outbox and not self.assigned:
-            self._timesheet.hand_in(now, self._outbox)  # its job may just have ended
-        may_linger = len(self.admission.queue) > 2 * self.settings.slots and not self.health.paused
+            self._timesheet.hand_in()  # its job may just have ended
+        may_linger = len(self.slots.queue) > 2 * self.settings.slots and not self.health.paused
         ready = Ready(greeting, self._effects.copy(), self._outbox.copy(), may_linger)
         self._effects.clear()
         self._outbox.clear()
@@ -162,15 +150,11 @@ class WorkerMachine:
         waits = admission.blocked or admission.holding_back or self.health.paused
         return 0.0 if waits or store.leaving else self._reported_at + self._heartbeat
 
-    def find(self, key: int, checksum: int) -> Copy | None:
-        """A copy that can be read now, with no pin: in memory if `ready`, or else on disk."""
-        return self.store.find(key, checksum)
-
     def _handle_rarer(self, event: events.Event) -> None:
         match event:
-            case events.Tick():
+            case events.Signal.TICK:
                 self._tick()
-            case events.Heartbeat():
+            case events.Signal.HEARTBEAT:
                 self._report_health()
             case events.Measured():
                 self.ledger.overhead = event.overhead
@@ -187,20 +171,25 @@ class WorkerMachine:
                 self.store.damaged_on_disk(event.copy)
             case events.SlotDied():
                 self._tasks.died(event)
-            case File() | ForgetFile() | events.Ended():
-                self.slots.handle(event)
+            case events.Ended():
+                self.slots.ended(self.slots.at(event.slot))
+            case File():
+                self.slots.files.add(event)
+            case ForgetFile():
+                contexts = (slot.context for slot in self.slots.everyone if slot.task)
+                self.slots.files.forget(event.version, [each.code for each in contexts if each])
             case events.Connected():
                 self._connecting = event
             case link.WorkerWelcome():
                 self._enrolment.welcomed(event)
             case Stamps():
                 self._enrolment.stamps.merge(event)
-            case events.Disconnected():
+            case events.Signal.DISCONNECTED:
                 self.store.connected = False
                 self._vouching.forget_questions()
                 self._assembling.disconnected()
                 self._hand_back()
-            case events.Terminated():
+            case events.Signal.TERMINATED:
                 self.health.draining = True
                 self._departure.begin(released=False)
                 self._report_health()
@@ -212,15 +201,15 @@ class WorkerMachine:
     def _advance(self) -> None:
         pausing = self._pausing
         if self.health.paused:
-            pausing.update(bool(self.assigned), self.admission.blocked)
-        self._tasks.seceding.advance()
+            pausing.update(self.admission.blocked)
+        self._seceding.advance()
         if any(slot.leak > MIB and slot.is_idle for slot in self.slots.all):
             self.slots.stop_leaks(room=-pausing.excess_to_spill // 2)
         self.admission.advance(pausing.queue_depth)
         if self._acquiring.pending:
             self._acquiring.advance(self.admission.blocked)
         depth = pausing.queue_depth
-        pausing.update(bool(self.assigned), self.admission.blocked)
+        pausing.update(self.admission.blocked)
         if depth is not None and pausing.queue_depth != depth:
             self.admission.advance(pausing.queue_depth)
         self._vouching.advance()
@@ -235,9 +224,10 @@ class WorkerMachine:
         store.expire_offers()
         for copy in store.unclaimed.expired(now):
             store.delete(copy)
-        self._report_residence()
+        self.store.report_moves()
         stuck = self.health.stalled or bool(self.health.paused and not store.leaving)
-        self._tasks.tick(stuck)
+        self._tasks.tick()
+        self._seceding.tick(stuck)
         self.slots.tick(self.admission.blocked, stuck)
         # Punching holds up reads of the same file, and peers may still be fetching from it.
         quiet = not self.assigned and all(now - s.started > QUIET_SECONDS for s in self.slots.all)
@@ -261,18 +251,14 @@ class WorkerMachine:
     def _report_health(self) -> None:
         self._reported_at = self.store.now
         self._outbox.append(self._measure())
-        self._timesheet.hand_in(self.store.now, self._outbox)
-
-    def _report_residence(self) -> None:
-        if report := self.store.take_moves():
-            self._outbox.append(report)
+        self._timesheet.hand_in()
 
     def _pause_changed(self) -> None:
         self._report_health()
         if self.health.stalled:
             # If fetching a task's inputs is what fills memory, giving it back would only start
             # the same round again. So one task is seen through, to its result or to a refusal.
-            running = len(self.assigned) > len(self.admission.queue)
+            running = len(self.assigned) > len(self.slots.queue)
             waits_for_disk = self.store.leaving and not self.health.out_of_room
             self._hand_back(keep=int(not (running or waits_for_disk)))
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker.admission import Admission
+from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol.pauses import FULL_OF_TASKS, SLOW_DISK
 from slackwater.protocol.workers import Health
@@ -24,20 +24,14 @@ class Pausing:
     """
 
     def __init__(
-        self,
-        settings: WorkerSettings,
-        store: Store,
-        health: Health,
-        tasks: Callable[[], Admission],
-        changed: Callable[[], None],
+        self, settings: WorkerSettings, store: Store, slots: Slots, changed: Callable[[], None]
     ) -> None:
         """`changed` is called when a pause begins, becomes a stall, or ends."""
+        self.health = Health()
         self._spill_at, self._pause_at = settings.spill_at, settings.pause_at
         self._resume_at = (settings.spill_at + settings.pause_at) / 2
         self._store = store
-        self._ledger = store.ledger
-        self._health = health
-        self._tasks = tasks
+        self._slots = slots
         self._changed = changed
         self._since = self._counted_until = 0.0
         self._spilled_before = 0
@@ -45,7 +39,7 @@ class Pausing:
     @property
     def excess_to_spill(self) -> int:
         """Counts what tasks are expected to take too, so that the disk starts in time."""
-        return self._excess(self._spill_at) + self._tasks().foreseen
+        return self._excess(self._spill_at) + self._slots.foreseen
 
     @property
     def excess_to_pause(self) -> int:
@@ -58,13 +52,13 @@ class Pausing:
         While the disk is ending a pause, they all wait. Otherwise the first goes ahead, since
         only a task's end can free memory. With no pause there is no limit.
         """
-        if not self._health.paused:
+        if not self.health.paused:
             return None
         return 0 if self._store.leaving else 1
 
-    def update(self, has_tasks: bool, blocked: bool) -> None:
+    def update(self, blocked: bool) -> None:
         """Spills, pauses and resumes. `blocked` says that a task is waiting for memory."""
-        store, health = self._store, self._health
+        store, health = self._store, self.health
         if health.paused:
             health.paused_seconds += store.now - self._counted_until
         self._counted_until = store.now
@@ -72,18 +66,18 @@ class Pausing:
             self._since, self._spilled_before = store.now, store.spilled
         past = False
         if self.excess_to_spill > 0:
-            if health.paused or self._is_past_pause_at(has_tasks):
+            if health.paused or self._is_past_pause_at():
                 store.evict(self._excess(self._resume_at))
             store.evict(self.excess_to_spill, idly=True)
-            past = self._is_past_pause_at(has_tasks)
+            past = self._is_past_pause_at()
         if past and store.disk.error and not store.leaving and not health.out_of_room:
             self.out_of_room(f"memory is full, and {store.disk.error}")
         elif past and not health.paused:
             self._set("memory is nearly full")
-        elif health.paused and not past and self._may_resume(has_tasks):
+        elif health.paused and not past and self._may_resume():
             self._set("")
         elif (health.paused or store.leaving) and store.now - self._since > self._patience():
-            self._stall(has_tasks)
+            self._stall()
 
     def out_of_room(self, reason: str) -> None:
         """Stalls at once, because nothing more can leave memory."""
@@ -91,37 +85,37 @@ class Pausing:
 
     def _excess(self, share: float) -> int:
         """Bytes past a share of usable memory. Negative if it is short of that share."""
-        ledger = self._ledger
-        return ledger.arena.used + ledger.heap + self._tasks().held - int(ledger.usable * share)
+        ledger = self._store.ledger
+        return ledger.arena.used + ledger.heap + self._slots.held - int(ledger.usable * share)
 
-    def _is_past_pause_at(self, has_tasks: bool) -> bool:
+    def _is_past_pause_at(self) -> bool:
         """An empty node never is, or one whose idle processes alone pass it could never work."""
-        return self.excess_to_pause > 0 and (has_tasks or bool(self._store.copies))
+        return self.excess_to_pause > 0 and (self._slots.has_tasks or bool(self._store.copies))
 
-    def _may_resume(self, has_tasks: bool) -> bool:
+    def _may_resume(self) -> bool:
         store = self._store
-        if not self._health.out_of_room:
-            disk_moves = store.spilled > self._spilled_before or not self._health.stalled
+        if not self.health.out_of_room:
+            disk_moves = store.spilled > self._spilled_before or not self.health.stalled
             return not store.leaving or (disk_moves and self._excess(self._resume_at) <= 0)
-        settled = not (store.leaving or store.disk.error or has_tasks)
+        settled = not (store.leaving or store.disk.error or self._slots.has_tasks)
         relieved = settled or self.excess_to_spill <= 0
         return relieved and store.now - self._since > OUT_OF_ROOM_SECONDS
 
     def _patience(self) -> float:
         """A disk at its usual pace, however slow, only sets the pace of tasks."""
-        store, rate = self._store, self._health.disk_rate
+        store, rate = self._store, self.health.disk_rate
         usual = (store.spilled - self._spilled_before + store.leaving) / rate if rate else 0.0
         return min(STALL_SECONDS + 2 * usual, LONGEST_BRIEF_PAUSE)
 
-    def _stall(self, has_tasks: bool) -> None:
-        store = self._store
-        if not (store.leaving or store.in_flight or has_tasks or self._health.out_of_room):
+    def _stall(self) -> None:
+        store, health = self._store, self.health
+        if not (store.leaving or store.in_flight or self._slots.has_tasks or health.out_of_room):
             self.out_of_room("memory is full, and holds too many results")
-        elif not self._health.stalled:
+        elif not health.stalled:
             self._set(SLOW_DISK if store.leaving else FULL_OF_TASKS, stalled=True)
 
     def _set(self, reason: str, stalled: bool = False, out_of_room: bool = False) -> None:
-        health, now = self._health, self._store.now
+        health, now = self.health, self._store.now
         if not health.paused:
             self._counted_until = now
         health.paused, health.stalled, health.out_of_room = reason, stalled, out_of_room

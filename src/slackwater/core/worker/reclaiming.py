@@ -9,7 +9,6 @@ from slackwater.core.worker.processes.process import Process, State
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol.memory import LEAST_FREE_HEAP
-from slackwater.protocol.slots import NeedInputs
 
 # Waiting this long for running tasks costs about as much as a new process's imports.
 PATIENCE_SECONDS = 0.5
@@ -48,24 +47,25 @@ class Reclaimer:
         """
         ledger, store, slots = self._ledger, self._store, self._slots
         target = ledger.available + short
-        others = [slot for slot in slots.everyone if slot is not own]
-        working = [slot for slot in others if slot.task and slot.waiting_since is None]
+        working = [s for s in slots.everyone if s.task and s.waiting_since is None and s is not own]
         if self.take_back(short, own) or slots.stop_leaks(room=0):
             return When.SOON
         enough = store.evict(short)
         if not enough:
-            coming = self.recount(working, trim=True) | self._shrink_idle()
-            if coming or any(map(_is_about_to_rest, others + slots.tree.ending)):
+            counting = [slots.recount(slot, 0, RECOUNT_SECONDS) for slot in working]
+            for slot in [slot for slot in slots.all if slot.is_idle and not slot.shrunk]:
+                slots.shrink(slot)
+            if any(counting) or any(map(_is_about_to_rest, slots.everyone + slots.tree.ending)):
                 return When.SOON
             patient = bool(working) and store.now - since < PATIENCE_SECONDS
             if (own and own.task) or not patient:
-                kept = set(inputs).union(*map(next_inputs, working))
+                kept = {*inputs, *(each.key for slot in working for each in slot.next_inputs)}
                 enough = store.evict(target - ledger.available, kept)
         if ledger.available >= target:
             return When.NOW
         if enough or store.leaving:
             return When.SOON
-        if not (patient or store.in_flight) and slots.pool.evict(own, not working):
+        if not (patient or store.in_flight) and slots.evict(own, not working):
             return When.SOON
         if working:
             return When.AFTER_TASKS
@@ -75,62 +75,23 @@ class Reclaimer:
         """The first of the means alone. True while memory may still come from it."""
         everyone, least = self._slots.everyone, min(short, self._slots.share // 8)
         urgent = own is not None and own.task is not None
-        resting = [
-            s for s in everyone if s.is_idle and s is not own and s.free_heap >= LEAST_FREE_HEAP
-        ]
-        if resting:
+        idle = [slot for slot in everyone if slot.is_idle and slot is not own]
+        if resting := [slot for slot in idle if slot.free_heap >= LEAST_FREE_HEAP]:
             self._slots.recount(max(resting, key=lambda slot: slot.free_heap), keep=0)
             return True
         for slot in everyone:
             if slot.task is None:
                 if slot.is_idle and slot.allowance - slot.held - slot.free_heap >= LEAST_FREE_HEAP:
-                    self._slots.recount(
-                        slot, keep=None
-                    )  # granted to a parent, or to a thread left behind
+                    self._slots.recount(slot)  # granted to a parent, or to a thread left behind
             elif slot.waiting_since is not None:
                 free_heap = slot.request.free_heap if slot.request else slot.free_heap
                 if free_heap >= LEAST_FREE_HEAP:
                     self._slots.recount(slot, keep=0)
-            elif _lent(slot, urgent) >= least and self._is_due(slot, RECOUNT_SECONDS):
-                self._slots.recount(slot, keep=slot.expected)
+            else:  # what it could do without: for now if that is urgent, or else for good
+                needed = min(slot.held + slot.free_heap, slot.expected) if urgent else slot.expected
+                if slot.allowance - needed >= least:
+                    self._slots.recount(slot, slot.expected, RECOUNT_SECONDS)
         return any(slot.recounting for slot in everyone)
-
-    def recount(
-        self, slots: list[Process], older_than: float = RECOUNT_SECONDS, trim: bool = False
-    ) -> bool:
-        """Asks processes what they hold. False if all have answered lately."""
-        for slot in slots:
-            if self._is_due(slot, older_than):
-                self._slots.recount(slot, keep=0 if trim else None)
-        return any(slot.recounting for slot in slots)
-
-    def _is_due(self, slot: Process, age: float) -> bool:
-        return slot.counted_at is None or self._store.now - slot.counted_at > age
-
-    def _shrink_idle(self) -> bool:
-        idle = [slot for slot in self._slots.all if slot.is_idle and not slot.shrunk]
-        for slot in idle:
-            self._slots.shrink(slot)
-        return bool(idle)
-
-
-def pinned_bytes(slots: Iterable[Process]) -> int:
-    """Of the inputs that these tasks are using, each counted once."""
-    return sum({copy.key: copy.size for slot in slots for copy in slot.pinned}.values())
-
-
-def next_inputs(slot: Process) -> list[int]:
-    """The keys of the inputs that a running task has asked for, for its next step."""
-    if slot.task is None or not isinstance(slot.need, NeedInputs):
-        return []
-    return [slot.task.run.inputs[position].key for position in slot.need.positions]
-
-
-def _lent(slot: Process, urgent: bool) -> int:
-    """What a running task could do without: for now if `urgent`, or else for good."""
-    return slot.allowance - (
-        min(slot.held + slot.free_heap, slot.expected) if urgent else slot.expected
-    )
 
 
 def _is_about_to_rest(slot: Process) -> bool:

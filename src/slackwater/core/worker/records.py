@@ -5,7 +5,6 @@ from __future__ import annotations
 from dataclasses import dataclass, field
 
 from slackwater.config.limits import ALWAYS_SHARED, KIB
-from slackwater.core.worker.ledger import Reservation
 from slackwater.core.worker.restarts import Reason
 from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.tasks import Input, Run
@@ -22,7 +21,7 @@ class Task:
     stepwise: bool  # its inputs don't fit together, so each step asks for its own
     scratch: int  # the memory that it, or a similar task, is known to have needed
     copies_inputs: bool  # it, or a similar task, kept an input after it had ended
-    description: Reservation | None = None  # the worker's heap that a bulky Run takes
+    description: int = 0  # the worker's heap that a bulky Run takes
     awaited: list[Input] = field(default_factory=list)  # inputs on their way into memory
     losses_when_staged: int = -1  # Store.losses, once every input is in memory or on its way
     lost_inputs: bool = False  # inputs that were brought in for it have been pushed out again

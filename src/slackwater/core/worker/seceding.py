@@ -10,14 +10,12 @@ from collections import Counter
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import Admission
-from slackwater.core.worker.grants import Endings
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
-from slackwater.protocol.slots import Secede
-from slackwater.protocol.tasks import Seceded
-from slackwater.protocol.workers import FromWorker
+from slackwater.core.worker.tasks import Tasks
+from slackwater.protocol.base import Cause, Failure
 
 LEFT_BEHIND = 16 * MIB  # by earlier tasks in a waiting task's process: more is worth a restart
 PATIENCE_SECONDS = 3.0  # for which waiting tasks may keep memory from others
@@ -25,40 +23,13 @@ RELIEF_SECONDS = 0.5  # for what one task gave up to reach the others
 
 
 class Seceding:
-    def __init__(
-        self,
-        store: Store,
-        slots: Slots,
-        admission: Admission,
-        endings: Endings,
-        outbox: list[FromWorker],
-    ) -> None:
+    def __init__(self, store: Store, slots: Slots, tasks: Tasks, admission: Admission) -> None:
         self._store = store
         self._slots = slots
         self._admission = admission
-        self._endings = endings
-        self._outbox = outbox
+        self._tasks = tasks
         self._refused = 0  # the latest task to be refused, which returns if nowhere has room
         self._stuck_for = self._ticked_at = 0.0
-
-    def said(self, slot: Process, message: Secede) -> None:
-        slots, task = self._slots, slot.task
-        assert task is not None
-        slot.is_blocked = message.blocked
-        if message.waits == (slot in slots.seceded):
-            return
-        if not message.waits:
-            slots.seceded.remove(slot)
-            return
-        slot.has_imported = True
-        if slots.seceded:
-            slots.pool.setup.share(message.modules)
-        slots.seceded.append(slot)
-        slot.expected = slot.held
-        self._admission.reclaimer.recount([slot], older_than=0)
-        if not task.has_seceded:
-            task.has_seceded = True
-            self._outbox.append(Seceded(task.run.key))
 
     def advance(self) -> None:
         """Lets only deeper tasks start while waiting ones hold much."""
@@ -74,10 +45,9 @@ class Seceding:
         now = self._store.now
         # A waiting process is answered and asks again, so one look may miss that it is stuck.
         elapsed, self._ticked_at = min(now - self._ticked_at, 1.0), now
-        self._stuck_for = max(
-            self._stuck_for + (elapsed if self._is_stuck(stalled) else -elapsed), 0
-        )
-        if self._stuck_for > PATIENCE_SECONDS and self._is_stuck(stalled):
+        is_stuck = self._is_stuck(stalled)
+        self._stuck_for = max(self._stuck_for + (elapsed if is_stuck else -elapsed), 0)
+        if is_stuck and self._stuck_for > PATIENCE_SECONDS:
             self._break_deadlock(stalled)
             self._stuck_for -= RELIEF_SECONDS
 
@@ -99,18 +69,18 @@ class Seceding:
     def _locked_out(self) -> Task | None:
         """A task that can run only in the process of one that may be waiting for it."""
         slots = self._slots
-        for task in self._admission.queue if slots.seceded and slots.pool.staying.keepers else ():
-            keeper = slots.pool.staying.keeper_for(task)
+        for task in slots.queue if any(each.kept for each in slots.seceded) else ():
+            keeper = slots.keeper_for(task)
             if keeper in slots.seceded and _depth(keeper) < task.run.depth:
                 return task
         return None
 
     def _break_deadlock(self, stalled: bool) -> None:
         """By the gentlest means. Of the seceded tasks at one depth, the oldest always stays."""
-        slots, queue = self._slots, self._admission.queue
+        slots, queue = self._slots, self._slots.queue
         if task := self._locked_out():
             reason = "takes a result that can't be pickled, from the process of a task that waits"
-            return self._endings.crowd_out(task, reason)
+            return self._tasks.end(task, Failure(Cause.NO_ROOM, reason))
         depths = Counter(map(_depth, slots.seceded))
         hungry = [each.task for each in slots.all if each.task and each.waiting_since is not None]
         since = self._store.now - RELIEF_SECONDS
@@ -118,7 +88,7 @@ class Seceding:
         # Nothing here can be waiting for these, and a child may be behind them.
         for task in [task for task in queue if depths and task.run.depth <= min(depths)]:
             if not (task.run.sets_up or task.run.once):
-                self._endings.end(task, None)
+                self._tasks.end(task)
         held_up = hungry or [task for task in queue if depths and task.run.depth > min(depths)]
         rivals = [each for each in slots.seceded if depths[_depth(each)] > 1]
         rivals += [each for each in slots.all if each.is_blocked and each not in slots.seceded]
@@ -126,20 +96,18 @@ class Seceding:
             rivals += filter(self._would_be_smaller, slots.seceded)
         rivals = [each for each in rivals if each.task and not each.task.run.once]
         if rivals and (held_up or stalled):
-            self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
+            self._tasks.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
         elif held_up and not (slots.working() or just_asked):
             held = sum(each.held for each in slots.seceded) // MIB
             task = max(held_up, key=lambda task: task.run.depth)
             self._refused = task.run.key
-            reason = (
-                f"does not fit beside {len(slots.seceded)} waiting tasks that hold {held:,} MiB"
-            )
-            self._endings.crowd_out(task, reason)
+            reason = f"does not fit beside {depths.total()} waiting tasks that hold {held:,} MiB"
+            self._tasks.end(task, Failure(Cause.NO_ROOM, reason))
 
     def _would_be_smaller(self, slot: Process) -> bool:
         """Whether a task should start again in a new process, which has only shared imports."""
         assert slot.task is not None
-        is_older = self._slots.pool.setup.template not in (None, *slot.lineage())
+        is_older = self._slots.setup.template not in (None, *slot.lineage())
         return not slot.task.ousted and (is_older or slot.left_behind > LEFT_BEHIND)
 
 

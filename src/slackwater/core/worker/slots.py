@@ -3,46 +3,33 @@
 from __future__ import annotations
 
 from collections import deque
-from typing import Any
 
 from slackwater.config.limits import TILE_SHARE
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker.effects import Copy
-from slackwater.core.worker.events import Ended
+from slackwater.core.worker.effects import Copy, Interrupt
 from slackwater.core.worker.extents import whole_pages
-from slackwater.core.worker.files import Files
 from slackwater.core.worker.processes.pool import Pool
 from slackwater.core.worker.processes.process import Process, State
-from slackwater.core.worker.processes.tree import Tree
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import Reason
-from slackwater.core.worker.slot_effects import Interrupt
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol.base import session_of
 from slackwater.protocol.libraries import LIBRARIES
 from slackwater.protocol.memory import Recount
-from slackwater.protocol.tasks import File, ForgetFile, Input
+from slackwater.protocol.tasks import Input, Seceded
 
 REST_SECONDS = 10.0  # an idle process then gives its caches back
 
 
-class Slots:
+class Slots(Pool):
     """Knows what each process is doing, and what is pinned and reserved for it."""
 
-    def __init__(self, count: int, store: Store, effects: list[Any]) -> None:
-        self.count = count
+    def __init__(self, count: int, store: Store) -> None:
+        super().__init__(count, store)
+        self.queue: list[Task] = []  # that wait for one
         self.least_depth = 0  # of the tasks that may start
         self._caching: deque[int] = deque(maxlen=64)  # sessions whose tasks have left much behind
-        self.files = Files(effects.append)
-        self.tree = tree = Tree(store.ledger, effects.append)
-        self.pool = pool = Pool(count, tree, self.files, store)
-        self.all, self.parents, self.seceded = tree.leaves, tree.parents, pool.seceded
-        self.tell, self.end, self.at = tree.tell, pool.end, tree.by_index.__getitem__
-        self._setup, self._staying = pool.setup, pool.staying
-        self._ledger = store.ledger
-        self._store = store
-        self._effects = effects
 
     @property
     def everyone(self) -> list[Process]:
@@ -58,6 +45,26 @@ class Slots:
         """What any task may take without anybody planning for it."""
         return self.share // 24
 
+    @property
+    def has_tasks(self) -> bool:
+        return bool(self.queue) or any(each.task for each in self.everyone)
+
+    @property
+    def held(self) -> int:
+        """What task processes are known to hold, without what is only lent to them."""
+        return sum([slot.held for slot in self.everyone])
+
+    @property
+    def foreseen(self) -> int:
+        """What running tasks, and those about to start, are expected to take on top of that."""
+        growth, free = 0, self.count
+        for slot in self.all:
+            if slot.task is not None:
+                free -= free > 0
+                if slot.expected > slot.held:
+                    growth += slot.expected - slot.held
+        return growth + sum([task.scratch for task in self.queue[:free]])
+
     def working(self) -> list[Process]:
         """Those whose tasks may end by themselves: they wait neither for memory nor for others."""
         busy = (each for each in self.everyone if each.task and each.waiting_since is None)
@@ -66,102 +73,126 @@ class Slots:
     def least_beside(self, slot: Process) -> int:
         """What other processes would hold if this one alone had a task."""
         fresh = sorted(each.fresh_size for each in self.all if each is not slot)
-        parents = {*slot.lineage(), self._setup.template, self._setup.base} - {slot}
-        return sum(fresh[: max(self.pool.least - 1, 0)]) + sum(
-            each.held for each in parents if each
-        )
+        parents = {*slot.lineage(), self.setup.template, self.setup.base} - {slot}
+        return sum(fresh[: max(self.least - 1, 0)]) + sum(each.held for each in parents if each)
 
     def idle_for(self, task: Task) -> Process | None:
         """A process that can start this task now. If it has none, a later task may still have."""
-        self.pool.short = 0
+        self.short = 0
         if task.run.sets_up:
-            return self._setup.idle_base()
-        if self._setup.catch_up() or task.run.depth < self.least_depth:
+            return self.setup.idle_base()
+        if self.setup.catch_up() or task.run.depth < self.least_depth:
             return None
-        return self.pool.idle_for(task)
+        return self._process_for(task)
 
     def execute(self, slot: Process, task: Task, order: process.Execute) -> None:
         """Adds what depends on the process that is to run the task."""
         code = self.files.code(task.run.files, session_of(order.key), task.run.user)
-        if (context := self._setup.context(slot, code)) != slot.context:
+        if (context := self.setup.context(slot, code)) != slot.context:
             slot.context = order.context = context
         if (run := task.run).members:
             order.members, order.keys = run.members, [(e.key, e.members) for e in run.inputs]
             # Twice what the client plans for, as it can only guess.
             order.most_bytes = 2 * self.share // TILE_SHARE if run.may_cut else 0
-        if slot is self._setup.base:
+        if slot is self.setup.base:
             order.sets_up = True
-            self._setup.began(context)
+            self.setup.began(context)
         else:
-            self.pool.sharing.place(slot, task, order.inputs or [])
+            self.sharing.place(slot, task, order.inputs or [])
         self.tell(slot, order)
 
     def importing(self, slot: Process, module: str) -> None:
         """A process that may become the first holder shares its imports in that way."""
         slot.expected += LIBRARIES[module]
-        may_hold = slot.offered and not self.pool.holders.have_ended
+        may_hold = slot.offered and not self.holders.have_ended
         needs_room = slot.task and Reason.LIBRARIES in slot.task.reasons
         if slot in self.all and not (may_hold or needs_room):
             slot.has_imported = True
-            self._setup.note_import(module)
+            self.setup.note_import(module)
 
     def interrupt(self, slot: Process) -> None:
         """Makes the running task unwind. It ends as CANCELLED, unless it has ended already."""
         slot.interrupted = slot.task
-        self._effects.append(Interrupt(slot.index))
+        self._store.effects.append(Interrupt(slot.index))
 
-    def handle(self, event: File | ForgetFile | Ended) -> None:
-        match event:
-            case File():
-                self.files.add(event)
-            case ForgetFile():
-                self.files.forget(event.version)
-                running = (slot.context for slot in self.everyone if slot.task)
-                self.files.remove_unused({path for each in running if each for path in each.code})
-            case Ended():
-                slot = self.at(event.slot)
-                self.unpin(slot)
-                self.drop_output(slot)
-                self.pool.ended(slot)
+    def secede(self, slot: Process, message: process.Secede) -> None:
+        task, slot.is_blocked = slot.task, message.blocked
+        assert task is not None
+        if message.waits == (slot in self.seceded):
+            return
+        if not message.waits:
+            return self.seceded.remove(slot)
+        if self.seceded:
+            self.setup.share(message.modules)
+        self.seceded.append(slot)
+        slot.expected, slot.has_imported = slot.held, True
+        self.recount(slot, older_than=0)
+        if not task.has_seceded:
+            task.has_seceded = True
+            self._store.outbox.append(Seceded(task.run.key))
+
+    def ended(self, slot: Process) -> None:
+        self.unpin(slot)
+        self.drop_output(slot)
+        self.tree.ended(slot)
+        self._start_ahead()
+        self.holders.end_retired()
 
     def connected(self, settings: WorkerSettings, address: str) -> None:
         self.files.forget_all()
         name = settings.name or address
-        self._setup.identity = process.Identity(name, address, self.count, settings.memory_limit)
-        self._setup.preloads = tuple(filter(None, map(str.strip, settings.preload.split(","))))
+        self.setup.identity = process.Identity(name, address, self.count, settings.memory_limit)
+        self.setup.preloads = tuple(filter(None, map(str.strip, settings.preload.split(","))))
 
     def tick(self, blocked: bool, paused: bool) -> None:
         """`blocked` says that a task is waiting for memory."""
-        self._setup.catch_up()
-        self.pool.tick(blocked or paused)
+        self.setup.catch_up()
+        self.holders.tick(blocked or paused or self._store.leaving > 0)
+        self._sweep()
+        self._end_spares(blocked or paused)
         for slot in self.all + self.parents:
             if slot.interrupted is not None and slot.interrupted is slot.task:
                 self.interrupt(slot)
             if not slot.is_idle:
                 continue
             slot.interrupted = None
-            if slot in self._staying.keepers and (freed := self._staying.take_freed(slot)):
-                self.tell(slot, process.Forget(freed))
+            keys, slot.kept = {c.key for c in slot.kept}, list(filter(self._store.has, slot.kept))
+            if freed := keys - {copy.key for copy in slot.kept}:
+                self.tell(slot, process.Forget(list(freed)))
             resting = not blocked and self._store.now - slot.started > REST_SECONDS
-            is_bloated = self.pool.is_bloated(slot)
-            if resting and slot.holder and self.pool.is_replaceable(slot) and not is_bloated:
+            is_bloated = self._is_bloated(slot)
+            if resting and slot.holder and self._is_replaceable(slot) and not is_bloated:
                 self.end(slot)  # a new fork has its values too
             elif (paused and is_bloated) or (not slot.shrunk and (resting or paused)):
                 self.clear(slot)
 
     def stop_leaks(self, room: int) -> bool:
-        """Clears idle processes whose leaks pass their share of `room`. False if there are none."""
-        leaky = [each for each in self.all if each.is_idle and self.pool.leaks(each, room)]
+        """Clears idle processes whose leaks pass their share of `room`. False if there are none.
+
+        A leak must also be worth the loss of its process's caches.
+        """
+        least = max(self._bloat, room // self.count)
+        leaky = [each for each in self.all if each.leak > max(least, sum(each.caches) // 4)]
+        leaky = [each for each in leaky if each.is_idle and self._is_bloated(each)]
         for slot in leaky:
             self.clear(slot)
         return bool(leaky)
 
     def is_cramped(self, slot: Process, task: Task, expected: int) -> bool:
-        """Whether other clients' caches and imports leave a task too little to spare.
-
-        What is `expected` is a guess, and the task would start again if it were too low.
-        """
-        usable = self._ledger.usable
+        """Whether what earlier tasks left in a process is in this task's way."""
+        if not self._is_bloated(slot):
+            return False
+        usable, once = self._ledger.usable, task.run.once
+        # A task that can't start again is taken to need nearly all that there is.
+        if once or {Reason.LEFT_BEHIND, Reason.OUTGREW} & set(task.reasons):
+            if slot.growth > usable // (8 if once else 32):
+                return True
+        elif task.reasons or expected > self.small_grant:
+            room = usable - self._ledger.heap - expected - sum(e.size for e in task.resident_inputs)
+            if 0 <= room - sum(each.fresh_size for each in self.all) < slot.growth:
+                return True
+        # Other clients' caches must leave some to spare too. What is `expected` is a guess, and
+        # the task would start again if it were too low.
         if slot.growth < usable // 4 or session_of(task.run.key) in self._caching:
             return False
         need = expected + sum(each.size for each in task.stored)
@@ -169,16 +200,18 @@ class Slots:
         for each in self.all:
             is_alike = each.task and session_of(each.task.run.key) in self._caching
             need += max(each.held, slot.held) if is_alike else each.held
-        return need > usable and self.pool.is_bloated(slot)
+        return need > usable
 
     def clear(self, slot: Process) -> None:
         """Replaces an idle process, once shrinking it has been tried."""
         (self.end if slot.shrunk else self.shrink)(slot)
 
-    def recount(self, slot: Process, keep: int | None = None) -> None:
-        if not slot.recounting:
+    def recount(self, slot: Process, keep: int | None = None, older_than: float = -1.0) -> bool:
+        """Asks a process what it holds, unless it has said so lately. True until it answers."""
+        if not slot.recounting and self._store.now - slot.counted_at > older_than:
             slot.recounting = True
             self.tell(slot, Recount(keep))
+        return slot.recounting
 
     def shrink(self, slot: Process) -> None:
         if slot in self.all:
@@ -202,46 +235,43 @@ class Slots:
         self.drop_output(slot)
         slot.move(State.IDLE)
         task, slot.task, slot.shrunk, slot.is_blocked = slot.task, None, False, False
-        slot.is_used |= task is not None
+        slot.is_used, slot.claim = slot.is_used or task is not None, None
         if task and slot.held - slot.base > self._ledger.usable // 4:
             self._caching.append(session_of(task.run.key))
         if slot.is_used:
             slot.note_gain()
-        if slot is self._setup.base:
+        if slot is self.setup.base:
             user = task.run.user if task else None
-            self._setup.finished(slot, user)
-            self._setup.catch_up()
-            self.pool.set_up(user)
-        else:
-            self.pool.became_idle(slot, task)
+            self.setup.finished(slot, user)
+            self.setup.catch_up()
+            return self._after_set_up(user)
+        if task and self.setup.has_own(slot, task.run.user):
+            slot.users.add(task.run.user)
+        if slot.taken:
+            self.sharing.task_ended(slot)
+        if self._is_useless(slot) and slot in self.all:
+            self.end(slot)
 
     def pin(
         self, slot: Process, task: Task, inputs: list[Input], crowded: bool
     ) -> list[process.Placed]:
-        placed = []
-        for each in inputs:
+        all_placed = [process.Placed(e.key, e.checksum, e.size, 0, e.data) for e in inputs]
+        for each, placed in zip(inputs, all_placed, strict=True):
             if each.data is not None:
-                placed.append(process.Placed(each.key, each.checksum, each.size, 0, each.data))
                 continue
             if each.key in task.loaded and slot.need is None:
-                placed.append(process.Placed(each.key, each.checksum, each.size, 0, is_absent=True))
+                placed.is_absent = True
                 continue
             copy = self._store.copies[each.key]
+            placed.data = copy.data
             if task.from_disk:  # not pinned, as the process checks what it reads
-                placed.append(
-                    process.Placed(each.key, each.checksum, each.size, copy.disk, copy.data)
-                )
-                placed[-1].on_disk = True
-                continue
-            copy.pins += 1
-            slot.pinned.append(copy)
-            shared = task.shares(each, crowded)
-            placed.append(
-                process.Placed(
-                    each.key, each.checksum, each.size, copy.offset, copy.data, shared, each.hot
-                )
-            )
-        return placed
+                placed.offset, placed.on_disk = copy.disk, True
+            else:
+                copy.pins += 1
+                slot.pinned.append(copy)
+                placed.offset, placed.hot = copy.offset, each.hot
+                placed.shared = task.shares(each, crowded)
+        return all_placed
 
     def unpin(self, slot: Process) -> None:
         for copy in slot.pinned:

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Container
 
 from slackwater.config.limits import KIB
-from slackwater.core.worker.effects import DISK_FULL, Busy, Catalogue, Copy, Effect, Write
+from slackwater.core.worker.effects import DISK_FULL, Busy, Catalogue, Copy, Write
 from slackwater.core.worker.extents import MOST_PACKED, footprint
 from slackwater.core.worker.holdings import Holdings, heap_of
 from slackwater.core.worker.ledger import Ledger
@@ -28,10 +28,8 @@ def _disk_of(copy: Copy) -> int:
 class Spilling(Holdings):
     """Never removes the bytes of a copy that is on record: they are in memory, on disk or both."""
 
-    def __init__(
-        self, ledger: Ledger, disk_limit: int, effects: list[Effect], outbox: list[link.FromWorker]
-    ) -> None:
-        super().__init__(ledger, disk_limit, effects, outbox)
+    def __init__(self, ledger: Ledger, disk_limit: int) -> None:
+        super().__init__(ledger, disk_limit)
         self.spilled = 0  # bytes written
         self.reading = 0  # copies that tasks are waiting for, which writes would hold up
         self.ahead: set[int] = set()  # keys that are being written, but will stay in memory
@@ -93,14 +91,14 @@ class Spilling(Holdings):
             self._begin(copy, Busy.OFFERED)
             vouching = min(self.leaving / VOUCHING_RATE, MOST_VOUCHING_SECONDS)
             self.offers[copy] = self.now + OFFER_SECONDS + vouching
-            self._outbox.append(link.Offer(copy.key, copy.number))
+            self.outbox.append(link.Offer(copy.key, copy.number))
         else:
             needed = bool(copy.number) or copy.key in self.uses
             if (start := self.reserve_disk(copy.size, packed=True, needed=needed)) is None:
                 return False
             copy.disk = start
             self._begin(copy, Busy.WRITING)
-            self._effects.append(Write(copy))
+            self.effects.append(Write(copy))
             self._owed = max(self._owed - copy.size, 0.0)
         return True
 
@@ -127,7 +125,7 @@ class Spilling(Holdings):
         """Records a write that has succeeded."""
         self.spilled += copy.size
         self.newly_written.append(copy.key)
-        self._effects.append(Catalogue(copy, copy.disk, copy.recorded_by or self.scheduler))
+        self.effects.append(Catalogue(copy, copy.disk, copy.recorded_by or self.scheduler))
 
     def reserve_disk(self, size: int, packed: bool = False, needed: bool = True) -> int | None:
         """Only what is `needed` displaces unclaimed copies, or counts as the disk's failure."""

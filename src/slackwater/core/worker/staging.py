@@ -4,8 +4,9 @@ from __future__ import annotations
 
 from slackwater.config.limits import PAGE
 from slackwater.core.worker.extents import footprint
+from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.records import Task
-from slackwater.core.worker.store import COPY_BOOKKEEPING, Store
+from slackwater.core.worker.store import Store
 from slackwater.protocol.tasks import Input
 
 

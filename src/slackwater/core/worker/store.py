@@ -5,9 +5,8 @@ from __future__ import annotations
 from collections.abc import Iterator
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.effects import Busy, Copy, Fetch, Fill, Move, Read, Warm
+from slackwater.core.worker.effects import Busy, Copy, Fetch, Fill, Read, Warm
 from slackwater.core.worker.extents import MOST_PACKED
-from slackwater.core.worker.holdings import COPY_BOOKKEEPING as COPY_BOOKKEEPING
 from slackwater.core.worker.spilling import Spilling
 from slackwater.protocol import workers as link
 from slackwater.protocol.tasks import Input
@@ -36,25 +35,25 @@ class Store(Spilling):
         self.insert(copy)
         if copy.data is not None:
             if copy.size > LEAST_MOVED and ledger.heap > ledger.cap // HEAP_SHARE:
-                self.move_off_heap(copy)
+                self.pack(copy)
         elif not copy.ready:
             self.is_on_disk(copy)
             self._moved[copy.key] = None
-        elif copy.size <= MOST_PACKED and (offset := ledger.reserve_packed(copy.size)) is not None:
-            self._effects.append(Move(copy.offset, offset, copy.size))
-            ledger.arena.free(copy.offset, copy.size)
-            copy.offset = offset
+        elif copy.size <= MOST_PACKED:
+            self.pack(copy)
         self.number(copy)
         self.rest(copy)
 
-    def move_off_heap(self, copy: Copy) -> bool:
-        """Puts a tiny result in the arena, from where it can be spilled. False if that is full."""
-        assert copy.data is not None
-        if (offset := self.ledger.reserve_packed(copy.size)) is None:
+    def pack(self, copy: Copy) -> bool:
+        """Moves a small result from the heap or its own pages to shared ones, if there is room."""
+        if (offset := self.ledger.reserve_pages(copy.size, packed=True)) is None:
             return False
-        copy.offset = offset
-        self._effects.append(Fill(offset, copy.data))
-        self.drop_data(copy)
+        self.effects.append(Fill(copy.data or copy.offset, offset, copy.size))
+        if copy.data is None:
+            self.ledger.arena.free(copy.offset, copy.size)
+        else:
+            self.ledger.charge(heap=-len(copy.data))
+        copy.offset, copy.data = offset, None
         return True
 
     def use(self, wanted: Input) -> bool:
@@ -91,19 +90,19 @@ class Store(Spilling):
     def bring(self, key: int, size: int, checksum: int, hot: bool) -> Copy:
         """Starts loading or fetching a result. The caller has checked that there is room."""
         copy = self.copies.get(key)
-        offset = self.ledger.reserve_packed(size if copy is None else copy.size)
+        offset = self.ledger.reserve_pages(size if copy is None else copy.size, packed=True)
         assert offset is not None, "the ledger has refused what there was room for"
         if copy is None:
             copy = Copy(key, size, checksum, offset=offset, hot=hot, elsewhere=True)
             self.insert(copy)
             copy.busy = Busy.LOCATING
             self.fetching += 1
-            self._outbox.append(link.Locate(key, checksum))
+            self.outbox.append(link.Locate(key, checksum))
             if size >= LEAST_WARMED:
-                self._effects.append(Warm(offset, size))
+                self.effects.append(Warm(offset, size))
         else:
             copy.offset, copy.busy = offset, Busy.READING
-            self._effects.append(Read(copy))
+            self.effects.append(Read(copy))
             self.reading += 1
             self._owed = 0.0  # results are being used, so the forecast is over
         return copy
@@ -124,18 +123,16 @@ class Store(Spilling):
             return
         if source.address is None:
             if copy.busy is Busy.FETCHING:
-                self._effects.append(Fetch(copy, None))
+                self.effects.append(Fetch(copy, None))
             self.delete(copy)
         else:
             copy.busy, copy.assembled = Busy.FETCHING, False
             copy.source = source if source.turn or copy.source else None
-            self._effects.append(Fetch(copy, source.address))
+            self.effects.append(Fetch(copy, source.address))
 
     def lagging(self, copy: Copy, silent: bool) -> None:
-        if self.copies.get(copy.key) is copy and copy.source and copy.source.turn:
-            self._outbox.append(
-                link.Locate(copy.key, copy.checksum, None, copy.source.turn, silent)
-            )
+        if self.has(copy) and copy.source and copy.source.turn:
+            self.outbox.append(link.Locate(copy.key, copy.checksum, None, copy.source.turn, silent))
 
     def assemble(self, key: int) -> Copy | None:
         """The copy that waited for a source, if it still does. The caller has it gathered."""
@@ -146,7 +143,7 @@ class Store(Spilling):
         return copy
 
     def fetched(self, copy: Copy, address: str, intact: bool) -> None:
-        current = self.copies.get(copy.key) is copy
+        current = self.has(copy)
         copy.busy = Busy.LOCATING  # nothing is writing to it any more
         if current and intact:
             self.fetching -= 1
@@ -156,7 +153,7 @@ class Store(Spilling):
             else:
                 self.announce(copy)
         elif current and self.connected and (copy.key in self.uses or copy.asked_for):
-            self._outbox.append(link.Locate(copy.key, copy.checksum, address))
+            self.outbox.append(link.Locate(copy.key, copy.checksum, address))
         else:
             self.delete(copy)
 
@@ -179,12 +176,12 @@ class Store(Spilling):
 
     def damaged(self, copy: Copy) -> None:
         if copy.number:
-            self._outbox.append(link.Damaged(copy.key, copy.number))
+            self.outbox.append(link.Damaged(copy.key, copy.number))
         self.delete(copy)
 
     def damaged_on_disk(self, copy: Copy) -> None:
         """Bytes that are in memory too are still good. The copy may have gone meanwhile."""
-        if self.copies.get(copy.key) is not copy or copy.disk < 0 or copy.busy is Busy.WRITING:
+        if not self.has(copy) or copy.disk < 0 or copy.busy is Busy.WRITING:
             return
         if copy.ready:
             self.eviction.discard(copy)
@@ -229,7 +226,7 @@ class Store(Spilling):
     def announce(self, copy: Copy) -> None:
         """Tells the scheduler of a copy that it has no record of."""
         self.number(copy)
-        self._outbox.append(link.Fetched(copy.key, copy.number, copy.checksum, copy.size))
+        self.outbox.append(link.Fetched(copy.key, copy.number, copy.checksum, copy.size))
         self.rest(copy)
 
     def free(self, key: int, number: int) -> None:
@@ -254,7 +251,7 @@ class Store(Spilling):
 
         Unclaimed copies are offered again. Nothing else may happen until this has been used up.
         """
-        self.take_moves()
+        self.newly_written, self._moved = [], {}
         for copy in self.copies.values():
             if (unclaimed := copy in self.unclaimed) or copy.number:
                 self.number(copy)

@@ -3,18 +3,15 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.extents import footprint
-from slackwater.core.worker.processes.process import Process
-from slackwater.core.worker.reclaiming import pinned_bytes
+from slackwater.core.worker.pausing import Pausing
+from slackwater.core.worker.processes.process import Process, pinned_bytes
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import Reason
-from slackwater.core.worker.seceding import Seceding
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
@@ -23,7 +20,6 @@ from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_o
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.live import Loaded, Stale
 from slackwater.protocol.memory import FromGate, Halt, Halted, Holding, NeedMemory, Stage
-from slackwater.protocol.workers import FromWorker, Health
 
 RECENT_RESULTS = 1_024
 MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
@@ -38,26 +34,14 @@ class Tasks:
     The exception is a task that the scheduler has stopped, which is reported only if it succeeds.
     """
 
-    def __init__(
-        self,
-        store: Store,
-        slots: Slots,
-        health: Health,
-        outbox: list[FromWorker],
-        out_of_room: Callable[[str], None],
-        reserve_share: float,
-    ) -> None:
-        """`out_of_room` pauses the worker, for the reason given."""
+    def __init__(self, store: Store, slots: Slots, pausing: Pausing) -> None:
         self.assigned: dict[int, Task] = {}
-        self.admission = Admission(store, slots, self, reserve_share)
-        self.seceding = Seceding(store, slots, self.admission, self, outbox)
         self.recent: deque[link.Made] = deque(maxlen=RECENT_RESULTS)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
-        self._health = health
-        self._outbox = outbox
-        self._out_of_room = out_of_room
+        self._pausing = pausing
+        self._outbox = store.outbox
 
     def slot_said(self, index: int, message: process.FromSlot | FromGate) -> None:
         slot = self._slots.at(index)
@@ -86,46 +70,41 @@ class Tasks:
             case Importing():
                 self._slots.importing(slot, message.module)
             case Loaded():
-                if (task := slot.task) and not self._slots.pool.loaded(slot, task, message):
+                if (task := slot.task) and not self._slots.loaded(slot, task, message):
                     self.restart(task, Reason.MOVED, has_run=False)
             case Stale():
-                task = slot.task
-                self._slots.end(slot)
-                if task is not None:
-                    self.restart(task, Reason.MOVED, has_run=False)
+                self._stop(slot, Reason.MOVED)
             case process.InputsCopied():
                 self._slots.unpin(slot)
             case process.Unforkable():
-                self._slots.pool.setup.spoilt(message.repeat)
+                self._slots.setup.spoilt(message.repeat)
             case process.Secede():
-                self.seceding.said(slot, message)
+                self._slots.secede(slot, message)
 
-    def tick(self, paused: bool) -> None:
+    def tick(self) -> None:
         """Ends cancelled tasks that are slow to unwind, and keeps up with what long ones hold."""
-        now, long_running = self._store.now, []
+        now = self._store.now
         for slot in self._slots.all + self._slots.parents:
             if (task := slot.task) is None:
                 continue
             if task.abandoned and now > task.stopped_at + UNWIND_SECONDS:
-                self.end(task, None)
+                self.end(task)
             elif now > slot.started + LONG_TASK_SECONDS and slot.waiting_since is None:
-                long_running.append(slot)
+                self._slots.recount(slot, older_than=LONG_TASK_SECONDS)
             if now > slot.started + LONGEST_TILE_SECONDS:
                 self._halt(slot)
-        self.admission.reclaimer.recount(long_running, LONG_TASK_SECONDS)
-        self.seceding.tick(paused)
 
     def accept(self, run: link.Run) -> None:
-        known, description = self.assigned.get(run.key), None
+        known, description = self.assigned.get(run.key), 0
         if run.bulk and not run.outline:
             if known is None or not (known.run.outline and known.description):
                 return  # it was given back meanwhile
-            self.admission.queue.remove(self.assigned.pop(run.key))
+            self._slots.queue.remove(self.assigned.pop(run.key))
             description, known = known.description, None
         if known is not None:
             known.abandoned = False
             return
-        if self._health.paused and not (description or run.sets_up):
+        if self._pausing.health.paused and not (description or run.sets_up):
             self._outbox.append(link.Returned([run.key]))
             return
         stored = [each for each in run.inputs if each.data is None]
@@ -136,46 +115,40 @@ class Tasks:
         task = Task(run, stored, stepwise, run.scratch, copies, description)
         self.assigned[run.key] = task
         if not all([self._store.use(each) for each in stored]):
-            self.end(task, None)
+            self.end(task)
         elif usable < size < self._ledger.cap and not stepwise and self._obstacle():
-            self.end(task, Cause.NO_ROOM)
+            self.refuse(task)
         elif size > usable and not stepwise:
-            self._fail(task, self._too_large(f"has {size / MIB:.0f} MiB of inputs"))
+            self.end(task, self._too_large(f"has {size / MIB:.0f} MiB of inputs"))
         elif run.bulk > usable * 2 // 3:
-            self._fail(task, self._too_large("has too many inputs"))
+            self.end(task, self._too_large("has too many inputs"))
         elif description:
-            self.admission.queue.insert(0, task)
+            self._slots.queue.insert(0, task)
         else:
             self._enqueue(task)
-            if (
-                run.urgent
-                and sum(each.task is not None for each in self._slots.all) >= self._slots.count
-            ):
+            if run.urgent:
                 self._make_way(session_of(run.key))
 
     def recall(self, recall: link.Recall) -> None:
         for task in filter(None, map(self.assigned.get, recall.keys)):
             if recall.stop and not task.abandoned:
                 task.abandoned, task.stopped_at = True, self._store.now
-            if task in self.admission.queue:
-                self.end(task, None)
-        for slot in () if recall.stop else self._slots.all:
-            if slot.task is not None and slot.task.run.key in recall.keys:
-                self._halt(slot)
-        for slot in self._slots.everyone if recall.stop else ():
-            if slot.task is not None and slot.task.abandoned and slot.interrupted is not slot.task:
-                self._slots.interrupt(slot)
+            if task in self._slots.queue:
+                self.end(task)
+            for slot in self._processes_of(task):
+                if not recall.stop:
+                    self._halt(slot)
+                elif slot.interrupted is not task:
+                    self._slots.interrupt(slot)
 
     def input_gone(self, key: int) -> None:
         if key not in self._store.uses or key in self._store.copies:
             return
-        for task in [t for t in self.assigned.values() if any(e.key == key for e in t.stored)]:
-            if task in self.admission.queue:
-                self.end(task, None)
-        for slot in list(self._slots.all):
-            waiting = slot.task if isinstance(slot.need, process.NeedInputs) else None
-            if waiting and any(each.key == key for each in waiting.awaited):
-                self.end(waiting, None)
+        for task in [t for t in self._slots.queue if any(each.key == key for each in t.stored)]:
+            self.end(task)
+        for task in [slot.task for slot in self._slots.all if slot.task and slot.next_inputs]:
+            if any(each.key == key for each in task.awaited):
+                self.end(task)
 
     def finish(self, slot: Process, result: process.Result) -> None:
         task = slot.task
@@ -194,7 +167,7 @@ class Tasks:
         scratch = slot.peak - slot.held
         if result.keeps:  # before its process is idle, when it could be replaced
             copy.stays = result.stays
-            self._slots.pool.staying.add(slot, copy)
+            slot.kept.append(copy)
         self._leave(slot, result.tainted)
         self._forget(task)
         self._store.add(copy)
@@ -231,9 +204,9 @@ class Tasks:
         elif failure.cause is Cause.MEMORY:
             too_large = self._too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
-            self._fail(task, too_large)
+            self.end(task, too_large)
         else:
-            self._fail(task, failure)
+            self.end(task, failure)
 
     def died(self, event: SlotDied) -> None:
         slot, code = self._slots.at(event.slot), event.code
@@ -245,12 +218,12 @@ class Tasks:
         how = f"signal {-code}" if code < 0 else f"exit code {code}"
         if code == process.DISK_FAILED_EXIT and to_disk:
             self._store.disk.failed("a result could not be written", self._store.now)
-            self.end(task, Cause.NO_ROOM)
+            self.refuse(task)
         elif event.outgrew:
             task.scratch = self._ledger.usable
             self.restart(task, Reason.OUTGREW)
         elif event.was_refused:
-            self._fail(task, self._too_large("asked for one huge block of memory"))
+            self.end(task, self._too_large("asked for one huge block of memory"))
         else:
             task.from_disk = False  # an input may be damaged, which an ordinary load reports
             times = task.reasons.count(Reason.CRASHED) + 1
@@ -265,7 +238,7 @@ class Tasks:
         if not task.may_restart(reason) or (has_run and (task.run.once or is_tile)):
             cause = Cause.MEMORY if task.run.once and reason.is_for_memory else reason.cause
             text = last_words or f"was stopped, because {reason.words}"
-            return self._fail(task, Failure(cause, text))
+            return self.end(task, Failure(cause, text))
         task.reasons += (reason,)
         task.losses_when_staged, task.halted = -1, False
         if has_run and not task.abandoned:
@@ -273,11 +246,12 @@ class Tasks:
             text = f"a task was stopped and will start again, because {reason.words}"
             self._outbox.append(Output(task.run.key, "warning", f"RuntimeWarning: {text}"))
         if task.abandoned or not self._store.connected:
-            self.end(task, None)
+            self.end(task)
         else:
-            self.admission.queue.insert(0, task)
+            self._slots.queue.insert(0, task)
 
     def oust(self, slot: Process) -> None:
+        """Its task must give way to others, and start again later."""
         task = slot.task
         assert task is not None
         wanted = slot.request.wanted if slot.request else slot.held
@@ -286,8 +260,11 @@ class Tasks:
         self._stop(slot, Reason.OUSTED)
 
     def cannot_fit(self, slot: Process, size: int) -> None:
-        """Starts the task again without one more thing that was in its way, if there is one."""
-        task, usable, cap = slot.task, self._ledger.usable, self._ledger.cap
+        """Its task needs this much in all, and there would be less even with no other running.
+
+        It starts again without one more thing that was in its way, if there is one.
+        """
+        task, slots, usable, cap = slot.task, self._slots, self._ledger.usable, self._ledger.cap
         assert task is not None
         left, pinned = slot.left_behind, pinned_bytes([slot])
         hopeless = self._obstacle() or task.run.once
@@ -295,33 +272,21 @@ class Tasks:
         # What was left behind is a low estimate, so the rest is held against the whole cap.
         if Reason.LEFT_BEHIND in may and left > usable // 32 and size - left + pinned < cap:
             self._stop(slot, Reason.LEFT_BEHIND)
-        elif Reason.SHARED_VALUE in may and size < usable and self._slots.pool.evict_holder(slot):
+        elif Reason.SHARED_VALUE in may and size < usable and slots.evict_holder(slot):
             self._stop(slot, Reason.SHARED_VALUE)
-        elif (
-            Reason.LIBRARIES in may
-            and size + pinned < usable
-            and self._slots.pool.evict_libraries()
-        ):
+        elif Reason.LIBRARIES in may and size + pinned < usable and slots.evict_libraries():
             self._stop(slot, Reason.LIBRARIES)
         elif Reason.STORED_INPUTS in may and size < usable < 16 * pinned and not task.stepwise:
             task.from_disk = True
             self._stop(slot, Reason.STORED_INPUTS)
         else:
-            needs = f"needs {-(-(size + pinned) // MIB):,} MiB or more" if size else ""
-            self.end(task, Cause.MEMORY, needs)
-
-    def crowd_out(self, task: Task, reason: str) -> None:
-        self._withdraw(task)
-        self._fail(task, Failure(Cause.NO_ROOM, reason))
-
-    def describe(self, key: int) -> None:
-        self._outbox.append(link.Describe(key))
+            self.refuse(task, size and size + pinned)
 
     def hand_back(self, keep: int = 0) -> None:
         """Set-up stays, as it is for this worker alone."""
-        queue = self.admission.queue
+        queue = self._slots.queue
         while len(queue) > keep and not (queue[-1].run.sets_up and self._store.connected):
-            self.end(queue.pop(), None)
+            self.end(queue.pop())
 
     def _halt(self, slot: Process) -> bool:
         """Has a running tile give back its tail. False if there is none."""
@@ -334,8 +299,9 @@ class Tasks:
 
     def _make_way(self, session: int) -> None:
         """So that an urgent task waits for one member of another client's tile, not for all."""
-        for slot in self._slots.all:
-            if slot.task and session_of(slot.task.run.key) != session and self._halt(slot):
+        running = [(slot, slot.task.run.key) for slot in self._slots.all if slot.task]
+        for slot, key in running if len(running) >= self._slots.count else ():
+            if session_of(key) != session and self._halt(slot):
                 return
 
     def _cut(self, task: Task, cut: link.Cut) -> None:
@@ -345,7 +311,7 @@ class Tasks:
 
     def _enqueue(self, task: Task) -> None:
         """Sessions take turns as their tasks arrive; within one, the lower order goes first."""
-        queue, run = self.admission.queue, task.run
+        queue, run = self._slots.queue, task.run
         place = sum(each.run.sets_up for each in queue) if run.sets_up else len(queue)
         while place and not queue[place - 1].run.sets_up:
             ahead = queue[place - 1]
@@ -363,15 +329,15 @@ class Tasks:
         queue.insert(place, task)
 
     def _stop(self, slot: Process, reason: Reason) -> None:
-        task, has_run = slot.task, slot.request is None or slot.request.stage is not Stage.LOADING
-        assert task is not None
+        task, is_loading = slot.task, slot.request and slot.request.stage is Stage.LOADING
         self._slots.end(slot)
-        self.restart(task, reason, has_run)
+        if task is not None:
+            self.restart(task, reason, has_run=not (is_loading or reason is Reason.MOVED))
 
     def _leave(self, slot: Process, is_tainted: bool) -> None:
         """A process that keeps results has made its own copy of any input that it refers to."""
         slot.is_spent |= is_tainted
-        if is_tainted and slot not in self._slots.pool.staying.keepers:
+        if is_tainted and not slot.kept:
             self._slots.end(slot)
         else:
             self._slots.vacate(slot)
@@ -379,7 +345,7 @@ class Tasks:
     def _obstacle(self) -> str:
         """What is in a task's way that can't be spilled, or "" if only its own size is."""
         ledger = self._ledger
-        descriptions = sum(t.description.size for t in self.assigned.values() if t.description)
+        descriptions = sum(task.description for task in self.assigned.values())
         if ledger.overhead > ledger.cap // 2:
             return "half of it is no task's or result's, such as files left in /dev/shm"
         if self._store.disk.error or ledger.heap - descriptions <= ledger.usable // 2:
@@ -390,37 +356,38 @@ class Tasks:
         cap = self._ledger.cap / MIB
         return Failure(Cause.MEMORY, f"{what}, and does not fit a worker's cap of {cap:g} MiB")
 
-    def end(self, task: Task, cause: Cause | None, needs: str = "") -> None:
-        """With no cause it goes back to the scheduler. Otherwise it fails for want of memory."""
+    def refuse(self, task: Task, size: int = 0) -> None:
+        """Fails a task for want of memory. `size` is what it needs, if that is known."""
         self._withdraw(task)
-        if cause is None:
-            self._forget(task)
-            if not task.abandoned:
-                self._outbox.append(
-                    link.Returned([task.run.key], task.reasons.count(Reason.CRASHED))
-                )
-        elif obstacle := self._obstacle():
+        if obstacle := self._obstacle():
             reason = f"memory is full, and {obstacle}"
-            self._out_of_room(reason)
-            self._fail(task, Failure(Cause.NO_ROOM, reason))
+            self._pausing.out_of_room(reason)
+            self.end(task, Failure(Cause.NO_ROOM, reason))
         else:
-            self._fail(task, self._too_large(needs or "needs more memory than there is"))
+            needs = f"{-(-size // MIB):,} MiB or more" if size else "more memory than there is"
+            self.end(task, self._too_large(f"needs {needs}"))
+
+    def end(self, task: Task, failure: Failure | None = None) -> None:
+        """With no failure it goes back to the scheduler."""
+        self._withdraw(task)
+        self._forget(task)
+        key, crashes = task.run.key, task.reasons.count(Reason.CRASHED)
+        if not task.abandoned:
+            report = link.Erred(key, failure) if failure else link.Returned([key], crashes)
+            self._outbox.append(report)
 
     def _withdraw(self, task: Task) -> None:
         """Takes it off the queue, or ends its process."""
-        if task in self.admission.queue:
-            self.admission.queue.remove(task)
-        for slot in [each for each in self._slots.everyone if each.task is task]:
+        if task in self._slots.queue:
+            self._slots.queue.remove(task)
+        for slot in self._processes_of(task):
             self._slots.end(slot)
 
-    def _fail(self, task: Task, failure: Failure) -> None:
-        self._forget(task)
-        if not task.abandoned:
-            self._outbox.append(link.Erred(task.run.key, failure))
+    def _processes_of(self, task: Task) -> list[Process]:
+        return [each for each in self._slots.everyone if each.task is task]
 
     def _forget(self, task: Task) -> None:
         del self.assigned[task.run.key]
-        if task.description is not None:
-            task.description.release()
+        self._ledger.charge(heap=-task.description)
         for each in task.stored:
             self._store.unuse(each.key)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
 from itertools import takewhile
 
 from slackwater.core.worker.effects import Copy
@@ -10,32 +9,22 @@ from slackwater.core.worker.effects import Copy
 KEEP_SECONDS = 3600.0  # for an operator to notice, and to start again from the right folder
 
 
-class Unclaimed:
-    """Holds them, oldest first, for KEEP_SECONDS. They give way to anything that needs room."""
+class Unclaimed(dict[Copy, float]):
+    """Each with the time until which it is kept, oldest first. They give way to anything else."""
 
     def __init__(self) -> None:
         self.size = 0
-        self._until: dict[Copy, float] = {}
         self._in_arena: dict[Copy, None] = {}  # entries go stale
 
-    def __contains__(self, copy: Copy) -> bool:
-        return copy in self._until
-
-    def __iter__(self) -> Iterator[Copy]:
-        return iter(self._until)
-
-    def __bool__(self) -> bool:
-        return bool(self._until)
-
     def add(self, copy: Copy, now: float) -> None:
-        if copy not in self._until:
-            self._until[copy] = now + KEEP_SECONDS
+        if copy not in self:
+            self[copy] = now + KEEP_SECONDS
             self.size += copy.size
         if copy.offset >= 0:
             self._in_arena[copy] = None
 
     def discard(self, copy: Copy) -> None:
-        if self._until.pop(copy, None) is not None:
+        if self.pop(copy, None) is not None:
             self.size -= copy.size
             self._in_arena.pop(copy, None)
 
@@ -48,4 +37,4 @@ class Unclaimed:
         return None
 
     def expired(self, now: float) -> list[Copy]:
-        return list(takewhile(lambda copy: self._until[copy] <= now, self._until))
+        return list(takewhile(lambda copy: self[copy] <= now, self))

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import defaultdict
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.effects import Busy, Check, Copy, Effect
+from slackwater.core.worker.effects import Busy, Check, Copy
 from slackwater.core.worker.store import Store
 from slackwater.protocol import workers as link
 
@@ -22,10 +22,8 @@ class Vouching:
     meanwhile share the next.
     """
 
-    def __init__(self, store: Store, effects: list[Effect], outbox: list[link.FromWorker]) -> None:
+    def __init__(self, store: Store) -> None:
         self._store = store
-        self._effects = effects
-        self._outbox = outbox
         self._checking: dict[Copy, list[int]] = {}  # the rounds that its check will answer
         self._next: defaultdict[Copy, list[int]] = defaultdict(list)
         self._answers: dict[int, link.Vouched] = {}
@@ -62,7 +60,7 @@ class Vouching:
                 self._check(copy, [])
                 size += max(copy.size, IDLE_CHECK_BYTES // IDLE_CHECKS)
         if self._answers:
-            self._outbox.extend(self._answers.values())
+            self._store.outbox.extend(self._answers.values())
             self._answers.clear()
 
     def forget_questions(self) -> None:
@@ -79,7 +77,7 @@ class Vouching:
         self._checking[copy] = rounds
         self._store.pin(copy)
         disk = -1 if copy.busy is Busy.WRITING else copy.disk
-        self._effects.append(Check(copy, copy.offset if copy.ready else -1, disk))
+        self._store.effects.append(Check(copy, copy.offset if copy.ready else -1, disk))
 
     def _answer(self, copy: Copy, rounds: list[int]) -> None:
         for answer in map(self._answer_to, rounds):

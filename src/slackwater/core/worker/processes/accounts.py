@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 
-from slackwater.core.worker.ledger import Reservation
+from slackwater.core.worker.ledger import Ledger
 from slackwater.protocol.memory import Holding, NeedMemory
 
 
@@ -12,7 +12,8 @@ from slackwater.protocol.memory import Holding, NeedMemory
 class Account:
     """Every size covers the process and all its children."""
 
-    memory: Reservation
+    ledger: Ledger
+    allowance: int = 0  # its part of the ledger, which only `grow` and `charge` change
     held: int = 0  # when it last said so, or asked
     free_heap: int = 0  # and on top of that, freed heap that it can reuse or give back
     base: int = 0  # what it held before its latest task
@@ -28,14 +29,21 @@ class Account:
     stuck_since: float | None = None  # as the first in line, for tasks to end, with no grant
     denied: bool = False  # it has been told that there is no more
     recounting: bool = False  # a Recount is on its way
-    counted_at: float | None = None  # None once it has been granted more
+    counted_at: float = float("-inf")  # unless it has been granted more since
 
-    @property
-    def allowance(self) -> int:
-        return self.memory.size
+    def grow(self, size: int) -> bool:
+        """False, with nothing changed, if that much more does not fit."""
+        if fits := self.ledger.reserve(allowances=size):
+            self.allowance += size
+        return fits
+
+    def charge(self, total: int) -> None:
+        """Sets the allowance to what is in use already."""
+        self.ledger.charge(allowances=total - self.allowance)
+        self.allowance = total
 
     def note(self, holding: Holding, now: float) -> None:
-        self.memory.record(holding.size)
+        self.charge(holding.size)
         self.held, self.free_heap = holding.size - holding.free_heap, holding.free_heap
         self.peak = max(self.peak, holding.peak)
         self.recounting, self.counted_at = False, now
@@ -47,10 +55,7 @@ class Account:
         self.leak, self.caches, self.base = max(self.leak + least, 0), (first, second), self.held
 
     def note_growth(self, need: NeedMemory, now: float) -> None:
-        self.held, self.free_heap, self.request = (
-            max(need.wanted - need.free_heap, 0),
-            need.free_heap,
-            None,
-        )
+        self.held = max(need.wanted - need.free_heap, 0)
+        self.free_heap, self.request = need.free_heap, None
         if self.held > max(self.peak, self.expected):
             self.peak, self.grew_from, self.grew_at = self.held, self.peak, now

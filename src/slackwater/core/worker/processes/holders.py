@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-from slackwater.core.worker.processes.process import Holder, Process
+from slackwater.core.worker.processes.process import Holder, Process, Value, total_size
 from slackwater.core.worker.processes.tree import Tree
-from slackwater.core.worker.processes.values import Value, total_size
 from slackwater.core.worker.store import Store
 from slackwater.protocol.live import Hold
 
@@ -65,9 +64,7 @@ class Holders:
             if running:
                 holder.used_at = store.now
             if not holder.is_tried and any(store.now > fork.started + 1 for fork in running):
-                holder.copied = max(
-                    each.growth for each in running
-                )  # or few long tasks would start
+                holder.copied = max(each.growth for each in running)  # or few long ones would start
             is_wanted = self.is_wanted(holder)
             patience = UNUSED_SECONDS if is_short and not is_wanted else FORGOTTEN_SECONDS
             if store.now > holder.used_at + patience or self._is_wasteful(holder, is_short):
@@ -77,10 +74,10 @@ class Holders:
                     if (copy := store.copies.get(value.key)) and not copy.pins:
                         store.put_on_disk(copy)
 
-    def evict(self, keepers: list[Process]) -> bool:
+    def evict(self) -> bool:
         """The least recently used that can end now. A wanted one goes only if no task can go on."""
         is_stuck = all(not each.task or each.waiting_since for each in self._tree.leaves)
-        free = [h for h in self.sound() if not any(f.task or f in keepers for f in self._forks(h))]
+        free = [h for h in self.sound() if not any(f.task or f.kept for f in self._forks(h))]
         if victims := [each for each in free if not self.is_wanted(each)] or free * is_stuck:
             self.give_up(min(victims, key=lambda each: each.used_at), [])
         return bool(victims)

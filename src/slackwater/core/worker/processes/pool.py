@@ -4,13 +4,10 @@ from __future__ import annotations
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.files import Files
-from slackwater.core.worker.processes.holders import Holders
 from slackwater.core.worker.processes.process import Holder, Process, State
 from slackwater.core.worker.processes.setup import SetUp
 from slackwater.core.worker.processes.sharing import Sharing
-from slackwater.core.worker.processes.staying import Staying
 from slackwater.core.worker.processes.tree import Tree, size_at_start
-from slackwater.core.worker.processes.values import Value, Values
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.live import Loaded
@@ -29,17 +26,18 @@ class Pool:
     cached, unless that user has set something up since.
     """
 
-    def __init__(self, count: int, tree: Tree, files: Files, store: Store) -> None:
+    def __init__(self, count: int, store: Store) -> None:
         self.count = count  # of slots
         self.seceded: list[Process] = []  # whose tasks have given theirs up
         self.short = 0  # of memory, to start a process for the latest task that was asked about
-        self.setup = SetUp(tree, files, store.ledger)
-        self.staying = Staying(store)
-        self.holders = Holders(tree, store)
-        self._values = Values(store, files, count)
-        self.sharing = Sharing(tree, self.setup, self.holders, self._values, store)
-        self._tree, self._all = tree, tree.leaves
-        self._store = store
+        self.files = Files(store.effects.append)
+        self.tree = tree = Tree(store.ledger)
+        self.all, self.parents = tree.leaves, tree.parents
+        self.tell, self.at = tree.tell, tree.by_index.__getitem__
+        self.setup = SetUp(tree, self.files, store.ledger)
+        self.sharing = Sharing(tree, self.setup, self.files, store, count)
+        self.holders = self.sharing.holders
+        self._store, self._ledger = store, store.ledger
         self._start_ahead()
 
     @property
@@ -50,21 +48,26 @@ class Pool:
     @property
     def free_slots(self) -> int:
         free = self.count + len(self.seceded)
-        for each in self._all:
+        for each in self.all:
             free -= each.task is not None
         return free
 
-    def idle_for(self, task: Task) -> Process | None:
+    def keeper_for(self, task: Task) -> Process | None:
+        """The process that a task must run in, as an input's value can't be pickled."""
+        stubs = {self._store.copies.get(each.key) for each in task.stored if each.stays}
+        return next((p for p in self.all if not stubs.isdisjoint(p.kept)), None) if stubs else None
+
+    def _process_for(self, task: Task) -> Process | None:
         """For a task that has a slot. If none can start it now, one may be started for it."""
-        if self.staying.keepers and (keeper := self.staying.keeper_for(task)):
+        if task.stored and (keeper := self.keeper_for(task)):
             return keeper if keeper.is_idle else None
-        values = self._values.of(task) if task.reused else None
+        values = self.sharing.values_of(task) if task.reused else None
         holder, must_be_new = None, False
         if values:
             if self.sharing.is_loading(values):
                 return None
-            owners = [each for each in self._all if each.is_idle and self._owns(each, task, values)]
-            if owners:
+            able = [p for p in self.all if p.is_idle and p.is_sound and not p.lacks(values)]
+            if owners := [each for each in able if self.setup.has_own(each, task.run.user)]:
                 return max(owners, key=lambda each: each.started)
             if self.sharing.must_take_turns(task, values):
                 return None
@@ -72,7 +75,7 @@ class Pool:
             # Only a new process shows whether it is the value that can't be forked.
             must_be_new = any(each.refusals and not each.is_apart for each in values)
             must_be_new &= not (holder and holder.values.issuperset(values))
-        for each in self._all:
+        for each in self.all:
             is_ready = each.state is State.IDLE and not (must_be_new and each.is_used)
             if is_ready and self._is_of(each, holder, task.run.user):
                 return each
@@ -82,9 +85,7 @@ class Pool:
     def loaded(self, process: Process, task: Task, said: Loaded) -> bool:
         """False if its task must go back to the queue, to start in another process."""
         values = self.sharing.loaded(process, task, said)
-        is_ending = process.is_spent or (process.holder and process.holder.is_retired)
-        is_free = not (is_ending or process in self.staying.keepers)
-        if is_free and self._values.are_worth_sharing(values):
+        if process.is_sound and not process.kept and self.sharing.are_worth_sharing(values):
             if said.forkable:
                 self._start(self.holders.promote(process, values, task.run.user)).claim = task
                 return False
@@ -94,80 +95,61 @@ class Pool:
             if not all(value.is_apart for value in values):  # earlier tasks may be the cause
                 self.end(process)
                 return False
-        self._tree.tell(process, Granted())
+        self.tree.tell(process, Granted())
         return True
 
     def end(self, process: Process) -> None:
         """The caller must restart or end its task."""
-        if process in self._all:
-            self.staying.process_ended(process)
+        if process in self.all:
+            for stub in filter(self._store.has, process.kept):
+                self._store.damaged(stub)  # its value is lost
             if process in self.seceded:
                 self.seceded.remove(process)
-            self._tree.end(process)
+            self.tree.end(process)
         elif holder := next((each for each in self.holders.all if each.process is process), None):
             self.holders.end(holder)
         else:
             self.setup.end(process)
 
-    def ended(self, process: Process) -> None:
-        self._tree.ended(process)
-        self._start_ahead()
-        self.holders.end_retired()
-
-    def became_idle(self, process: Process, task: Task | None) -> None:
-        process.claim = None
-        if task and self.setup.has_own(process, task.run.user):
-            process.users.add(task.run.user)
-        if process.taken:
-            self.sharing.task_ended(process)
-        if self._is_useless(process) and process in self._all:
-            self.end(process)
-
-    def set_up(self, user: int | None) -> None:
+    def _after_set_up(self, user: int | None) -> None:
         """The base has taken a step. What only this user had loaded must be loaded again."""
-        for each in (*self._all, *self._tree.parents) if user is not None else ():
+        for each in self.all + self.parents if user is not None else ():
             each.users.discard(user)
         for holder in self.holders.sound():
             if not holder.process.users:
                 self.holders.retire(holder)
-        self.sweep()
+        self._sweep()
 
-    def tick(self, is_short: bool) -> None:
-        self.holders.tick(is_short or self._store.leaving > 0)
-        self.sweep()
-        for each in self._idle() if len(self._all) > self.count else ():
+    def _end_spares(self, is_short: bool) -> None:
+        for each in self._idle() if len(self.all) > self.count else ():
             # The last fork of an image may have cached what its next task needs.
-            is_last = not any(self._is_of(o, each.holder) for o in self._all if o is not each)
+            is_last = not any(self._is_of(o, each.holder) for o in self.all if o is not each)
             is_stale = not is_last and self._store.now > each.started + SPARE_SECONDS
-            is_spare = len(self._all) > self.count + len(self.seceded)
+            is_spare = len(self.all) > self.count + len(self.seceded)
             if is_spare and (is_short or is_stale) and not each.values:
                 self.end(each)
 
-    def sweep(self) -> None:
-        for each in [each for each in self._all if not each.task and self._is_useless(each)]:
+    def _sweep(self) -> None:
+        for each in [each for each in self.all if not each.task and self._is_useless(each)]:
             self.end(each)
         self.holders.end_retired()
 
-    def is_replaceable(self, process: Process) -> bool:
-        return process in self._all and process not in self.staying.keepers
+    def _is_replaceable(self, process: Process) -> bool:
+        return process in self.all and not process.kept
 
-    def is_bloated(self, process: Process) -> bool:
-        return process.allowance - process.fresh_size > self._bloat and self.is_replaceable(process)
-
-    def leaks(self, process: Process, room: int) -> bool:
-        """Whether its leak passes its share of `room`, and is worth the loss of its caches."""
-        least = max(self._bloat, sum(process.caches) // 4, room // self.count)
-        return process.leak > least and self.is_bloated(process)
+    def _is_bloated(self, process: Process) -> bool:
+        has_grown = process.allowance - process.fresh_size > self._bloat
+        return has_grown and self._is_replaceable(process)
 
     def evict(self, own: Process | None, is_last_resort: bool) -> bool:
         """Ends an idle process that has grown or is spare, or else a holder. False if none is."""
-        idle = [each for each in self._idle() if self.is_bloated(each)]
-        if len(self._all) > (self.least if is_last_resort else self.count):
+        idle = [each for each in self._idle() if self._is_bloated(each)]
+        if len(self.all) > (self.least if is_last_resort else self.count):
             idle += [each for each in self._idle() if each is not own]
         if idle:
             self.end(max(idle, key=lambda each: each.allowance))
-        elif self.holders.evict(list(self.staying.keepers)):
-            self.sweep()
+        elif self.holders.evict():
+            self._sweep()
         else:
             return False
         return True
@@ -177,7 +159,7 @@ class Pool:
         holders = [each.holder for each in process.lineage() if each.holder]
         if holders:
             self.holders.give_up(holders[-1], [] if process.offered else process.taken)
-            self.sweep()
+            self._sweep()
         return bool(holders)
 
     def evict_libraries(self) -> bool:
@@ -186,18 +168,18 @@ class Pool:
             return False
         for holder in self.holders.sound():
             self.holders.retire(holder)
-        for each in self._all:
+        for each in self.all:
             each.is_spent = True
-        self.sweep()
+        self._sweep()
         return True
 
     @property
     def _bloat(self) -> int:
-        return min(BLOATED, self._store.ledger.usable // (8 * self.count))
+        return min(BLOATED, self._ledger.usable // (8 * self.count))
 
     def _idle(self) -> list[Process]:
         """Those that may be ended, the first to go first."""
-        idle = [each for each in self._all if each.is_idle and each not in self.staying.keepers]
+        idle = [each for each in self.all if each.is_idle and not each.kept]
         return sorted(idle, key=lambda each: (bool(each.values), each.started))
 
     def _is_of(self, process: Process, holder: Holder | None, user: int | None = None) -> bool:
@@ -205,10 +187,6 @@ class Pool:
         is_current = holder is not None or process.epoch == self.setup.epoch
         is_current = is_current or (user in process.users and self.setup.has_own(process, user))
         return process.holder is holder and is_current and not process.is_spent
-
-    def _owns(self, process: Process, task: Task, values: list[Value]) -> bool:
-        is_sound = not (process.is_spent or (process.holder and process.holder.is_retired))
-        return is_sound and not process.lacks(values) and self.setup.has_own(process, task.run.user)
 
     def _is_useless(self, process: Process) -> bool:
         if process.holder is not None:
@@ -218,25 +196,25 @@ class Pool:
         else:
             is_old = process.epoch != self.setup.epoch and not process.users
             is_useless = is_old or self.setup.has_only_copies(process)
-        return (is_useless or process.is_spent) and process not in self.staying.keepers
+        return (is_useless or process.is_spent) and not process.kept
 
     def _provide(self, task: Task, holder: Holder | None) -> None:
         """Has a process of this image on its way, beside the idle ones if there is room."""
-        coming = [each for each in self._all if not (each.task or each.is_idle)]
+        coming = [each for each in self.all if not (each.task or each.is_idle)]
         claims = [each.claim for each in coming if each.claim]
         if task in claims or len(claims) >= min(self.free_slots, MOST_FRESH):
             return
         if unclaimed := [each for each in coming if not each.claim and self._is_of(each, holder)]:
             unclaimed[0].claim = task
             return
-        if not holder and sum(each.origin is None for each in self._all) >= MOST_FRESH:
+        if not holder and sum(each.origin is None for each in self.all) >= MOST_FRESH:
             self.setup.share(["cloudpickle"])  # so that there is a template
         if self.setup.is_importing and not holder:  # it would import for itself
             return
         origin = holder.process if holder else self.setup.template
-        short, idle = size_at_start(origin) - self._store.ledger.available, self._idle()
-        is_many = len(self._all) >= 2 * self.count + len(self.seceded)
-        if short > 0 and self._tree.ending:
+        short, idle = size_at_start(origin) - self._ledger.available, self._idle()
+        is_many = len(self.all) >= 2 * self.count + len(self.seceded)
+        if short > 0 and self.tree.ending:
             return
         if idle and (short > 0 or is_many):
             self.end(idle[0])
@@ -246,11 +224,11 @@ class Pool:
             self._start(holder).claim = task
 
     def _start_ahead(self) -> None:
-        while len(self._all) + len(self._tree.ending) < self.least:
+        while len(self.all) + len(self.tree.ending) < self.least:
             self._start(None)
 
     def _start(self, holder: Holder | None) -> Process:
-        new = self._tree.start(holder.process if holder else self.setup.template, self._all)
+        new = self.tree.start(holder.process if holder else self.setup.template, self.all)
         new.holder, new.epoch = holder, holder.process.epoch if holder else self.setup.epoch
         new.started = self._store.now
         return new

@@ -2,14 +2,15 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import StrEnum
 
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.processes.accounts import Account
-from slackwater.core.worker.processes.values import Value, total_size
 from slackwater.core.worker.records import Task
 from slackwater.protocol.slots import Context, NeedInputs, NeedOutput
+from slackwater.protocol.tasks import Input
 
 
 class State(StrEnum):
@@ -46,6 +47,7 @@ class Process(Account):
     holder: Holder | None = None  # its origin, if that is one
     values: set[Value] = field(default_factory=set)  # that it has loaded for itself
     users: set[int] = field(default_factory=set)  # for whom it has values or caches
+    kept: list[Copy] = field(default_factory=list)  # stubs of results that can't be pickled
     is_used: bool = False  # a task has ended in it
     has_imported: bool = False  # a library that could be shared
     has_copied: bool = False  # a task in it has used its holder's values
@@ -69,6 +71,18 @@ class Process(Account):
     @property
     def growth(self) -> int:
         return self.held - self.fresh_size
+
+    @property
+    def is_sound(self) -> bool:
+        """Whether it may serve further tasks on its values."""
+        return not (self.is_spent or (self.holder and self.holder.is_retired))
+
+    @property
+    def next_inputs(self) -> list[Input]:
+        """Those that its task has asked for, for its next step."""
+        if self.task is None or not isinstance(self.need, NeedInputs):
+            return []
+        return [self.task.run.inputs[position] for position in self.need.positions]
 
     def move(self, state: State) -> None:
         assert state in ALLOWED[self.state], (self.state, state)
@@ -100,3 +114,31 @@ class Holder:
     @property
     def size(self) -> int:
         return total_size(self.values)
+
+
+@dataclass(slots=True, eq=False)
+class Value:
+    """What the worker has learnt of a large input."""
+
+    key: int
+    stored_size: int
+    size: int = 0  # when loaded
+    uses: int = 0
+    loads: int = 0
+    is_reused: bool = False
+    is_cheap: bool = False  # to load, as arrays are, so it is not kept
+    is_apart: bool = False  # each process keeps its own
+    refusals: int = 0  # by processes that could not be forked
+
+    @property
+    def likely_size(self) -> int:
+        return self.size or 4 * self.stored_size
+
+
+def total_size(values: Iterable[Value]) -> int:
+    return sum(each.size for each in values)
+
+
+def pinned_bytes(processes: Iterable[Process]) -> int:
+    """Of the inputs that their tasks are using, each counted once."""
+    return sum({copy.key: copy.size for each in processes for copy in each.pinned}.values())

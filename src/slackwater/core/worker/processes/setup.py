@@ -110,13 +110,8 @@ class SetUp:
         self.base = self._fork(self.template) if self.template and process.was_up else None
         plugins = self.preloads + self._files.plugins
         self._apart |= self._new | set(plugins).difference(self._tried)
-        self._tried, self._step, self._spoilt, self._new, self._lacks = (
-            plugins,
-            None,
-            False,
-            set(),
-            [],
-        )
+        self._tried, self._new, self._lacks = plugins, set(), []
+        self._step, self._spoilt = None, False
 
     def note_import(self, module: str) -> None:
         """By a task. The libraries are shared once the slots' copies would be large."""

@@ -8,52 +8,80 @@ A holder's fork may load another value, and become a holder of both.
 
 from __future__ import annotations
 
+from collections import OrderedDict
+
 from slackwater.config.limits import MIB
+from slackwater.core.worker.files import Code, Files
 from slackwater.core.worker.processes.holders import Holders
-from slackwater.core.worker.processes.process import Holder, Process
+from slackwater.core.worker.processes.process import Holder, Process, Value, total_size
 from slackwater.core.worker.processes.setup import SetUp
 from slackwater.core.worker.processes.tree import Tree
-from slackwater.core.worker.processes.values import Value, Values, total_size
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
+from slackwater.protocol.base import session_of
 from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE, Loaded
 from slackwater.protocol.slots import Placed
 
 TURN_SECONDS = 10.0  # for the tasks on one value, while others wait whose values don't fit too
 LEAST_WEAR = 32 * MIB  # that is worth a new fork
 MOST_STACKED = 8  # values in a holder, for tasks that take none of them to be put on top
+MOST_REMEMBERED = 1_024  # values
+LEAST_SAVED = 128 * MIB  # by sharing, or a sixteenth of memory; new forks lose what tasks cached
 
 
 class Sharing:
-    def __init__(
-        self, tree: Tree, setup: SetUp, holders: Holders, values: Values, store: Store
-    ) -> None:
+    def __init__(self, tree: Tree, setup: SetUp, files: Files, store: Store, slots: int) -> None:
+        self.holders = Holders(tree, store)
         self._tree = tree
         self._setup = setup
-        self._holders = holders
-        self._values = values
+        self._files = files
         self._store = store
+        self._slots = slots
+        # By key, checksum, and the uploaded code that each is loaded with.
+        self._known: OrderedDict[tuple[int, int, Code], Value] = OrderedDict()
         self._loaded_at = 0.0
+
+    def values_of(self, task: Task) -> list[Value]:
+        """Those of a task's large inputs that are to be kept loaded.
+
+        On its first use one is kept only if that can hardly be in the task's way.
+        """
+        small = self._store.ledger.usable // 32
+        found = self._find(task) if task.reused and not task.stepwise else []
+        return [each for each in found if each.is_reused or each.uses or each.stored_size < small]
+
+    def are_worth_sharing(self, values: list[Value]) -> bool:
+        """Of values that one process has loaded. It sets them apart if they never will be."""
+        if all(each.is_apart for each in values):
+            return False
+        size, usable = total_size(values), self._store.ledger.usable
+        if any(each.loads > 2 for each in values) and size < usable // 3:
+            return True  # tasks change it, and a fork undoes that faster than a load
+        if size * (self._slots - 1) >= min(LEAST_SAVED, usable // 16):
+            return any(each.is_reused for each in values)
+        for value in values:
+            value.is_apart = self._slots > 1
+        return False
 
     def holder_for(self, task: Task, values: list[Value]) -> Holder | None:
         """A new value goes on top of small ones, in case later tasks take them together."""
         setup, user = self._setup, task.run.user
-        holders = [each for each in self._holders.sound() if setup.has_own(each.process, user)]
+        holders = [each for each in self.holders.sound() if setup.has_own(each.process, user)]
         if useful := [each for each in holders if not each.values.isdisjoint(values)]:
             return max(useful, key=lambda each: (total_size(each.values & set(values)), -each.size))
-        if not any(map(self._values.may_share, values)):
+        if not any(map(self._may_share, values)):
             return None
         room = self._store.ledger.usable * 2 // 3 - sum(each.likely_size for each in values)
         for each in holders:
             is_own = each.process.users == {user} and each.process.epoch == setup.epoch
             fits = each.size < room and len(each.values) < MOST_STACKED
-            if is_own and fits and self._holders.is_light(each, values):
+            if is_own and fits and self.holders.is_light(each, values):
                 return each
         return None
 
     def note_holders(self, task: Task) -> None:
         """A queued task does not need the stored bytes of the values that a holder has."""
-        values = self._values.of(task) if self._holders.all else []
+        values = self.values_of(task) if self.holders.all else []
         holder = self.holder_for(task, values) if values else None
         keys = frozenset(each.key for each in values if holder and each in holder.values)
         if keys != task.loaded:
@@ -66,8 +94,8 @@ class Sharing:
         """Whether loading these would push out values that other tasks here are about to use."""
         new = [each for each in values if each.key not in task.loaded]
         loading = [value for each in self._tree.leaves for value in each.offered]
-        others = [each for each in self._holders.sound() if each.values.isdisjoint(values)]
-        busy = sum(each.process.held for each in others if self._holders.is_busy(each))
+        others = [each for each in self.holders.sound() if each.values.isdisjoint(values)]
+        busy = sum(each.process.held for each in others if self.holders.is_busy(each))
         size = busy + sum(each.likely_size for each in new + loading)
         if not (new and (busy or loading)) or size < self._store.ledger.usable * 2 // 3:
             return False
@@ -77,7 +105,7 @@ class Sharing:
 
     def foreseen(self, task: Task, process: Process) -> int:
         """What must fit besides tasks' own needs, if this task is to start in this process."""
-        if not (growth := _growth(process, self._values.of(task))):
+        if not (growth := _growth(process, self.values_of(task))):
             return 0
         growth += sum(_growth(each, each.taken) for each in self._tree.leaves if each.taken)
         return growth + self._store.ledger.usable // 12  # short of a pause
@@ -89,13 +117,14 @@ class Sharing:
                 placed.keep = not task.from_disk
         if not task.reused:
             return
-        process.taken = values = self._values.of(task)
-        self._values.note_start(task)
+        process.taken = values = self.values_of(task)
+        for value in self._find(task):
+            value.uses += 1
         process.users.add(task.run.user)
-        self._holders.note_use(process.holder, task.run.user)
+        self.holders.note_use(process.holder, task.run.user)
         new = [each for each in values if not (process.holder and each in process.holder.values)]
         new = [each for each in new if each.key not in task.loaded]
-        process.offered = list(filter(self._values.may_share, new))
+        process.offered = list(filter(self._may_share, new))
         for placed in inputs:
             placed.keep |= any(placed.key == value.key for value in values)
             placed.offer = any(placed.key == value.key for value in process.offered)
@@ -104,7 +133,7 @@ class Sharing:
         """Returns the values that it has for itself."""
         values = [each for each in process.taken if each.key in said.costly]
         for value in set(process.offered).difference(values):
-            self._values.note_cheap(value)
+            value.is_cheap = True
         process.offered = []
         if said.fresh and values:
             for value in (new := [e for e in values if e not in process.values] or values):
@@ -127,10 +156,27 @@ class Sharing:
         holder.copied = max(next_copied, holder.copied * 7 // 8 if holder.is_tried else 0)
         holder.is_tried, holder.used_at = True, self._store.now
         # If tasks touch the same pages, a new fork would only copy them again.
-        most = max(
-            LEAST_WEAR, 2 * holder.first_copied, holder.size // (2 * self._setup.identity.slots)
-        )
+        most = max(LEAST_WEAR, 2 * holder.first_copied, holder.size // (2 * self._slots))
         fork.is_spent |= copied > most and added > holder.first_copied // 2
+
+    def _may_share(self, value: Value) -> bool:
+        """With one slot, that is known only once tasks have made it load the value again."""
+        return not (value.is_apart or (self._slots == 1 and value.loads))
+
+    def _find(self, task: Task) -> list[Value]:
+        """Also strikes the cheap ones from the task's `reused`."""
+        code, found = self._files.code(task.run.files, session_of(task.run.key), task.run.user), {}
+        for each in task.reused:
+            name = each.key, each.checksum, code
+            if (value := self._known.get(name)) is None:
+                value = self._known[name] = Value(each.key, each.size)
+            self._known.move_to_end(name)
+            value.is_reused |= each.hot or value.uses > 1 or self._store.uses.get(each.key, 0) > 1
+            found[each.key] = value
+        while len(self._known) > max(MOST_REMEMBERED, len(found)):
+            self._known.popitem(last=False)
+        task.reused = [each for each in task.reused if not found[each.key].is_cheap]
+        return [found[each.key] for each in task.reused]
 
 
 def _growth(process: Process, values: list[Value]) -> int:

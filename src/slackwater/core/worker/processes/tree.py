@@ -2,13 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from itertools import count
 
 from slackwater.config.limits import MIB
+from slackwater.core.worker.effects import End, Start, Tell
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.processes.process import Process, State
-from slackwater.core.worker.slot_effects import End, SlotEffect, Start, Tell
 from slackwater.protocol.memory import ToGate
 from slackwater.protocol.slots import ToSlot
 
@@ -19,20 +18,20 @@ FRESH_FORK = 4 * MIB  # the pages that a fork copies as it starts
 class Tree:
     """A fork is charged only for its own pages, so a process stays charged while it has forks."""
 
-    def __init__(self, ledger: Ledger, emit: Callable[[SlotEffect], None]) -> None:
+    def __init__(self, ledger: Ledger) -> None:
         self.leaves: list[Process] = []  # the task processes
         self.parents: list[Process] = []  # the images and the base
         self.ending: list[Process] = []
         self.by_index: dict[int, Process] = {}  # all that are charged
         self._ledger = ledger
-        self._emit = emit
+        self._emit = ledger.effects.append
         self._indices = count()
 
     def start(self, origin: Process | None, among: list[Process]) -> Process:
         """Forks `origin` once it has carried out its earlier orders, or starts a new Python."""
         size = size_at_start(origin)
-        new = Process(next(self._indices), origin, size, memory=self._ledger.for_process())
-        new.memory.record(size)  # it can't be asked to wait
+        new = Process(next(self._indices), origin, size, ledger=self._ledger)
+        new.charge(size)  # it can't be asked to wait
         new.held, new.inherited = size, origin.allowance if origin else 0
         among.append(new)
         self.by_index[new.index] = new
@@ -49,9 +48,8 @@ class Tree:
 
     def came_up(self, process: Process) -> None:
         process.was_up, process.fresh_size = True, process.held
-        process.inherited = max(
-            process.inherited, process.origin.allowance if process.origin else 0
-        )
+        if process.origin is not None:
+            process.inherited = max(process.inherited, process.origin.allowance)
 
     def end(self, process: Process) -> None:
         process.move(State.ENDING)
@@ -67,14 +65,14 @@ class Tree:
             if each.state is not State.GONE:
                 break
             shared = [fork.inherited for fork in self.by_index.values() if fork.origin is each]
-            each.memory.record(min(each.allowance, max(shared, default=0)))
+            each.charge(min(each.allowance, max(shared, default=0)))
             each.held = each.allowance
             if not shared:
                 del self.by_index[each.index]
 
     def charge_for_freed(self, process: Process, size: int) -> None:
         """Its forks keep this much that its origin has freed."""
-        process.memory.record(process.allowance + size)
+        process.charge(process.allowance + size)
         for fork in self.by_index.values():
             fork.inherited += size if fork.origin is process else 0
 
