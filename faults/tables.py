@@ -160,16 +160,13 @@ def spilling_exchange(job: Job) -> Answer:
 
 
 def take_two_hops() -> None:
-    """Has this process plan its exchanges as it would large ones, in both ways in turn."""
-    turns = itertools.cycle([True, False])
+    """Has this process plan its exchanges as large ones, for a small and a wide cluster in turn."""
+    members = itertools.cycle([1, 2])
 
-    def grid_for(sources: int, outputs: int, survey: grids.Survey, _: bool) -> grids.Grid | None:
+    def grid_for(sources: int, outputs: int, survey: grids.Survey) -> grids.Grid | None:
         if min(sources, outputs) <= 2:
             return None
-        workers, teams = max(survey()[0], 1), math.isqrt(outputs)
-        if next(turns):
-            return grids.AtSenders(teams, workers)
-        return grids.AtReaders(sources, teams, workers)
+        return grids.Grid(math.isqrt(outputs), max(survey()[0], 1), next(members))
 
     vars(exchanges)["grid_for"] = grid_for
 

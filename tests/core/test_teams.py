@@ -1,5 +1,6 @@
 """Teams of a two-hop exchange, as workers turn out to be slow or come to steal."""
 
+from collections import Counter
 from math import inf
 
 from slackwater.core.scheduler.placement.teams import (
@@ -7,9 +8,9 @@ from slackwater.core.scheduler.placement.teams import (
     Teams,
     leaving_seconds,
 )
-from slackwater.core.state.records import Slowness
+from slackwater.core.state.records import DONE, Slowness
 
-from .test_placement import Scene
+from .test_placement import Scene, sent
 
 
 def test_teams_make_way_for_a_slow_worker_only_between_exchanges():
@@ -20,7 +21,7 @@ def test_teams_make_way_for_a_slow_worker_only_between_exchanges():
         for _ in range(2):
             scene.cluster.now += seconds / 2
             teams.reset()
-        return [teams.least_loaded((team, 4)) for team in range(4)]
+        return [teams.member_for(scene.task(team=(team, 4))) for team in range(4)]
 
     assert members_after(0) == scene.workers
     scene.workers[0].slow = Slowness(1, 4, 1)
@@ -33,3 +34,43 @@ def test_a_short_task_stays_in_its_team_if_moving_it_would_open_many_links():
         scene = Scene(workers)
         task = scene.task(seconds=0.1, team=(0, workers))
         assert leaving_seconds(scene.cluster, task, *scene.workers[:2]) == cost
+
+
+def sources(scene, groups, each, crews=1):
+    return [
+        [scene.task(team=(0, 1), source_group=(group, crews)) for _ in range(each)]
+        for group in range(groups)
+    ]
+
+
+def test_a_group_goes_to_one_crew_and_the_next_to_a_site_that_is_free():
+    scene = Scene(workers=80, machines=10)
+    groups = sources(scene, 30, 24)
+    scene.ready(*(task for group in groups for task in group))
+    hosts = [{task.worker and task.worker.host for task in group} for group in groups]
+    assert sorted(hosts[:10], key=min) == [{f"m{at}"} for at in range(10)]
+    assert hosts[10:] == [{None}] * 20
+    while busy := [sent(each)[0] for each in scene.workers[:8] if each.assigned]:
+        made = Counter(task.worker.host for task in busy)
+        for task in busy:
+            scene.finish(task)
+        assert made.keys() == {"m0"}
+    assert all(task.state == DONE for group in groups[10:] for task in group)
+
+
+def test_a_source_that_comes_late_joins_its_crew():
+    scene = Scene(workers=80, machines=10)
+    (group,) = sources(scene, 1, 12, crews=2)
+    scene.ready(*group[:2])
+    scene.ready(*group[2:])
+    crew = {task.worker for task in group}
+    assert len(crew) == 4 and len({worker.host for worker in crew}) == 1
+
+
+def test_a_group_is_regrouped_at_the_site_that_has_most_of_its_blocks():
+    scene = Scene(workers=80, machines=10)
+    blocks = [scene.result(scene.workers[at], 1 << 20) for at in (3, 17, 18, 23, 70)]
+    section = scene.task(*blocks).result
+    options = {"source_group": (0, 1), "regroups": True}
+    tasks = scene.ready(*(scene.task(section, team=(team, 8), **options) for team in range(8)))
+    assert [task.worker for task in tasks] == scene.workers[16:24]

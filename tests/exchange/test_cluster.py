@@ -12,7 +12,7 @@ from slackwater.exchange.rows import chunks, chunks_of
 from slackwater.graph import exchanges, grids
 from slackwater.protocol.exchanges import Assemble, Directory
 
-GRIDS = grids.AtSenders(4, 3), grids.AtReaders(80, 4, 3)
+GRIDS = grids.Grid(4, 3), grids.Grid(4, 1, members=3)
 
 
 def piece(source, output, words):
@@ -81,7 +81,7 @@ def slow_cut(source):
     return chunks(range(4), [bytes(1 << 20)] * 4)
 
 
-@pytest.mark.parametrize("grid", [None, grids.AtSenders(2, 1)])
+@pytest.mark.parametrize("grid", [None, grids.Grid(2, 1)])
 def test_an_exchange_that_the_disks_cannot_hold_fails_before_they_fill(monkeypatch, grid):
     monkeypatch.setattr(exchanges, "grid_for", lambda *_: grid)
     cuts = [Task(None, slow_cut, source) for source in range(2_000)]

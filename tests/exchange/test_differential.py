@@ -202,8 +202,8 @@ def client():
 def test_dataframes_on_a_cluster(client, monkeypatch, seed):
     plans = [
         lambda *_: None,
-        lambda *_: grids.AtSenders(TEAMS, 2),
-        lambda sources, *_: grids.AtReaders(sources, TEAMS, 2),
+        lambda *_: grids.Grid(TEAMS, 2),
+        lambda *_: grids.Grid(TEAMS, 1, members=2),
     ]
     monkeypatch.setattr(exchanges, "grid_for", plans[seed % len(plans)])
     check(random_operation(random.Random(-seed)), describe_with_blocks, client.get, [1])

@@ -1,5 +1,4 @@
 import itertools
-from collections import Counter
 
 import dask
 import numpy as np
@@ -8,6 +7,7 @@ from dask.task_spec import Task, TaskRef
 
 from slackwater.exchange.declaring import declare
 from slackwater.exchange.rows import chunks, chunks_of
+from slackwater.exchange.sites import sites_of
 from slackwater.graph import compile_graph, grids
 
 
@@ -47,7 +47,7 @@ def test_one_hop_is_a_task_for_each_source_and_output_and_one_more():
 def test_edges_grow_with_sources_plus_outputs():
     tasks = specs(*exchange("x", 3_000, 3_000), cluster=(1_000, 14))
     assert sum(len(task.deps) for task in tasks) < 2 * 6_000
-    assert {task.options.team[1] for task in tasks if task.sections and task.options} == {42}
+    assert {task.options.team[1] for task in tasks if task.sections and task.options} == {71}
 
 
 @pytest.mark.parametrize("surveyed", [False, True])
@@ -65,46 +65,79 @@ def test_both_sides_of_a_merge_are_joined_where_it_runs(surveyed):
 
 
 @pytest.mark.parametrize(
-    ("sources", "outputs", "cluster", "is_placed", "kind", "teams"),
+    ("sources", "outputs", "cluster", "grid"),
     [
-        (2_000, 2_000, (28, 14), False, None, 0),
-        (500, 500, (8, 1), False, None, 0),
-        (10, 100_000, (999, 9), False, None, 0),
-        (2_000, 400, (4, 1), True, grids.AtSenders, 4),
-        (12_000, 12_000, (28, 14), False, grids.AtSenders, 77),
-        (12_000, 12_000, (28, 14), True, grids.AtReaders, 84),
-        (12_000, 12_000, (1_000, 14), False, grids.AtReaders, 84),
-        (300_000, 300_000, (2000, 2000), False, grids.AtReaders, 2000),
+        (2_000, 2_000, (28, 14), None),
+        (500, 500, (8, 1), None),
+        (10, 100_000, (999, 9), None),
+        (2_000, 400, (4, 1), (4, 4, 1)),
+        (12_000, 12_000, (28, 14), (32, 28, 1)),
+        (50_000, 50_000, (1_000, 14), (142, 14, 71)),
+        (50_000, 70, (1_000, 14), (70, 14, 71)),
+        (300_000, 300_000, (2_000, 2_000), (155, 64, 31)),
     ],
 )
-def test_hops(sources, outputs, cluster, is_placed, kind, teams):
-    grid = grids.grid_for(sources, outputs, lambda: cluster, is_placed)
-    assert (type(grid), grid.teams) == (kind, teams) if kind else grid is None
+def test_hops(sources, outputs, cluster, grid):
+    assert grids.grid_for(sources, outputs, lambda: cluster) == grid
 
 
-def makers_by_regrouper(tasks):
+@pytest.mark.parametrize(
+    ("machines", "sizes"),
+    [
+        ([], []),
+        ([4] * 16, [1] * 64),
+        ([71] * 13 + [3], [71] * 13 + [3]),
+        ([80], [10] * 8),
+        ([2] * 256, [8] * 64),
+    ],
+)
+def test_a_site_is_a_worker_or_part_of_a_machine_or_whole_machines(machines, sizes):
+    workers = [[(machine, at) for at in range(count)] for machine, count in enumerate(machines)]
+    sites = sites_of(workers)
+    assert [len(site) for site in sites] == sizes
+    assert list(itertools.chain(*sites)) == list(itertools.chain(*workers))
+
+
+def named(tasks, name):
+    return [task for task in tasks if task.name.startswith(f"('{name}")]
+
+
+@pytest.mark.parametrize(("count", "cluster"), [(700, (4, 1)), (4_000, (8, 2)), (900, (130, 65))])
+def test_a_group_is_regrouped_where_it_was_made(count, cluster):
+    (large, keys), (small, more) = exchange("x", count, count), exchange("y", count - 9, count)
+    tasks = specs(large | small, keys + more, cluster)
     by_key = {task.key + at: task for task in tasks for at in range(len(task.sections) or 1)}
-    asked = {}
-    for task in tasks:
-        if task.name.startswith("('regroup"):
-            makers = {by_key[block].options.team for block in by_key[task.deps[0]].deps}
-            asked.setdefault(task.options.team, set()).update(makers)
-    return asked
+    meetings = {}
+    for task in named(tasks, "regroup"):
+        meeting = by_key[task.deps[0]]
+        assert task.options.regroups
+        assert {by_key[block].options.source_group for block in meeting.deps} == {
+            task.options.source_group
+        }
+        assert meetings.setdefault(task.options.source_group[0], meeting) is meeting
+    assert sum(len(meeting.deps) for meeting in meetings.values()) == 2 * count - 9
 
 
-@pytest.mark.parametrize(("count", "cluster", "sites"), [(700, (4, 1), 4), (4_000, (8, 2), 8)])
-def test_a_group_is_regrouped_where_it_was_made(count, cluster, sites):
-    tasks = specs(*exchange("x", count, count), cluster=cluster)
-    for (place, places), makers in makers_by_regrouper(tasks).items():
-        assert {part * sites // parts for part, parts in makers} == {place * sites // places}
-    teams = (task.options.team for task in tasks if task.name.startswith("('divide"))
-    made = Counter(part * sites // parts for part, parts in teams)
-    assert len(made) == sites and max(made.values()) < 1.1 * min(made.values())
+def test_both_sides_of_a_wide_merge_have_the_same_teams():
+    (large, keys), (small, more) = exchange("x", 6_000, 6_000), exchange("y", 700, 6_001)
+    tasks = specs(large | small, keys + more, cluster=(66, 11))
+    assert len({task.options.team[1] for task in named(tasks, "regroup")}) == 1
 
 
-def test_a_reader_that_regroups_always_asks_the_same_makers():
-    (large, keys), (small, more) = exchange("x", 6_000, 6_000), exchange("y", 700, 6_000)
-    asked = makers_by_regrouper(specs(large | small, keys + more, cluster=(260, 65)))
-    for makers in asked.values():
-        assert sum(260 / parts for _, parts in makers) <= 1.5 * 65
-    assert len(asked) >= 195
+def test_an_output_that_is_the_next_source_keeps_its_team_at_its_groups_site():
+    first, keys = exchange("x", 400, 400)
+    cuts = [Task(None, cut, TaskRef(key), 400) for key in keys]
+    second = declare("y", cuts, {at: (("y", at), join) for at in range(400)}, 400)
+    tasks = specs(first | second, [("y", at) for at in range(400)], cluster=(80, 10))
+    by_key = {task.key + at: task for task in tasks for at in range(len(task.sections) or 1)}
+    sites = set()
+    for meeting in (task for task in tasks if task.name.startswith("('exchange-y")):
+        if "from" in meeting.name:
+            sources = [by_key[key] for key in meeting.deps]
+            places = [divmod(source.options.team[0], 8) for source in sources]
+            assert [team for _, team in places] == [
+                by_key[s.deps[0]].options.team[0] for s in sources
+            ]
+            (site,) = {site for site, _ in places}
+            sites.add(site)
+    assert sites == set(range(10))

@@ -260,11 +260,13 @@ class Compiled:
         scope = Scope(resolve)
         steps = self._steps(place, members, encoder, scope)
         options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
-        team = self._homes.get(members[-1])
-        if self._teams and not team:
-            team = next(filter(None, map(self._teams.get, [*scope.positions, first + place])), None)
-        if team:
+        if team := self._homes.get(members[-1]):
             options = replace(options or Options(), team=team)
+        elif self._teams:
+            taken = next(filter(None, map(self._teams.get, scope.positions)), None)
+            made = self._teams.get(first + place)
+            if where := taken.then(made) if taken and made else taken or made:
+                options = replace(options or Options(), **where._asdict())
         encoder.add_task(first + place, group, steps, scope, self._uses[place], options)
         if place in self._outputs:  # so that `explain` knows it by its future's key
             encoder.batch.tasks[-1].name = name_of(self._outputs[place][0])
@@ -313,7 +315,7 @@ class Compiled:
         following = self._last_nodes[place + 1 : place + 1 + self._uses[place]]
         sections = [nodes[number].args[1] for number in following]
         key, name = self._first_key + place + 1, name_of(meeting.key)
-        team = self._teams.get(self._first_key + place)
+        team = where.team if (where := self._teams.get(self._first_key + place)) else None
         encoder.add_exchange(key, name, group_of(meeting.key), scope, sections, team)
         return len(sections)
 

@@ -9,7 +9,6 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Mapping, Sequence
 from functools import cache
-from itertools import cycle
 from typing import Any
 
 import numpy as np
@@ -17,9 +16,8 @@ from dask.task_spec import Alias, GraphNode, Task, TaskRef
 
 from slackwater.exchange import steps
 from slackwater.exchange.declaring import Meeting, Section
-from slackwater.graph.batch import Handle
 from slackwater.graph.edges import Numbers
-from slackwater.graph.grids import AtReaders, Grid, Team, grid_for
+from slackwater.graph.grids import Grid, Place, grid_for
 from slackwater.graph.grids import Survey as Survey
 from slackwater.graph.topology import Topology
 
@@ -35,15 +33,14 @@ class Plan:
             for key, node in zip(topology.keys, topology.nodes, strict=True)
             if node is not None
         }
-        self.teams: dict[Hashable, Team] = {}  # where a source, or a section's user, should run
+        self.teams: dict[Hashable, Place] = {}  # where a source, or a section's user, should run
         self._topology = topology
         self._starts, self._users = topology.edges.reversed().by_owner()
         self._input_counts = topology.edges.reversed().uses()
         self._is_output = np.isin(np.arange(len(topology.keys)), topology.outputs)
         meetings = of_kind(topology, Meeting)
         self._inline_merge_sides(meetings)
-        self._futures = sum(isinstance(each, Handle) for each in topology.constants.values())
-        self._shared: dict[int, Grid] = {}  # by the number of teams, laid out for the largest
+        self._shared: dict[int, Grid] = {}  # by the number of outputs, laid out for the largest
         survey = cache(survey)
         for meeting in sorted(meetings, key=lambda each: -len(topology.nodes[each].args)):
             self._plan_hops(meeting, survey)
@@ -83,13 +80,14 @@ class Plan:
         topology, graph = self._topology, self.graph
         count, *sources = topology.nodes[number].args
         keys = [topology.keys[topology.target[topology.index[each.key]]] for each in sources]
-        grid = grid_for(len(sources), count, survey, 2 * self._futures >= len(sources))
+        grid = grid_for(len(sources), count, survey)
+        if grid is not None:  # both sides of a merge use the same links, though one has a survey
+            alike = (self._shared.get(each) for each in (count, count - 1, count + 1))
+            grid = self._shared[count] = next(filter(None, alike), grid)
         for source, key in enumerate(keys):
             graph[key] = Task(
                 key, steps.divide, graph[key], source, count, grid.teams if grid else 0
             )
-        if isinstance(grid, AtReaders):  # so that both sides of a merge use the same links
-            grid = self._shared.setdefault(grid.teams, grid)
         if grid is not None:
             self._add_hop(number, keys, grid)
 
@@ -100,28 +98,27 @@ class Plan:
         (name, index), (count, *sources) = meeting.key, meeting.args
         wanted = {each: topology.nodes[each].args[1] for each in self._users_of(number)}
         regrouped: dict[int, list[TaskRef]] = {output % teams: [] for output in wanted.values()}
-        within, groups = -(-count // teams), grid.groups(len(sources))
-        for group, members in enumerate(groups):
+        within = -(-count // teams)
+        for members, made in grid.groups(len(sources), len(self.teams)):
             start, stop = members.start, members.stop
-            makers = cycle(grid.makers(group, len(groups)))
-            self.teams.update(zip(keys[start:stop], makers, strict=False))
+            self.teams.update(dict.fromkeys(keys[start:stop], made))
             first = name, index, "from", start
             graph[first] = Meeting(first, steps.meet, teams, *sources[start:stop])
             for team, blocks in regrouped.items():
                 section = self._section((f"team-{name}", index, start, team), first, team)
-                self.teams[section.key] = grid.regrouper(group, len(groups), team)
+                self.teams[section.key] = Place((team, teams), made.source_group, regroups=True)
                 key = f"regroup-{name}", index, start, team
                 graph[key] = Task(key, steps.regroup, section, within)
                 blocks.append(TaskRef(key))
         for team, blocks in regrouped.items():
             second = name, index, "for", team
             graph[second] = Meeting(second, steps.meet, within, *blocks)
-            self.teams[second] = team, teams
+            self.teams[second] = Place((team, teams))
         for each, output in wanted.items():
             place, team = divmod(output, teams)
             section = self._section(topology.keys[each], (name, index, "for", team), place)
-            if grid.places_outputs:
-                self.teams[section.key] = team, teams
+            if grid.members > 1:  # so that a reader needs only one link to each site
+                self.teams[section.key] = self.teams[name, index, "for", team]
 
     def _section(self, key: Any, meeting: Any, number: int) -> TaskRef:
         self.graph[key] = Section(key, steps.section, TaskRef(meeting), number)
@@ -149,7 +146,7 @@ def of_kind(topology: Topology, kind: type) -> list[int]:
 class Layout:
     """Where a planned graph's meetings and sections go among its scheduled tasks."""
 
-    def __init__(self, topology: Topology, teams: Mapping[Hashable, Team]) -> None:
+    def __init__(self, topology: Topology, teams: Mapping[Hashable, Place]) -> None:
         self._topology = topology
         self.meetings = of_kind(topology, Meeting)
         self.sections = of_kind(topology, Section)

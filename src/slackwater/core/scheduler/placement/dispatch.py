@@ -47,9 +47,9 @@ class Placement:
         self._assignments: list[Assignment] = []
         self._shares = Shares(cluster)
         self._backlogs = Backlogs(cluster)
-        self._lanes = Lanes(cluster, self._shares, self._backlogs)
-        self._stealing = Stealing(cluster, self._backlogs)
         self._teams = Teams(cluster, self._backlogs)
+        self._lanes = Lanes(cluster, self._shares, self._backlogs, self._teams)
+        self._stealing = Stealing(cluster, self._backlogs)
         self._pacing = Pacing(cluster)
         self._turns = Turns()
         self._stirred = False  # some worker was filled in this policy cycle

@@ -12,7 +12,7 @@ from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
-from slackwater.core.scheduler.placement.teams import has_team
+from slackwater.core.scheduler.placement.teams import Teams, has_team
 from slackwater.core.scheduler.placement.tuning import (
     LANE_INPUT,
     LEAST_WAITING,
@@ -47,10 +47,11 @@ class Lane(Queue):
 class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
     """Every lane, by client. Tasks leave one only for a worker's backlog."""
 
-    def __init__(self, cluster: Cluster, shares: Shares, backlogs: Backlogs) -> None:
+    def __init__(self, cluster: Cluster, shares: Shares, backlogs: Backlogs, teams: Teams) -> None:
         self._cluster = cluster
         self._shares = shares
         self._backlogs = backlogs
+        self._teams = teams
         self.grown: dict[Lane, None] = {}  # since they were offered to idle workers
         # The clients that have lanes: of each user, the longest unserved first; and at each depth.
         self._turns: dict[UserShare, dict[Share, None]] = {}
@@ -140,7 +141,15 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
     def take_run(self, lane: Lane, worker: Worker) -> None:
         """Moves a worker's part of a lane, from its front, to that worker's backlog."""
         cluster, share, turns = self._cluster, lane.share, self._turns
-        if (head := lane.first()) is not None:
+        if (head := lane.first()) is not None and (group := _group_made(head)):
+            while (task := lane.first()) is not None and _group_made(task) == group:
+                lane.drop_first()
+                self._backlogs.add(
+                    task, share, member := self._teams.member_for(task, worker) or worker
+                )
+                if member is not worker:
+                    self._backlogs.idle.pop(member, None)
+        elif head is not None:
             part = worker.slots / cluster.slots
             length = min(max(round(lane.foreseen(head) * part), 1), LONGEST_RUN)
             for task in _take_neighbours(lane, length, int(RUN_ROOM * cluster.room * part)):
@@ -168,6 +177,12 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
                 del self._nested[share.depth]
 
 
+def _group_made(task: Task) -> tuple[int, int] | None:
+    """That of a wide exchange's source, which leaves its lane with the rest of its group."""
+    options = task.options
+    return options.source_group if options and options.team and not options.regroups else None
+
+
 def _want_of_workers(lane: Lane, worker: Worker) -> tuple[bool, float]:
     return not missing_bytes(lane.hot, worker), len(lane) / (1 + len(lane.hot[0].holders or ()))
 
@@ -181,7 +196,7 @@ def _take_neighbours(lane: Lane, most: int, budget: int) -> list[Task]:
     """
     run: list[Task] = []
     made = previous_use = 0
-    while len(run) < most and (task := lane.first()) is not None:
+    while len(run) < most and (task := lane.first()) is not None and not _group_made(task):
         group, use = task.group, last_use(task.result)
         # One that outlasts its group is kept wherever it runs, so it is no reason to stop.
         if use and (use < group.last_key or use == previous_use):

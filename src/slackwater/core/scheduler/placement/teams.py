@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter, deque
-from itertools import chain, islice
+from itertools import chain, groupby, islice
 from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
@@ -16,10 +16,12 @@ from slackwater.core.scheduler.placement.tuning import (
     SOURCE_MOVE_SECONDS,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Task, Worker
+from slackwater.core.state.records import Job, Task, Worker
 from slackwater.exchange.blocks import MOST_PEERS
+from slackwater.exchange.sites import sites_of
 
 STRAND_COPIES = 6  # of its data, that a task must outlast to leave its strand's machine
+NEW_LINKS_SECONDS = 0.2  # to open one to each site
 RESTING_SECONDS = 2.0  # with no task of any team, after which workers are weighed again
 
 
@@ -45,7 +47,9 @@ def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker)
         return 0.0
     if task.group.job.received < task.group.job.declared:
         return inf  # the thief's own part may be yet to arrive
-    is_source = is_two_hop_source(task)
+    is_source, is_early = is_two_hop_source(task), task.group.report.tasks < task.group.active
+    if any(dep.task.exchange and has_team(dep.task) for dep in islice(task.deps, SAMPLE)):
+        return inf if is_early else NEW_LINKS_SECONDS  # it reads from every site, wherever it runs
     if len(cluster.workers) > MOST_PEERS:  # a moved task opens links, and so do its block's readers
         running = islice(victim.assigned.values(), victim.slots)
         if task.group.seconds < LEAST_LEAVING_SECONDS and all(map(has_team, running)):
@@ -58,7 +62,7 @@ def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker)
         size = max(task.group.size, sum(dep.size for dep in task.deps if not dep.hot))
         if task.group.seconds < STRAND_COPIES * size / cluster.network_rate:
             return inf
-    if not is_source and task.group.report.tasks < task.group.active:
+    if is_early and not is_source:
         return inf  # until half have run, the thief's own part may be about to become ready
     moved = task.group.size if is_source else sum(d.size for d in task.deps if not d.holders)
     return moved / (cluster.network_rate * LINK_SHARE)
@@ -69,55 +73,88 @@ def _weight(worker: Worker) -> int:
     return worker.slots if worker.slow is None else round(worker.slots / max(worker.slow))
 
 
+def _part(slots: list[Worker], index: int, count: int) -> deque[Worker]:
+    start, stop = (len(slots) * each // count for each in (index, index + 1))
+    slots = slots[start : max(stop, start + 1)]
+    for host, share in Counter(each.host for each in slots).most_common(1):
+        if share >= ONE_MACHINE * len(slots):
+            slots = [each for each in slots if each.host == host]
+    return deque(dict.fromkeys(slots))
+
+
 class Teams:
-    """Team r of K is the r-th of K equal parts of all slots, laid out by machine and name.
+    """Team r of K is the r-th of K equal parts of all slots, or of a site's, by machine and name.
 
     So a team may be part of one worker or span several, and it changes little when one worker
     joins or leaves. A paused worker keeps its place, and while teams are at work so does one that
     turns out to be slow: every team would shift away from its blocks and its links.
+
+    A group of sources waits in a lane. The worker that takes it shares it with its crew, which is a
+    part of its site. So faster sites make more groups, and all sites make lost ones again.
     """
 
     def __init__(self, cluster: Cluster, backlogs: Backlogs) -> None:
         self._cluster = cluster
         self._backlogs = backlogs
         self._slots: list[Worker] = []
+        self._sites: dict[Worker, list[Worker]] = {}  # the slots of each one's site
         self._weights: dict[Worker, int] = {}
         self._worked = 0.0  # when teams were last seen at work
-        self._members: dict[tuple[int, int], deque[Worker]] = {}
+        self._members: dict[tuple[Worker | None, int, int], deque[Worker]] = {}
+        self._takers: dict[tuple[Job, int], Worker] = {}  # of groups that are being made
 
     def reset(self) -> None:
         """The workers may have changed."""
-        now, sent = (
-            self._cluster.now,
-            (t for w in self._weights for t in islice(w.assigned.values(), 1)),
-        )
+        sent = (task for worker in self._weights for task in islice(worker.assigned.values(), 1))
         if self._slots or any(map(has_team, sent)):
-            self._worked = now
-        elif now - self._worked > RESTING_SECONDS:
+            self._worked = self._cluster.now
+        elif self._cluster.now - self._worked > RESTING_SECONDS:
             self._weights = {}
-        self._slots, self._members = [], {}
+        self._slots, self._sites, self._members = [], {}, {}
+        self._takers = {key: w for key, w in self._takers.items() if key[0].active and w.alive}
 
-    def member_for(self, task: Task) -> Worker | None:
-        assert task.options is not None and task.options.team is not None
-        return self.least_loaded(task.options.team)
+    def member_for(self, task: Task, taker: Worker | None = None) -> Worker | None:
+        """None if none takes work, or if no crew has its group and no `taker` offers to."""
+        options, slots = task.options, self._slots or self._lay_out()
+        assert options is not None and options.team is not None
+        if options.source_group is None:
+            return self._least_loaded(None, slots, *options.team)
+        key, crews = (task.group.job, options.source_group[0]), options.source_group[1]
+        if options.regroups:  # where most blocks are, since sources may have followed their inputs
+            self._takers.pop(key, None)
+            blocks = task.deps[0].task.deps if task.deps else ()
+            holders = (
+                w for each in blocks[:: len(blocks) // SAMPLE + 1] for w in each.holders or ()
+            )
+            firsts = Counter(self._sites[each][0] for each in holders if each in self._sites)
+            if (first := max(firsts, key=firsts.__getitem__, default=None)) is None:
+                return None
+            return self._least_loaded(first, self._sites[first], *options.team)
+        if (first := self._takers.get(key)) not in self._sites:
+            if taker is not None:
+                self._takers[key] = taker
+            return taker
+        site = self._sites[first]
+        crew = site.index(first) * crews // len(site) if first in site else 0
+        return self._least_loaded(site[0], site, crew, crews)
 
-    def least_loaded(self, team: tuple[int, int]) -> Worker | None:
-        """Of the next few members that take work, or None if there are none."""
-        if (members := self._members.get(team)) is None:
-            members = self._members[team] = self._find(*team)
+    def _least_loaded(
+        self, site: Worker | None, slots: list[Worker], index: int, count: int
+    ) -> Worker | None:
+        """Of the next few members that take work."""
+        if (members := self._members.get((site, index, count))) is None:
+            members = self._members[site, index, count] = _part(slots, index, count)
         members.rotate(-1)
         sample = islice((each for each in members if each.worth_waiting_for), MEMBERS_COMPARED)
         return min(sample, key=lambda w: self._backlogs[w].queued_and_sent / w.slots, default=None)
 
-    def _find(self, index: int, count: int) -> deque[Worker]:
-        if not self._slots:
-            workers = sorted(self._cluster.workers.values(), key=lambda w: (w.host, w.name))
-            self._weights = weights = {w: self._weights.get(w, _weight(w)) for w in workers}
-            self._slots = [w for w in workers if not w.retiring for _ in range(weights[w])]
-            self._slots = self._slots or [w for w in workers if not w.retiring]
-        start, stop = (len(self._slots) * each // count for each in (index, index + 1))
-        slots = self._slots[start : max(stop, start + 1)]
-        for host, share in Counter(each.host for each in slots).most_common(1):
-            if share >= ONE_MACHINE * len(slots):
-                slots = [each for each in slots if each.host == host]
-        return deque(dict.fromkeys(slots))
+    def _lay_out(self) -> list[Worker]:
+        workers = sorted(self._cluster.workers.values(), key=lambda w: (w.host, w.name))
+        self._weights = weights = {w: self._weights.get(w, _weight(w)) for w in workers}
+        workers = [each for each in workers if not each.retiring]
+        for site in sites_of([[*each] for _, each in groupby(workers, lambda w: w.host)]):
+            slots = [each for each in site for _ in range(weights[each])]
+            self._sites.update(dict.fromkeys(site, slots or site))
+            self._slots += slots
+        self._slots = self._slots or workers
+        return self._slots
