@@ -1,1 +1,1 @@
-"""Workloads with known answers, run on Slackwater and on dask.distributed side by side."""
+"""Workloads with known answers, run on Slackwater, dask.distributed and Frisky side by side."""

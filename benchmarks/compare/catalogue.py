@@ -7,7 +7,7 @@ import importlib
 from slackwater.bench.workload import Workload
 
 SYNTHETIC = {
-    "nightly": "slackwater.bench.workloads.graphs:Nightly",
+    "nightly": ".workloads.graphs:Nightly",
     "waves": ".workloads.replicas:Waves",
     "storm": ".workloads.graphs:Storm",
     "hot-keys": ".workloads.replicas:HotKeys",
@@ -41,17 +41,24 @@ STREAMS = {
     "square-product": ".realistic.streams:SquareProduct",
     "persist-loop": ".realistic.streams:PersistLoop",
 }
+NIGHTS = {
+    "sessions": ".nights.sessions:Sessions",
+    "anomalies": ".nights.anomalies:Anomalies",
+    "blocks": ".nights.blocks:Blocks",
+}
 HOT = {
+    "broadcast": ".workloads.hot:Broadcast",
     "lookup": ".workloads.hot:Lookup",
     "scoring": ".workloads.hot:Scoring",
     "forest": ".workloads.hot:Forest",
 }
 TPCH = {f"tpch-{number}": f".tpch.queries:Q{number}" for number in range(1, 23)}
-WORKLOADS = SYNTHETIC | REALISTIC | EXCHANGES | STREAMS | HOT | TPCH
+WORKLOADS = SYNTHETIC | REALISTIC | EXCHANGES | STREAMS | NIGHTS | HOT | TPCH
 GROUPS = {
     "realistic": [*REALISTIC],
     "exchanges": [*EXCHANGES],
     "streams": [*STREAMS],
+    "nights": [*NIGHTS],
     "hot": [*HOT],
     "tpch": [*TPCH],
     "all": [*WORKLOADS],

@@ -1,4 +1,4 @@
-"""`python -m benchmarks.compare`: the same workloads on Slackwater and on dask.distributed."""
+"""`python -m benchmarks.compare`: the same workloads on Slackwater and on its peers."""
 
 from __future__ import annotations
 
@@ -13,17 +13,18 @@ from pathlib import Path
 from rich.console import Console
 
 from benchmarks.compare import report
+from benchmarks.compare.answers import expected_answer
 from benchmarks.compare.catalogue import GROUPS, SYNTHETIC, TPCH, WORKLOADS, workload_class
-from benchmarks.compare.report import Run
-from benchmarks.compare.systems import SYSTEMS
-from benchmarks.compare.trial import Conditions, run_reference, run_trial
+from benchmarks.compare.report import FLOOR, Run
+from benchmarks.compare.systems import SYSTEMS, USUAL_SYSTEMS
+from benchmarks.compare.trial import Conditions, run_floor, run_trial
 from slackwater.bench.options import check_memory, cluster_parser, number
 from slackwater.bench.workload import Size
 from slackwater.config.settings import SettingError
 from slackwater.deploy import machine
 from slackwater.deploy.sources import unknown
 
-FURTHER_PACKAGES = {"climatology": "xarray", "forest": "sklearn"}
+FURTHER_PACKAGES = {"anomalies": "xarray", "climatology": "xarray", "forest": "sklearn"}
 SHOWN_ANSWER = 60  # characters
 
 
@@ -39,17 +40,17 @@ def main(argv: Sequence[str]) -> int:
     _check_packages(names, systems, options)
     _check_files(options)
     sizes = {name: _size(name, options) for name in names}
-    conditions = Conditions(options.timeout, options.spill_dir, options.log, options.address)
+    conditions = Conditions(
+        options.timeout, options.spill_dir, options.log, options.address, options.cores
+    )
     machine.raise_file_limit()
 
     console = Console(markup=False, highlight=False)
     progress = Console(markup=False, highlight=False, stderr=True, soft_wrap=True)
     runs: list[Run] = []
     for name, size in sizes.items():
-        for run in _compare(name, size, systems, options.repeats, conditions):
-            progress.print(
-                f"{name} on {run.system}:", run.error or f"{run.figures['seconds']:.2f} s"
-            )
+        for run in compare(name, size, systems, options.repeats, conditions):
+            progress.print(report.line(run))
             runs.append(run)
             if options.json:
                 report.write_json(runs, options.json)
@@ -62,15 +63,16 @@ def main(argv: Sequence[str]) -> int:
         console.print("Median (range). Bytes sent are all of this machine's loopback traffic.")
     if options.plot:
         report.write_plot(runs, options.plot)
-    return int(any(map(_failed, runs)))
+    return int(any(map(failed, runs)))
 
 
-def _compare(
+def compare(
     name: str, size: Size, systems: list[str], repeats: int, conditions: Conditions
 ) -> Iterator[Run]:
-    expected = run_reference(name, size, conditions)
-    if expected.error:
-        yield Run(name, "one machine", size, {}, expected.error)
+    expected, floor = expected_answer(name, size, conditions), run_floor(name, size, conditions)
+    bounds, error = expected.figures | floor.figures, expected.error or floor.error
+    if error or not repeats:
+        yield Run(name, "no cluster", size, bounds, error, expected.answer)
         return
     job = workload_class(name)(size)
     if not job.caps_dask:
@@ -80,16 +82,19 @@ def _compare(
         if not result.error and not job.agrees(result.answer, expected.answer):
             answers = (each.answer[:SHOWN_ANSWER] for each in (result, expected))
             result.error = "wrong answer: {}, not {}".format(*answers)
-        yield Run(name, system, size, result.figures | expected.figures, result.error)
+        figures = result.figures | bounds
+        if paced := result.figures.get(FLOOR):
+            figures[FLOOR] = max(paced, figures[FLOOR])
+        yield Run(name, system, size, figures, result.error, result.answer)
 
 
-def _failed(run: Run) -> bool:
+def failed(run: Run) -> bool:
     return bool(run.error or (run.system == "slackwater" and run.figures.get("nodes over cap")))
 
 
 def _parse(argv: Sequence[str]) -> argparse.Namespace:
     parser = cluster_parser(
-        "python -m benchmarks.compare", "Compare with dask.distributed.", "the workload's own"
+        "python -m benchmarks.compare", "Compare with Dask and Frisky.", "the workload's own"
     )
     add, count = parser.add_argument, number(int, 1)
     names = [
@@ -98,18 +103,21 @@ def _parse(argv: Sequence[str]) -> argparse.Namespace:
         *GROUPS,
     ]
     add("names", nargs="*", metavar="NAME", help=", ".join(names))
-    add("--systems", metavar="LIST", help=f"(default: {','.join(SYSTEMS)})")
+    add("--systems", metavar="LIST", help=f"of {', '.join(SYSTEMS)} (default: {USUAL_SYSTEMS})")
     add("--address", default="", metavar="URL", help="a cluster started in this checkout")
+    add("--cores", type=count, default=0, metavar="N", help="that its workers have, for the floor")
     add("--slots", type=count, metavar="N", help="tasks that each node runs at once")
     add("--cap-mib", type=number(int, 128), metavar="MIB", help="each node's memory cap")
-    add("--repeats", type=count, default=3, metavar="N", help="runs of each (default: 3)")
+    runs = "runs of each (default: 3); 0 only works out the answer and the floor"
+    add("--repeats", type=number(int, 0), default=3, metavar="N", help=runs)
     add("--scale", type=number(float, 0.001), metavar="X", help="of the work; TPC-H's scale factor")
     add("--pace-ms", type=number(float, 0), metavar="MS", help="least time that a task takes")
     add("--part-mib", type=count, metavar="MIB", help="size of a partition")
     add("--keep-mib", type=count, metavar="MIB", help="results or input for each node")
     add("--clients", type=number(int, 0), metavar="N", help="further users in fairness")
     add("--busy-clients", type=number(int, 0), metavar="N", help="of one greedy user in fairness")
-    add("--data", type=os.path.abspath, default=Size.data, metavar="DIR", help="for TPC-H's files")
+    kept = f"keeps the expected answers and TPC-H's files (default: {Size.data})"
+    add("--data", type=os.path.abspath, default=Size.data, metavar="DIR", help=kept)
     add("--timeout", type=number(float, 1), default=Conditions.timeout, metavar="SECONDS")
     add("--json", type=Path, metavar="FILE", help="write every run's figures")
     add("--plot", type=Path, metavar="FILE", help="draw them, as .png, .svg or .pdf")
@@ -117,7 +125,7 @@ def _parse(argv: Sequence[str]) -> argparse.Namespace:
     options = parser.parse_args(argv)
     options.pace = None if options.pace_ms is None else options.pace_ms / 1000
     if options.systems is None:
-        options.systems = "slackwater" if options.address else ",".join(SYSTEMS)
+        options.systems = "slackwater" if options.address else USUAL_SYSTEMS
     return options
 
 
@@ -159,6 +167,6 @@ def _size(name: str, options: argparse.Namespace) -> Size:
     kind = workload_class(name)
     given = {field.name: getattr(options, field.name) for field in fields(Size)}
     size = replace(kind.default_size, **{k: v for k, v in given.items() if v is not None})
-    if not options.address:
+    if options.repeats and not options.address:
         check_memory(name, size.nodes, kind(size).memory_limit)
     return size

@@ -15,7 +15,8 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.compare.catalogue import workload_class
-from benchmarks.compare.systems import CONNECT_SECONDS, SYSTEMS
+from benchmarks.compare.floors import Bounded
+from benchmarks.compare.systems import SYSTEMS
 from slackwater.bench.audit import Audit
 from slackwater.bench.workload import Figures, Size, Workload
 from slackwater.config.limits import MIB
@@ -24,9 +25,10 @@ from slackwater.config.limits import MIB
 class Order(msgspec.Struct):
     workload: str
     size: Size
-    system: str = ""  # none, for the reference
+    system: str = ""  # none, for the reference or the floor
     address: str = ""
     nodes: dict[str, int] = {}  # process ids by name, if the nodes were started for this run
+    cores: int = 0  # of the nodes in all, if the floor is wanted
 
 
 class Result(msgspec.Struct):
@@ -38,29 +40,26 @@ class Result(msgspec.Struct):
 def measure(workload: Workload, order: Order) -> Result:
     system = SYSTEMS[order.system]
     client = system.connect(order.address, "bench", set_as_default=True)
-    nodes = order.size.nodes
-    client.wait_for_workers(nodes, timeout=CONNECT_SECONDS + nodes)
-    workers = client.scheduler_info(n_workers=-1)["workers"]
-    if (found := [each["nthreads"] for each in workers.values()]) != [workload.slots] * nodes:
-        return Result(error=f"the cluster has {len(found)} nodes and {sum(found)} slots in all")
-    workload.warm_up(client, list(workers))
+    system.warm_up(client, workload, system.workers(client, order.size.nodes, workload.slots))
     workload.prepare(partial(system.connect, order.address))
     before = system.counters(client)
     with Audit(
         order.nodes.values(), workload.memory_limit, count_roots=not system.has_nanny
     ) as audit:
+        print("the clock starts", flush=True)  # in --log, for timing a fault by
         started = time.perf_counter()
         answer = workload.run(client)
         seconds = time.perf_counter() - started
         usage = audit.usage()
     counted = {name: count - before[name] for name, count in system.counters(client).items()}
-    own = {"slots busy %": 100 * counted.pop("task seconds") / (seconds * sum(found))}
+    if "task seconds" in counted:
+        slot_seconds = seconds * order.size.nodes * workload.slots
+        counted["slots busy %"] = 100 * counted.pop("task seconds") / slot_seconds
     if not order.nodes:
-        figures = {"seconds": seconds} | counted | own | workload.finish(usage)
+        figures = {"seconds": seconds} | counted | workload.finish(usage)
         if peaks := system.peaks(client):
-            limit = max(each["memory_limit"] for each in workers.values())
-            figures["peak MiB"] = max(peaks) / MIB
-            figures["nodes over cap"] = sum(peak > limit for peak in peaks)
+            figures["peak MiB"] = max(peak for peak, _ in peaks) / MIB
+            figures["nodes over cap"] = sum(peak > cap for peak, cap in peaks)
         client.close()
         return Result(answer, figures)
     if system.spills_to_cache:
@@ -73,10 +72,10 @@ def measure(workload: Workload, order: Order) -> Result:
         "read MiB": usage.disk_read / MIB,
         "sent MiB": usage.loopback / MIB,
     }
-    if workload.table is not None:
-        copies = 1 + system.times_fetched(client, *workload.table)
-        figures["tables a worker"] = copies / len(order.nodes)
+    if workload.table and (fetches := system.times_fetched(client, *workload.table)) is not None:
+        figures["tables a worker"] = (1 + fetches) / len(order.nodes)
         figures["least peak MiB"] = min(usage.peaks.values()) / MIB  # would show a slot's own copy
+    own = {name: count for name, count in counted.items() if name not in figures}
     return Result(answer, figures | own | workload.finish(usage))
 
 
@@ -85,6 +84,8 @@ def carry_out(order: Order) -> Result:
         workload = workload_class(order.workload)(order.size)
         if order.system:
             return measure(workload, order)
+        if order.cores and isinstance(workload, Bounded):
+            return Result(figures={"floor seconds": workload.floor(order.cores)})
         return Result(workload.reference(), workload.reference_figures())
     except Exception as error:
         traceback.print_exc()

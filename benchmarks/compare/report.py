@@ -18,7 +18,9 @@ from benchmarks.compare.systems import SYSTEMS
 from slackwater.bench.workload import Figures, Size
 from slackwater.deploy import machine
 
-PACKAGES = ("slackwater", "dask", "distributed", "numpy", "pandas", "pyarrow")
+PACKAGES = ("slackwater", "dask", "distributed", "frisky", "numpy", "pandas", "pyarrow")
+FLOOR = "floor seconds"
+SHOWN_ANSWER = 16  # characters
 COLOURS = {system: f"C{index}" for index, system in enumerate(SYSTEMS)}
 
 
@@ -28,6 +30,13 @@ class Run(msgspec.Struct):
     size: Size
     figures: Figures
     error: str = ""  # a wrong answer is one, and its figures don't count
+    answer: str = ""
+
+
+def line(run: Run) -> str:
+    figures = ", ".join(f"{name} {_number(value)}" for name, value in run.figures.items())
+    outcome = run.error or f"answer {run.answer[:SHOWN_ANSWER]}"
+    return f"{run.workload} on {run.system}: {outcome}" + ("" if run.error else f", {figures}")
 
 
 def table(runs: Sequence[Run]) -> Table:
@@ -41,6 +50,7 @@ def table(runs: Sequence[Run]) -> Table:
         result.add_column(system, justify="right")
     right = [f"{sum(not run.error for run in own)} of {len(own)}" for own in by_system.values()]
     result.add_row("right answers", *right)
+    result.add_row("answer", *(own[-1].answer[:SHOWN_ANSWER] for own in by_system.values()))
     for name in dict.fromkeys(name for run in runs if not run.error for name in run.figures):
         result.add_row(name, *(spread(_values(own, name)) for own in by_system.values()))
     return result

@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import importlib
+import re
 import sys
+import time
 from abc import ABC, abstractmethod
 from pathlib import Path
 from typing import Any
 
-from slackwater.bench.workload import Client, Figures
+from slackwater.bench import kernels
+from slackwater.bench.workload import WARM_UP_SECONDS, Client, Figures, Workload
 from slackwater.config.limits import MIB
 
 HOST = "127.0.0.1"
@@ -20,6 +23,7 @@ class System(ABC):
     capped = True
     spills_to_cache = False  # so what it reads back never comes from the device
     has_nanny = False  # whose memory is then not counted
+    waits_for_scheduler = True
 
     @abstractmethod
     def scheduler(self, port: int, folder: Path) -> list[str]: ...
@@ -27,16 +31,27 @@ class System(ABC):
     @abstractmethod
     def worker(self, address: str, name: str, slots: int, cap: int, folder: Path) -> list[str]: ...
 
-    @abstractmethod
-    def times_fetched(self, client: Client, key: tuple[str, int], size: int) -> int:
-        """By its own account, for a result of the latest graph that is alone in its group."""
+    def workers(self, client: Client, nodes: int, slots: int) -> list[str]:
+        """Waits for a cluster of this size, and returns its workers' addresses."""
+        client.wait_for_workers(nodes, timeout=CONNECT_SECONDS + nodes)
+        workers = client.scheduler_info(n_workers=-1)["workers"]
+        if (found := [each["nthreads"] for each in workers.values()]) != [slots] * nodes:
+            raise ValueError(f"the cluster has {len(found)} nodes and {sum(found)} slots in all")
+        return list(workers)
 
-    @abstractmethod
+    def warm_up(self, client: Client, job: Workload, workers: list[str]) -> None:
+        job.warm_up(client, workers)
+
+    def times_fetched(self, client: Client, key: tuple[str, int], size: int) -> int | None:
+        """By its own account, for a result of the latest graph that is alone in its group."""
+        return None
+
     def counters(self, client: Client) -> Figures:
         """Its own totals so far. "task seconds" is the time that slots have spent in tasks."""
+        return {}
 
-    def peaks(self, client: Client) -> list[int]:
-        """The most memory that each node has held since it started, if the system knows."""
+    def peaks(self, client: Client) -> list[tuple[int, int]]:
+        """The most memory that each node has ever held, and its cap, if the system knows."""
         return []
 
     def environment(self, folder: Path) -> dict[str, str]:
@@ -70,10 +85,13 @@ class Slackwater(System):
             "written MiB": totals["bytes_spilled"] / MIB,
             "read MiB": totals["bytes_read_back"] / MIB,
             "sent MiB": (totals["bytes_copied"] + totals["bytes_exchanged"]) / MIB,
+            "tasks recomputed": totals["tasks_recomputed"],
+            "workers lost": totals["workers_lost"],
         }
 
-    def peaks(self, client: Client) -> list[int]:
-        return [worker["peak"] for worker in client.ask("status")["workers"]]
+    def peaks(self, client: Client) -> list[tuple[int, int]]:
+        caps = [w["memory_limit"] for w in client.scheduler_info(n_workers=-1)["workers"].values()]
+        return [(worker["peak"], max(caps)) for worker in client.ask("status")["workers"]]
 
 
 class Dask(System):
@@ -129,7 +147,44 @@ class UnlimitedDask(Dask):
         }
 
 
-SYSTEMS = {"slackwater": Slackwater(), "dask": Dask(), "dask-unlimited": UnlimitedDask()}
+class Frisky(System):
+    """Dask's scheduler and workers, written again in Rust. It has its defaults, and Dask's cap."""
+
+    package = "frisky"
+    spills_to_cache = True
+    waits_for_scheduler = False
+
+    def scheduler(self, port: int, folder: Path) -> list[str]:
+        return python_module("frisky.cli", "scheduler", "--no-dashboard", address=f"{HOST}:{port}")
+
+    def worker(self, address: str, name: str, slots: int, cap: int, folder: Path) -> list[str]:
+        command = python_module("frisky.cli", "worker", address.removeprefix("tcp://"))
+        return command + _flags(nthreads=slots, memory_limit=cap + Dask.LIBRARY_TEXT)
+
+    def workers(self, client: Client, nodes: int, slots: int) -> list[str]:
+        while len(found := re.findall(r"(?m)^(\S+): processing=", client.dump_state())) < nodes:
+            time.sleep(0.1)
+        return found
+
+    def warm_up(self, client: Client, job: Workload, workers: list[str]) -> None:
+        """Its slots are threads, and its `submit` has no `pure`."""
+        task = (kernels.at_pace, WARM_UP_SECONDS, kernels.import_all, job.imports)
+        client.gather([client.submit(*task, workers=[name]) for name in workers])
+
+    def environment(self, folder: Path) -> dict[str, str]:
+        return {"TMPDIR": str(folder)}  # where it spills
+
+    def connect(self, address: str, name: str, *, set_as_default: bool = False) -> Client:
+        return importlib.import_module(self.package).Client(address.removeprefix("tcp://"))
+
+
+SYSTEMS = {
+    "slackwater": Slackwater(),
+    "dask": Dask(),
+    "dask-unlimited": UnlimitedDask(),
+    "frisky": Frisky(),
+}
+USUAL_SYSTEMS = "slackwater,dask,dask-unlimited"
 
 
 def python_module(module: str, *arguments: str, **options: object) -> list[str]:

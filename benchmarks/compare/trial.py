@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import math
 import os
 import socket
 import subprocess
@@ -18,10 +19,11 @@ import msgspec
 from benchmarks.compare import driver
 from benchmarks.compare.catalogue import workload_class
 from benchmarks.compare.driver import Order, Result
-from benchmarks.compare.systems import HOST, SYSTEMS, python_module
+from benchmarks.compare.floors import Bounded
+from benchmarks.compare.systems import CONNECT_SECONDS, HOST, SYSTEMS, python_module
 from slackwater.bench.kernels import NODE_VARIABLE
 from slackwater.bench.workload import Size
-from slackwater.deploy import janitor
+from slackwater.deploy import janitor, machine
 from slackwater.deploy.scratch import scratch_folder
 from slackwater.net.tokens import new_token
 
@@ -36,11 +38,21 @@ class Conditions:
     spill_dir: str = ""
     log: Path | None = None  # keeps the processes' output
     address: str = ""  # of a cluster that is running already, on any number of machines
+    cores: int = 0  # of that cluster's workers in all, if they have fewer than slots
 
 
 def run_reference(workload: str, size: Size, conditions: Conditions) -> Result:
     with _processes(conditions) as processes:
-        return processes.drive(Order(workload, size), conditions.timeout)
+        return processes.drive(Order(workload, size), math.inf)
+
+
+def run_floor(workload: str, size: Size, conditions: Conditions) -> Result:
+    if not issubclass(workload_class(workload), Bounded):
+        return Result()
+    cores = size.nodes * workload_class(workload)(size).slots
+    cores = conditions.cores or (cores if conditions.address else machine.cores())
+    with _processes(conditions) as processes:
+        return processes.drive(Order(workload, size, cores=cores), math.inf)
 
 
 def run_trial(workload: str, size: Size, system_name: str, conditions: Conditions) -> Result:
@@ -54,6 +66,8 @@ def run_trial(workload: str, size: Size, system_name: str, conditions: Condition
         folder = processes.folder
         processes.environment |= system.environment(folder) | {"SLACKWATER_TOKEN": new_token()}
         processes.start("the scheduler", system.scheduler(port, folder / "scheduler"))
+        if not system.waits_for_scheduler:
+            _wait_for_port(port)
         for name in (f"node-{index}" for index in range(size.nodes)):
             command = system.worker(order.address, name, job.slots, job.memory_limit, folder / name)
             order.nodes[name] = processes.start(name, command, {NODE_VARIABLE: name}).pid
@@ -126,6 +140,15 @@ def _processes(conditions: Conditions) -> Iterator[_Processes]:
             yield processes
         finally:
             processes.end()
+
+
+def _wait_for_port(port: int) -> None:
+    deadline = time.monotonic() + CONNECT_SECONDS
+    while time.monotonic() < deadline:
+        with socket.socket() as probe:
+            if probe.connect_ex((HOST, port)) == 0:
+                return
+        time.sleep(0.1)
 
 
 def _free_port() -> int:

@@ -7,16 +7,21 @@ import time
 
 import pytest
 
+from benchmarks.compare import answers, report
 from benchmarks.compare import command as compare
-from benchmarks.compare import report
 from benchmarks.compare.driver import Result
-from benchmarks.compare.trial import CHECKOUT
+from benchmarks.compare.trial import CHECKOUT, Conditions
 from slackwater.bench import demo
 from slackwater.bench.audit import process_tree
 from slackwater.bench.workload import Size
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SettingError
 from slackwater.deploy.scratch import scratch_folder
+
+
+@pytest.fixture(autouse=True)
+def answers_kept_apart(tmp_path, monkeypatch):
+    monkeypatch.setattr(Size, "data", str(tmp_path / "data"))
 
 
 @pytest.fixture
@@ -34,7 +39,8 @@ def outcomes(monkeypatch):
         by_system["order"].append(system)
         return by_system.get(system, Result("right", {"seconds": 1, "nodes over cap": 0}))
 
-    monkeypatch.setattr(compare, "run_reference", lambda *_: Result("right"))
+    monkeypatch.setattr(compare, "expected_answer", lambda *_: Result("right"))
+    monkeypatch.setattr(compare, "run_floor", lambda *_: Result())
     monkeypatch.setattr(compare, "run_trial", trial)
     monkeypatch.setattr(compare, "find_spec", lambda package: True)
     return by_system
@@ -55,11 +61,10 @@ def test_bench_measures_slackwater_and_leaves_nothing(spill_dir, tmp_path, capsy
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
-def test_an_interrupted_bench_leaves_nothing(spill_dir, ending):
+def test_an_interrupted_bench_leaves_nothing(spill_dir, tmp_path, ending):
     command = "benchmarks.compare latency --nodes=1 --scale=100 --systems=slackwater"
-    with subprocess.Popen(
-        [sys.executable, "-m", *command.split(), f"--spill-dir={spill_dir}"], cwd=CHECKOUT
-    ) as it:
+    places = f"--spill-dir={spill_dir}", f"--data={tmp_path}"
+    with subprocess.Popen([sys.executable, "-m", *command.split(), *places], cwd=CHECKOUT) as it:
         while not list(spill_dir.glob("*/node-0")):
             assert it.poll() is None
             time.sleep(0.05)
@@ -116,6 +121,30 @@ def test_bench_uses_a_cluster_that_is_running_already(cluster, tmp_path, monkeyp
     assert compare.main([*arguments, "--nodes=2", f"--json={results}"]) == 0
     (run,) = json.loads(results.read_text())["runs"]
     assert run["figures"]["sent MiB"] >= 32  # the table
+    assert run["figures"]["tasks recomputed"] == 0
+    assert run["figures"]["floor seconds"] > 0
+
+
+def test_a_reference_is_worked_out_once_for_each_size(tmp_path, monkeypatch):
+    asked = []
+
+    def reference(name, size, conditions):
+        asked.append(size.seed)
+        return Result(error="killed") if len(asked) == 1 else Result(f"answer {size.seed}")
+
+    monkeypatch.setattr(answers, "run_reference", reference)
+    sizes = [Size(seed=seed, data=str(tmp_path)) for seed in (1, 1, 2, 1)]
+    found = [answers.expected_answer("nightly", size, Conditions()).answer for size in sizes]
+    assert found == ["", "answer 1", "answer 2", "answer 1"]
+    assert asked == [1, 1, 2]
+
+
+@pytest.mark.parametrize(("paced", "floor"), [(1.0, 2.0), (3.0, 3.0)])
+def test_the_floor_is_the_higher_of_pace_and_work(outcomes, monkeypatch, paced, floor):
+    monkeypatch.setattr(compare, "run_floor", lambda *_: Result(figures={report.FLOOR: 2.0}))
+    outcomes["slackwater"] = Result("right", {"seconds": 4, report.FLOOR: paced})
+    (run,) = compare.compare("nightly", Size(), ["slackwater"], 1, Conditions())
+    assert run.figures[report.FLOOR] == floor
 
 
 def test_names_are_read_as_people_type_them(outcomes):

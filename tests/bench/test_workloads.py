@@ -5,7 +5,15 @@ import dask
 import numpy as np
 import pytest
 
-from benchmarks.compare.catalogue import EXCHANGES, HOT, REALISTIC, STREAMS, TPCH, workload_class
+from benchmarks.compare.catalogue import (
+    EXCHANGES,
+    HOT,
+    NIGHTS,
+    REALISTIC,
+    STREAMS,
+    TPCH,
+    workload_class,
+)
 from benchmarks.compare.workloads.fairness import Fairness
 from benchmarks.compare.workloads.replicas import HotKeys, farthest_next_use_bytes
 from slackwater.bench import kernels
@@ -101,11 +109,17 @@ def test_realistic_jobs_match_the_synchronous_scheduler(name, cluster):
     assert job.reference_figures()["compute seconds"] > 0
 
 
-@pytest.mark.parametrize("name", EXCHANGES | HOT)
+@pytest.mark.parametrize("name", EXCHANGES | NIGHTS | HOT)
 def test_large_jobs_match_their_references_at_a_small_size(name, client):
     job = workload_class(name)(Size(nodes=2, part_mib=2, keep_mib=6, scale=0.5))
     job.prepare(None)
     assert job.run(client) == job.reference()
+
+
+@pytest.mark.parametrize("name", NIGHTS)
+def test_a_night_follows_its_seed(name):
+    one, other = (workload_class(name)(Size(1, seed, keep_mib=6)) for seed in (1, 2))
+    assert one.reference() != other.reference()
 
 
 @pytest.mark.parametrize("name", STREAMS)

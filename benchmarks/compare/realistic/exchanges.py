@@ -5,6 +5,7 @@ Each answer is a sum that ignores the order of rows, so its reference needs litt
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from typing import Any
 
 import dask
@@ -13,6 +14,7 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 
+from benchmarks.compare.floors import Divisible
 from slackwater.bench.kernels import SUMMARY_WORDS, Words, noise, scramble, total_of
 from slackwater.bench.workload import Client, Size, Workload, digest, total_over
 from slackwater.config.limits import MIB
@@ -36,7 +38,7 @@ class Exchange(Workload):
         return self.size.part_mib * WORDS_A_MIB // len(SALE_COLUMNS)
 
 
-class Join(Exchange):
+class Join(Exchange, Divisible):
     """Sales are joined to customers who are too many to send to every worker."""
 
     @property
@@ -68,8 +70,18 @@ class Join(Exchange):
 
         return digest(total_over(self.parts, totals).tobytes())
 
+    def one_part(self) -> Callable[[int], object]:
+        """Pandas joins a partition of sales to as many customers as a shuffle would bring it."""
+        customers = self.rows * self.customer_parts // self.parts
 
-class Transpose(Exchange):
+        def work(part: int) -> None:
+            sales = read_sales(part, self.size.seed, self.rows, customers)
+            by_region(sales.merge(read_customers(0, customers), on="customer"))
+
+        return work
+
+
+class Transpose(Exchange, Divisible):
     """An array stored by time is rechunked into whole series. Every block feeds every other."""
 
     def run(self, client: Client) -> str:
@@ -88,6 +100,9 @@ class Transpose(Exchange):
             return _weighed(read_steps(self.size.seed, rows, (part, 0)), first_row=part * rows)
 
         return digest(total_over(self.parts, sums).tobytes())
+
+    def one_part(self) -> Callable[[int], object]:
+        return lambda part: _weighed(read_steps(self.size.seed, self.size.part_mib, (part, 0)), 0)
 
 
 def read_sales(part: int, seed: int, rows: int, customers: int) -> pd.DataFrame:

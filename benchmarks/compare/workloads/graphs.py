@@ -1,16 +1,32 @@
-"""Further workloads that are one task graph. The demo's `nightly` is in the package."""
+"""Further workloads that are one task graph. `nightly` itself is the demo's, in the package."""
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from dask.task_spec import TaskRef
 
+from benchmarks.compare.floors import Divisible
 from slackwater.bench import kernels
-from slackwater.bench.kernels import Words, join, noise, scramble, summary
+from slackwater.bench.kernels import Words, join, noise, scramble, smooth, summary
 from slackwater.bench.workload import Size, digest, total_over
-from slackwater.bench.workloads.graphs import GraphBuilder, GraphWorkload
+from slackwater.bench.workloads import graphs
+from slackwater.bench.workloads.graphs import MODEL_BYTES, TABLE_BYTES, GraphBuilder, GraphWorkload
 from slackwater.config.limits import MIB
+
+
+class Nightly(graphs.Nightly, Divisible):
+    def one_part(self) -> Callable[[int], object]:
+        seed, part_bytes = self.size.seed, self.size.part_mib * MIB
+        table, model = noise(TABLE_BYTES, seed), noise(MODEL_BYTES, seed, 1)
+
+        def work(part: int) -> None:
+            kept = join(join(scramble(noise(part_bytes, seed, 1, part)), table), table)
+            summary(kept, table)
+            predicted = join(kept, model)
+            summary(smooth(predicted, kept, table), model, table, model)
+
+        return work
 
 
 class Storm(GraphWorkload):

@@ -1,16 +1,19 @@
-"""Hot results that are plain Python objects. Workers import this, so it imports little."""
+"""Hot results, which every slot wants at once. Workers import this, so it imports little."""
 
 from __future__ import annotations
 
 import math
 import random
+import time
 from abc import abstractmethod
 from typing import Any, ClassVar
 
 import numpy as np
 
-from slackwater.bench.kernels import at_pace
-from slackwater.bench.workload import Client, Connect, Size, Workload, digest
+from benchmarks.compare.floors import Bounded
+from slackwater.bench.kernels import Words, at_pace, noise, query
+from slackwater.bench.workload import Client, Connect, Size, digest
+from slackwater.config.limits import MIB
 
 # As live objects, with their room in the dict.
 PRICES_A_MIB = 7_000
@@ -19,13 +22,15 @@ LEAVES_A_MIB = 7_300  # of a forest's trees
 PICKS = 2_000
 SCORED_WORDS = 100_000
 TREES, FEATURES = 64, 4
+FLOOR_READS = 10
 
 
-class HotObject(Workload):
+class HotObject(Bounded):
     """Every slot runs tasks that read one object of `keep_mib`."""
 
     imports: ClassVar[tuple[str, ...]] = (__name__,)
     TASKS_A_SLOT = 100
+    MADE_IN_A_TASK = True
 
     @abstractmethod
     def make(self) -> Any: ...
@@ -49,6 +54,32 @@ class HotObject(Workload):
     def reference(self) -> str:
         value = self.make()
         return digest(repr([self.read(n, value) for n in self.numbers]).encode())
+
+    def floor(self, cores: int) -> float:
+        """The object is made on one core, and then read on all."""
+        started = time.perf_counter()
+        value = self.make()
+        making = time.perf_counter() - started if self.MADE_IN_A_TASK else 0.0
+        sample, started = self.numbers[:FLOOR_READS], time.perf_counter()
+        for number in sample:
+            self.read(number, value)
+        read = (time.perf_counter() - started) / len(sample)
+        slots = self.size.nodes * self.slots
+        return making + len(self.numbers) * max(self.size.pace / slots, read / min(cores, slots))
+
+
+class Broadcast(HotObject):
+    """A new array. Between machines, one link's time for it adds to the floor."""
+
+    default_size = Size(nodes=8, slots=4, cap_mib=4096, keep_mib=1024, pace=0.02)
+    TASKS_A_SLOT = 40
+
+    def make(self) -> Words:
+        return noise(self.size.keep_mib * MIB, self.size.seed)
+
+    @staticmethod
+    def read(number: int, value: Any) -> bytes:
+        return query(number, value, seed=11).tobytes()
 
 
 class Lookup(HotObject):
@@ -93,6 +124,7 @@ class Forest(HotObject):
     default_size = Size(nodes=1, slots=8, cap_mib=2048, keep_mib=256)
     imports = (__name__, "sklearn.ensemble")
     TASKS_A_SLOT = 25
+    MADE_IN_A_TASK = False
 
     def make(self) -> Any:
         from sklearn.ensemble import ExtraTreesRegressor
