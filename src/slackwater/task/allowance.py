@@ -6,7 +6,6 @@ import ctypes
 import os
 
 from slackwater.config.limits import MIB
-from slackwater.protocol.memory import Stage
 from slackwater.system.gate_page import GATE_VARIABLE, Page
 from slackwater.system.linux import keep_heap, use_one_heap
 from slackwater.task.environment import MODEST_HEAP, drop_huge_pages
@@ -34,34 +33,16 @@ class Allowance:
         if not address:
             raise OSError(f"can't share {path} with the worker")
         os.environ[GATE_VARIABLE] = path
-        self._page = Page.from_address(address)
+        self.page = Page.from_address(address)
         # A block in the heap is copied when it grows, so there must be room for it twice.
-        cap = self._page.largest
+        cap = self.page.largest
         largest_block = min(cap // 12, LEAST_MAPPED)
         keep_heap(largest_block, most_free=cap // 3, step=min(cap // 256, 8 * MIB))
-
-    @property
-    def limit(self) -> int:
-        limit: int = self._page.limit
-        return limit
-
-    @property
-    def was_refused(self) -> bool:
-        """Whether the running task has asked for one block that is larger than the cap."""
-        return bool(self._page.refused)
-
-    @property
-    def seconds_waited(self) -> float:
-        """For memory, by the running task."""
-        return float(self._page.waited / 1e6)
 
     def untouched(self) -> int:
         """How much is allocated and charged for, but has no pages yet."""
         size: int = _gate.slackwater_pending()
         return size
-
-    def enter(self, stage: Stage) -> None:
-        self._page.stage = stage
 
     def begin_member(self) -> bool:
         """False if the worker may have given this member of a tile back."""

@@ -4,23 +4,16 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import time
 import warnings
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import Any
 
 from slackwater import program
 from slackwater.config.limits import INLINE_BYTES, MIB
+from slackwater.protocol import slots
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.memory import Stage
-from slackwater.protocol.slots import (
-    Execute,
-    Granted,
-    InputsCopied,
-    NeedInputs,
-    NeedOutput,
-    Placed,
-)
 from slackwater.protocol.tasks import Cut
 from slackwater.serialization import (
     Serialized,
@@ -30,43 +23,17 @@ from slackwater.serialization import (
     pack_exception,
     serialize,
 )
-from slackwater.system.linux import trim_heap
 from slackwater.system.pages import LEAST_HUGE
 from slackwater.task import draws, staying
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.inputs import Inputs
 from slackwater.task.link import Link
-from slackwater.task.live.offering import load_reused
-from slackwater.task.outputs import SpillFile, write_to_arena
+from slackwater.task.outputs import write_all
 from slackwater.task.witness import traceback_text
 from slackwater.tile import Tile
 
 WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
-
-
-@dataclass(frozen=True, slots=True)
-class Equipment:
-    """What a process keeps from task to task."""
-
-    link: Link
-    allowance: Allowance
-    inputs: Inputs
-    arena: int
-    spill_file: SpillFile
-
-    def free_memory(self) -> None:
-        program.forget_functions()
-        self.inputs.kept.drop()
-        trim_heap()
-
-
-@dataclass(slots=True)
-class Stored:
-    size: int
-    checksum: int
-    meaning: int
-    data: bytes | None
 
 
 class _CannotStay(Exception):
@@ -74,8 +41,8 @@ class _CannotStay(Exception):
 
 
 class Execution:
-    def __init__(self, kit: Equipment, order: Execute) -> None:
-        self._kit = kit
+    def __init__(self, order: slots.Execute, link: Link, gate: Allowance, inputs: Inputs) -> None:
+        self._link, self._allowance, self._inputs = link, gate, inputs
         self._order = order
         self._placed = dict(enumerate(order.inputs or ()))
         self._is_stepwise = order.inputs is None  # each step asks for its own inputs
@@ -83,15 +50,12 @@ class Execution:
         self._tile: Tile | None = None
         self._bundles: dict[int, Any] = {}  # those of `_placed` that a tile has opened
         self._carried: Any = None
-        self.checksums = b""  # see Done.checksums
-        self.cut: Cut | None = None  # if a tile ended early
-        self.stays = False  # the result is a stub, and its value is kept here
-        self.drew: dict[int, str] | None = None  # see Done.drew
+        self._report = slots.Result(0, 0, 0.0)  # filled in as it goes
         self._given: dict[draws.Given, str] = {}  # with the name of the step that took each
         self._name = ""
         self._doing = ""  # what to say went wrong, unless it is the task's own code
 
-    def run(self) -> Stored | Failure | None:
+    def run(self) -> slots.Result | slots.Raised | None:
         """None if it is left to another process, unbegun.
 
         Nothing that the task made is alive afterwards, unless user code kept it.
@@ -101,35 +65,35 @@ class Execution:
         except BaseException as error:
             failure, tile = self._describe(error), self._tile
             if tile is None or not self._order.most_bytes or failure.cause is not Cause.RAISED:
-                return failure
+                return slots.Raised(failure)
             if not len(tile):
-                self.cut = Cut(self._order.key, 1)
-                return failure
-            self.cut, result = Cut(self._order.key, len(tile), failure), tile.result()
+                return slots.Raised(failure, cut=Cut(self._order.key, 1))
+            self._report.cut, result = Cut(self._order.key, len(tile), failure), tile.result()
         finally:
-            self.checksums = self._tile.checksums.tobytes() if self._tile else b""
+            self._report.checksums = self._tile.checksums.tobytes() if self._tile else b""
             self._carried = self._tile = None
             self._given.clear()
             self._bundles.clear()
         return None if result is None else self._store(result)
 
     def _compute(self) -> Serialized | None:
-        kit, order, inputs = self._kit, self._order, self._placed.values()
+        order, inputs = self._order, self._placed.values()
         self._doing = "the task can't be loaded on the worker"
         if order.members:
             self._tile = Tile(order.payload, order.key, order.members, order.keys)
         steps = program.load(order.payload) if self._tile is None else self._tile.next_steps()
         self._name, self._doing = steps[0].name, "an input can't be loaded on the worker"
-        if not load_reused(kit.inputs.kept, kit.link, kit.allowance, inputs, steps[0]):
+        if (seconds := self._inputs.kept.load_reused(inputs, steps[0], self._ask)) is None:
             return None
+        self._link.seconds_waited = seconds
         bundles = [each for each, (_, count) in zip(inputs, order.keys, strict=False) if count > 1]
-        kit.inputs.prepare(inputs, bundles)
+        self._inputs.prepare(inputs, bundles)
         self._may_lack = any(each.is_absent for each in inputs)
         if self._tile is None:
             result = self._run_chain(steps, is_last=True)
         else:
             result = self._run_members(self._tile, steps)
-        if not self.stays:
+        if not self._report.stays:
             staying.keep_referents(order.key)
         return result
 
@@ -141,16 +105,16 @@ class Execution:
             except _CannotStay:
                 text = f"{self._name} will start again by itself, as its result can't be pickled"
                 warnings.warn(text, RuntimeWarning, stacklevel=1)
-                self.cut = Cut(order.key, len(tile), unsuited=True)
+                self._report.cut = Cut(order.key, len(tile), unsuited=True)
                 return tile.result()
-            unsuited = self.stays or 0 < order.most_bytes < tile.size + value.size
-            goes_on = not (tile.is_at_last or unsuited) and self._kit.allowance.begin_member()
+            unsuited = self._report.stays or 0 < order.most_bytes < tile.size + value.size
+            goes_on = not (tile.is_at_last or unsuited) and self._allowance.begin_member()
             tile.finish(steps, value, is_last=not goes_on)
             self._carried = None
             del value
             if not goes_on:
                 if len(tile) < order.members:
-                    self.cut = Cut(order.key, len(tile), unsuited=unsuited)
+                    self._report.cut = Cut(order.key, len(tile), unsuited=unsuited)
                 return tile.result()
             steps = tile.next_steps()
 
@@ -163,7 +127,7 @@ class Execution:
                 self._is_stepwise = any(map(self._lacks, positions))
             self._carried = self._run_step(step, is_last and step is steps[-1])
         if self._given:
-            self.drew = draws.marks(self._given, self.drew or {})
+            self._report.drew = draws.marks(self._given, self._report.drew or {})
             self._given.clear()
         self._doing = "the task's result can't be pickled"
         try:
@@ -176,22 +140,22 @@ class Execution:
                     raise
                 if len(tile):
                     raise _CannotStay from None
-            self.stays = True
+            self._report.stays = True
             return staying.keep(self._order.key, self._carried, error)
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
-        kit, tile = self._kit, self._tile
+        inputs, tile = self._inputs, self._tile
         self._doing = "an input can't be loaded on the worker"
         given: list[draws.Given] = []
 
         def load(position: int) -> Any:
-            return kit.inputs.load(self._placed[position], step.only_reads, given)
+            return inputs.load(self._placed[position], step.only_reads, given)
 
         def bundle(position: int) -> Any:
             if position not in self._bundles:
                 if is_last:  # each is then used once, and all of them may not fit beside the values
                     self._bundles.clear()
-                self._bundles[position] = kit.inputs.load(self._placed[position], True, [])
+                self._bundles[position] = inputs.load(self._placed[position], True, [])
             return self._bundles[position]
 
         values = {}
@@ -212,15 +176,13 @@ class Execution:
         if is_last:
             self._bundles.clear()
         self._doing = ""
-        if (
-            is_last
-            and not kit.inputs.arena.is_referred_to
-            and _pinned(self._placed) >= WORTH_FREEING
-        ):
-            kit.inputs.arena.restore()
-            kit.link.send(InputsCopied())
-        kit.allowance.enter(Stage.RUNNING)
-        kit.inputs.kept.doubt()
+        if is_last and not inputs.arena.is_referred_to:
+            pinned = (each for each in self._placed.values() if not (each.hot or each.is_absent))
+            if sum(each.size for each in pinned) >= WORTH_FREEING:
+                inputs.arena.restore()
+                self._link.send(slots.InputsCopied())
+        self._allowance.page.stage = Stage.RUNNING
+        inputs.kept.doubt()
         with draws.Noting(given):
             result = step.run(self._carried, values)
         if given:
@@ -241,28 +203,27 @@ class Execution:
 
     def _lacks(self, position: int) -> bool:
         placed = self._placed[position]
-        return placed.is_absent and not self._kit.inputs.kept.has(placed)
+        return placed.is_absent and not self._inputs.kept.has(placed)
 
     def _stage(self, positions: list[int]) -> None:
         """Swaps the inputs in place for those of the next step."""
-        inputs = self._kit.inputs
+        inputs = self._inputs
         self._bundles.clear()
         if not (inputs.arena.is_spoilt or inputs.let_go()):
             with contextlib.suppress(Exception):
                 self._carried = _private_copy(self._carried)
             if not inputs.let_go():
                 inputs.arena.leave_to_task()
-        granted = self._ask(NeedInputs(positions))
+        granted = self._ask(slots.NeedInputs(positions))
         self._placed = dict(zip(positions, granted.inputs, strict=True))
 
     def _describe(self, error: BaseException) -> Failure:
         text = describe_exception(error)
-        refused = self._kit.allowance.was_refused and any(map(_is_refusal, exception_chain(error)))
+        refused = self._allowance.page.refused and any(map(_is_refusal, exception_chain(error)))
         if self._doing and not refused:
             text = f"{self._doing}: {text}"
-            BaseException.__setattr__(
-                error, "__notes__", [*_notes(error), self._doing.capitalize()]
-            )
+            notes = [*getattr(error, "__notes__", ()), self._doing.capitalize()]
+            BaseException.__setattr__(error, "__notes__", notes)
         traceback = error.__traceback__
         while traceback and traceback.tb_next and traceback.tb_frame.f_globals is globals():
             traceback = traceback.tb_next
@@ -273,30 +234,31 @@ class Execution:
         cause = Cause.MEMORY if refused else Cause.RAISED
         return Failure(cause, text, packed, self._name, traceback_text(error), staying.iterators())
 
-    def _store(self, result: Serialized) -> Stored:
-        kit, size, meaning = self._kit, result.size, result.meaning
-        if size <= INLINE_BYTES:
-            return Stored(size, result.checksum(), meaning, result.tobytes())
-        offset = self._order.output_offset
-        if not kit.allowance.claim_output() or size > self._order.output_size:
-            granted = self._ask(NeedOutput(size))
-            if granted.to_disk:
-                kit.spill_file.write(granted.offset, result)
-                return Stored(size, result.checksum(), meaning, None)
-            offset = granted.offset
-        if size >= LEAST_HUGE:
-            return Stored(size, fill(kit.arena, offset, result), meaning, None)
-        checksum = result.checksum()
-        write_to_arena(kit.arena, offset, result)
-        return Stored(size, checksum, meaning, None)
+    def _store(self, result: Serialized) -> slots.Result:
+        report, arena = self._report, self._inputs.arena.descriptor
+        report.size, report.meaning = result.size, result.meaning
+        if result.size <= INLINE_BYTES:
+            report.checksum, report.data = result.checksum(), result.tobytes()
+            return report
+        place = slots.Granted(offset=self._order.output_offset)
+        if not self._allowance.claim_output() or result.size > self._order.output_size:
+            place = self._ask(slots.NeedOutput(result.size))
+        if place.to_disk:
+            self._inputs.spill_file.write(place.offset, result)
+            report.checksum = result.checksum()
+        elif result.size >= LEAST_HUGE:
+            report.checksum = fill(arena, place.offset, result)
+        else:
+            report.checksum = result.checksum()
+            write_all(arena, place.offset, result.parts)
+        return report
 
-    def _ask(self, need: NeedInputs | NeedOutput) -> Granted:
-        self._kit.allowance.rest(task_has_ended=False)
-        return self._kit.link.ask(need)
-
-
-def _pinned(inputs: dict[int, Placed]) -> int:
-    return sum(each.size for each in inputs.values() if not (each.hot or each.is_absent))
+    def _ask(self, need: slots.FromSlot) -> Any:
+        started = time.perf_counter()
+        self._allowance.rest(task_has_ended=False)
+        answer = self._link.exchange(need)
+        self._link.seconds_waited += time.perf_counter() - started
+        return answer
 
 
 def _is_refusal(error: BaseException) -> bool:
@@ -305,7 +267,3 @@ def _is_refusal(error: BaseException) -> bool:
 
 def _private_copy(value: Any) -> Any:
     return deserialize(memoryview(bytearray().join(serialize(value).parts)))
-
-
-def _notes(error: BaseException) -> list[str]:
-    return list(getattr(error, "__notes__", ()))

@@ -2,11 +2,9 @@
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
 import mmap
 import sys
-import threading
 import weakref
 from collections.abc import Iterator
 from queue import SimpleQueue
@@ -20,6 +18,7 @@ from slackwater.serialization import Serialized
 from slackwater.system import pages
 from slackwater.system.cgroups import usable_cores
 from slackwater.system.linux import is_in_heap
+from slackwater.task.prefault import in_threads
 
 PIECE_BYTES = 32 * MIB
 BYTES_A_HELPER = 128 * MIB
@@ -46,21 +45,13 @@ def fill(arena: int, offset: int, result: Serialized) -> int:
         queue.put(None)
 
     address = pages.map_file(arena, offset, result.size, mmap.MAP_SHARED)
-    helpers = min(result.size // BYTES_A_HELPER, MOST_HELPERS, usable_cores() - 1)
-    threads = []
-    with contextlib.suppress(RuntimeError):  # there are no more threads to be had
-        for _ in range(helpers):
-            (thread := threading.Thread(target=work, daemon=True)).start()
-            threads.append(thread)
     digest = xxh3_64()
-    for piece in _pieces(address, result.parts, PIECE_BYTES):
-        for view in piece[1]:
-            digest.update(view)
-        queue.put(piece)
-    queue.put(None)
-    work()
-    for thread in threads:
-        thread.join()
+    with in_threads(work, min(result.size // BYTES_A_HELPER, MOST_HELPERS, usable_cores() - 1)):
+        for piece in _pieces(address, result.parts, PIECE_BYTES):
+            for view in piece[1]:
+                digest.update(view)
+            queue.put(piece)
+        queue.put(None)
     pages.unmap(address, result.size)
     if sum(moved) != result.size:
         raise RuntimeError("a thread failed to store its part of the result")

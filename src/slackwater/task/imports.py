@@ -17,7 +17,7 @@ class ImportClock:
     """A finder that finds nothing, and adds up the time between the imports that pass it."""
 
     def __init__(self, link: Link) -> None:
-        self.seconds = self._last = 0.0
+        self.reset()
         self._link = link
         sys.meta_path.insert(0, self)
 

@@ -18,10 +18,10 @@ COSTLY_TO_CHECK = 4 * MIB  # looking for writes in this much takes as long as 10
 
 
 class Inputs:
-    def __init__(self, arena: ArenaMap, spill_file: SpillFile, kept: Kept) -> None:
+    def __init__(self, arena: ArenaMap, spill_file: SpillFile) -> None:
         self.arena = arena
-        self.kept = kept
-        self._spill_file = spill_file
+        self.spill_file = spill_file
+        self.kept = Kept(arena, spill_file)
 
     def prepare(self, inputs: Collection[Placed], bundles: list[Placed]) -> None:
         """Spares a task with a large input the look for writes, if it has no other faults."""
@@ -42,7 +42,7 @@ class Inputs:
         if placed.data is not None:
             return deserialize(memoryview(placed.data), copy=True)
         if placed.on_disk:
-            return self._spill_file.load(placed)
+            return self.spill_file.load(placed)
         stored = self.arena.read(placed.offset, placed.size)
         only_read = only_read and is_plain_data(stored)
         if not (placed.shared or only_read):

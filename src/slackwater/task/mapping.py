@@ -24,7 +24,7 @@ _NOT_COPIED = bytes(byte for byte in range(256) if byte & 0x20 or not byte & 0xC
 
 class ArenaMap:
     def __init__(self, descriptor: int, span: int) -> None:
-        self._descriptor = descriptor
+        self.descriptor = descriptor
         self._address = pages.map_file(descriptor, 0, span, mmap.MAP_PRIVATE)
         self._window_type = ctypes.c_ubyte * span
         self._bytes = pages.view_of(self._address, span)
@@ -92,7 +92,7 @@ class ArenaMap:
     def _copy(self, offset: int, size: int) -> memoryview:
         copy = memoryview(bytearray(size))
         for at in range(0, size, _PIECE_BYTES):
-            os.preadv(self._descriptor, [copy[at : at + _PIECE_BYTES]], offset + at)
+            os.preadv(self.descriptor, [copy[at : at + _PIECE_BYTES]], offset + at)
         return copy
 
 

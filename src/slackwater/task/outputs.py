@@ -6,6 +6,7 @@ import mmap
 import os
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, BinaryIO, NoReturn
 
 from xxhash import xxh3_64_intdigest
@@ -21,32 +22,30 @@ _BOUNCE_BYTES = MIB
 _WINDOW_BYTES = max(256 * KIB, 4 * PAGE)  # of the bounce buffer, read at once for a small input
 
 
-def write_to_arena(arena: int, offset: int, result: Serialized) -> None:
-    for start in range(0, len(result.parts), _MAX_PARTS):
-        parts = result.parts[start : start + _MAX_PARTS]
-        written = os.pwritev(arena, parts, offset)
-        for part in parts:  # a signal may cut the call short
+def write_all(descriptor: int, offset: int, parts: list[memoryview]) -> None:
+    for start in range(0, len(parts), _MAX_PARTS):
+        written = os.pwritev(descriptor, batch := parts[start : start + _MAX_PARTS], offset)
+        for part in batch:  # a signal may cut the call short
             if written < len(part):
-                _write_all(arena, part[written:], offset + written)
-            written = max(written - len(part), 0)
-            offset += len(part)
+                write_all(descriptor, offset + written, [part[written:]])
+            written, offset = max(written - len(part), 0), offset + len(part)
 
 
 class SpillFile:
     """Bypasses the page cache, which needs aligned memory, offsets and lengths."""
 
     def __init__(self, path: str) -> None:
-        self._path = os.path.abspath(path)  # a task may change directory
+        self.path = os.path.abspath(path)  # a task may change directory
         self._bounce = mmap.mmap(-1, _BOUNCE_BYTES, flags=mmap.MAP_PRIVATE)
         self._window_at = 0
 
     def write(self, offset: int, result: Serialized) -> None:
         try:
-            descriptor = os.open(self._path, os.O_WRONLY | os.O_DIRECT)
+            descriptor = os.open(self.path, os.O_WRONLY | os.O_DIRECT)
             self._stream(descriptor, offset, result)
             os.close(descriptor)
         except OSError as error:
-            print(f"can't write a result to {self._path}: {error}", file=sys.__stderr__, flush=True)
+            print(f"can't write a result to {self.path}: {error}", file=sys.__stderr__, flush=True)
             os._exit(DISK_FAILED_EXIT)
         self._bounce.madvise(mmap.MADV_DONTNEED)
 
@@ -78,19 +77,14 @@ class SpillFile:
 
     def _open_plain(self, placed: Placed) -> BinaryIO:
         """The spill file or, if it is packed there, a nameless one with it at the same offset."""
-        bounce = memoryview(self._bounce)
-        source = os.open(self._path, os.O_RDONLY | os.O_DIRECT)
 
         def read(start: int, most: int) -> memoryview:
-            pages = bounce[: most + -most % PAGE]
-            if os.preadv(source, [pages], placed.offset + start) < min(most, len(pages)):
-                raise OSError("the spill file is truncated")
-            return pages[:most]
+            return self._read(placed.offset + start, most, least=min(most, _BOUNCE_BYTES))
 
         try:
             if not (length := compression.packed_length(read(0, PAGE), placed.checksum)):
-                return open(self._path, "rb", buffering=0)
-            folder = os.path.dirname(os.path.realpath(self._path))
+                return open(self.path, "rb", buffering=0)
+            folder = os.path.dirname(os.path.realpath(self.path))
             plain = open(os.open(folder, os.O_TMPFILE | os.O_RDWR | os.O_DIRECT, 0o600), "rb", 0)  # noqa: SIM115
             pieces = compression.read_packed(placed.size, length, read)
             with mmap.mmap(-1, compression.PIECE_BYTES, mmap.MAP_PRIVATE) as aligned:
@@ -101,7 +95,6 @@ class SpillFile:
         except OSError:
             _leave_damage_to_the_worker()
         finally:
-            os.close(source)
             self._bounce.madvise(mmap.MADV_DONTNEED)
 
     def _read_small(self, placed: Placed) -> memoryview:
@@ -110,16 +103,19 @@ class SpillFile:
         view = window[placed.offset - self._window_at :][: placed.size]
         if _is_intact(view, placed):
             return view
-        descriptor, start = os.open(self._path, os.O_RDONLY | os.O_DIRECT), placed.offset & -PAGE
-        try:
-            os.preadv(descriptor, [window], start)
-        except OSError:
-            _leave_damage_to_the_worker()
-        os.close(descriptor)
-        self._window_at, view = start, window[placed.offset - start :][: placed.size]
+        self._window_at = start = placed.offset & -PAGE
+        view = self._read(start, _WINDOW_BYTES)[placed.offset - start :][: placed.size]
         if not _is_intact(view, placed):
             _leave_damage_to_the_worker()
         return view
+
+    def _read(self, offset: int, most: int, least: int = 0) -> memoryview:
+        """Into the bounce buffer."""
+        pages = memoryview(self._bounce)[: most + -most % PAGE]
+        with suppress(OSError), open(os.open(self.path, os.O_DIRECT), "rb", buffering=0) as file:
+            if os.preadv(file.fileno(), [pages], offset) >= least:
+                return pages[:most]
+        _leave_damage_to_the_worker()
 
     def _stream(self, descriptor: int, offset: int, result: Serialized) -> None:
         bounce, filled = memoryview(self._bounce), 0
@@ -129,9 +125,9 @@ class SpillFile:
                 bounce[filled : filled + size], part = part[:size], part[size:]
                 filled += size
                 if filled == len(bounce):
-                    _write_all(descriptor, bounce, offset)
+                    write_all(descriptor, offset, [bounce])
                     offset, filled = offset + filled, 0
-        _write_all(descriptor, bounce[:filled], offset)
+        write_all(descriptor, offset, [bounce[:filled]])
 
 
 def _is_intact(data: memoryview | mmap.mmap, placed: Placed) -> bool:
@@ -141,9 +137,3 @@ def _is_intact(data: memoryview | mmap.mmap, placed: Placed) -> bool:
 def _leave_damage_to_the_worker() -> NoReturn:
     """After a crash it loads the input itself, and so finds out and reports what is wrong."""
     os._exit(1)
-
-
-def _write_all(descriptor: int, view: memoryview, offset: int) -> None:
-    while view:
-        written = os.pwrite(descriptor, view, offset)
-        view, offset = view[written:], offset + written

@@ -11,6 +11,7 @@ import contextlib
 import mmap
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from queue import SimpleQueue
 
 from slackwater.config.limits import MIB
@@ -18,7 +19,6 @@ from slackwater.system import pages
 from slackwater.system.cgroups import usable_cores
 from slackwater.task.allowance import LEAST_MAPPED, Allowance
 
-LEAST_BYTES = LEAST_MAPPED  # of a block that is worth it
 FILLED_BYTES = 16 * MIB  # written from its start without a gap, which shows that it isn't sparse
 PIECE_BYTES = 8 * MIB
 MOST_THREADS = 7
@@ -38,7 +38,7 @@ class Prefaulter:
     def begin_task(self) -> None:
         """A process that never has room for such a block never gets the thread."""
         self.in_task = True
-        if not self._started and self._threads and self._allowance.limit > 2 * LEAST_BYTES:
+        if not self._started and self._threads and self._allowance.page.limit > 2 * LEAST_MAPPED:
             self._started = _start(self._keep_looking)
 
     def _keep_looking(self) -> None:
@@ -53,7 +53,7 @@ class Prefaulter:
     def look(self) -> None:
         """Returns once the block that is being filled, if there is one, has its pages."""
         untouched = self._allowance.untouched()
-        if untouched < LEAST_BYTES // 2:
+        if untouched < LEAST_MAPPED // 2:
             return
         for start, end in _large_blocks():
             if pages.is_present(start, FILLED_BYTES):
@@ -61,25 +61,32 @@ class Prefaulter:
                 pieces = range(end - end % PIECE_BYTES - PIECE_BYTES, start, -PIECE_BYTES)
                 absent = [at for at in pieces if not pages.is_present(at, mmap.PAGESIZE)]
                 if absent and len(absent) * PIECE_BYTES <= untouched + PIECE_BYTES:
-                    self._populate(iter(absent))
-                    return
+                    with in_threads(partial(self._populate, iter(absent)), self._threads - 1):
+                        return
 
     def _populate(self, pieces: Iterator[int]) -> None:
-        ended: SimpleQueue[None] = SimpleQueue()
+        for at in pieces:
+            if not (self.in_task and self._allowance.untouched()):
+                return
+            pages.populate(at, PIECE_BYTES)
 
-        def work() -> None:
-            try:
-                for at in pieces:
-                    if not (self.in_task and self._allowance.untouched()):
-                        return
-                    pages.populate(at, PIECE_BYTES)
-            finally:
-                ended.put(None)
 
-        others = sum(_start(work) for _ in range(self._threads - 1))
-        work()
-        for _ in range(others + 1):
-            ended.get()
+@contextlib.contextmanager
+def in_threads(work: Callable[[], None], most: int) -> Iterator[None]:
+    """Has up to `most` threads work during the block. Then works too, and waits for them."""
+    ended: SimpleQueue[None] = SimpleQueue()
+
+    def helper() -> None:
+        try:
+            work()
+        finally:
+            ended.put(None)
+
+    helpers = sum(_start(helper) for _ in range(most))
+    yield
+    work()
+    for _ in range(helpers):
+        ended.get()
 
 
 def _start(function: Callable[[], None]) -> bool:
@@ -96,4 +103,4 @@ def _large_blocks() -> list[tuple[int, int]]:
     with open("/proc/self/maps", "rb") as maps:
         spans = [line.split(None, 1)[0] for line in maps if line.endswith(_ANONYMOUS)]
     bounds = ((int(start, 16), int(end, 16)) for start, end in (s.split(b"-") for s in spans))
-    return [(start, end) for start, end in bounds if end - start >= LEAST_BYTES]
+    return [(start, end) for start, end in bounds if end - start >= LEAST_MAPPED]

@@ -11,7 +11,6 @@ import traceback
 import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
-from types import ModuleType
 from typing import Any
 
 from slackwater import program
@@ -31,21 +30,6 @@ class _Applied:
     name: str
     plugin: Any
     inheritable: bool  # it left no thread or connection, which a fork would lack
-
-
-class Preload:
-    """A module's name or a script's path, with Dask's optional `dask_setup(worker)` in it."""
-
-    def __init__(self, source: str) -> None:
-        self._source = source
-
-    def setup(self, worker: Worker) -> Any:
-        if self._source.endswith(".py"):
-            sys.path.append(os.path.dirname(os.path.abspath(self._source)))
-            module: ModuleType = importlib.import_module(os.path.basename(self._source)[:-3])
-        else:
-            module = importlib.import_module(self._source)
-        return module.dask_setup(worker) if hasattr(module, "dask_setup") else None
 
 
 class Callback:
@@ -130,7 +114,9 @@ class SetUp:
                 with open(os.path.join(self._folder, source), "rb") as file:
                     applied.plugin = deserialize(memoryview(bytearray(file.read())))
                 self._worker.plugins[name] = applied.plugin
-            _hook(applied.plugin if uploaded else Preload(source), "setup")
+                _hook(applied.plugin, "setup")
+            else:
+                _hook(_preload(source), "dask_setup")
 
         self._call(name, set_up)
         opened = forking.connections() - connections
@@ -174,6 +160,14 @@ def call(function: Callable[..., Any], with_worker: bool, /, *args: Any, **kwarg
     if with_worker:
         kwargs["dask_worker"] = get_worker()
     return _awaited(function(*args, **kwargs))
+
+
+def _preload(source: str) -> Any:
+    """Imports a module by its name, or a script by its path."""
+    if source.endswith(".py"):
+        sys.path.append(os.path.dirname(os.path.abspath(source)))
+        source = os.path.basename(source).removesuffix(".py")
+    return importlib.import_module(source)
 
 
 def _hook(plugin: Any, name: str) -> None:

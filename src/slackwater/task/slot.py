@@ -19,11 +19,10 @@ from slackwater.system.linux import trim_heap
 from slackwater.task import forking, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
-from slackwater.task.execution import Equipment, Execution
+from slackwater.task.execution import Execution
 from slackwater.task.imports import ImportClock, import_all
 from slackwater.task.inputs import Inputs
 from slackwater.task.link import Link
-from slackwater.task.live.kept import Kept
 from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
@@ -39,22 +38,19 @@ class Slot:
         self, link: int, gate: str, arena: int, arena_bytes: int, spill_path: str, files: str
     ) -> None:
         self._setup = SetUp(files)
-        self._spill_path = os.path.abspath(spill_path)
         self._descriptors = link, arena
         self._stopper = Stopper()
         self._link = Link(link)
         self._console = Console(self._link)
         self._witness = Witness(self._link)
-        spill_file = SpillFile(spill_path)
-        arena_map = ArenaMap(arena, arena_bytes)
-        self._kept = Kept(arena, arena_map, spill_file)
-        inputs, allowance = Inputs(arena_map, spill_file, self._kept), Allowance(gate)
-        self._kit = Equipment(self._link, allowance, inputs, arena, spill_file)
-        self._prefaulter = Prefaulter(allowance)
+        self._inputs = Inputs(ArenaMap(arena, arena_bytes), SpillFile(spill_path))
+        self._kept = self._inputs.kept
+        self._allowance = Allowance(gate)
+        self._prefaulter = Prefaulter(self._allowance)
         self._imports = ImportClock(self._link)
 
     def serve(self) -> NoReturn:
-        forking.note_own_files(self._spill_path)
+        forking.note_own_files(self._inputs.spill_file.path)
         self._shrink()
         gc.freeze()
         while True:
@@ -72,15 +68,18 @@ class Slot:
                     import_all(order)
                 self._shrink()
             elif isinstance(order, Forget):
-                staying.forget(order.keys)
+                for key in order.keys:
+                    staying.kept.pop(key, None)
             del order
 
     def _shrink(self) -> None:
-        self._kit.free_memory()
+        program.forget_functions()
+        self._kept.drop()
+        trim_heap()
         self._send_at_rest(Idle())
 
     def _send_at_rest(self, message: Idle | Result | Raised) -> None:
-        self._kit.allowance.rest(task_has_ended=True)
+        self._allowance.rest(task_has_ended=True)
         self._link.send(message)
 
     def _prepare(self, order: Prepare) -> None:
@@ -93,16 +92,16 @@ class Slot:
     def _fork(self, order: Fork) -> None:
         in_child = forking.fork(order.address, *self._descriptors)
         if in_child:
-            self._kit.allowance.move_to(order.gate)
+            self._allowance.move_to(order.gate)
         self._setup.after_fork(in_child)
         if in_child:
             leave_stopping_to_the_worker()
-            forking.note_own_files(self._spill_path)
+            forking.note_own_files(self._inputs.spill_file.path)
             self._kept.after_fork()
-            self._prefaulter = Prefaulter(self._kit.allowance)
+            self._prefaulter = Prefaulter(self._allowance)
             self._send_at_rest(Idle())
         else:  # a fork's page faults pass for growth
-            self._kit.allowance.rest(task_has_ended=True)
+            self._allowance.rest(task_has_ended=True)
 
     def _give_up(self) -> NoReturn:
         self._link.send(Stale())
@@ -126,16 +125,16 @@ class Slot:
         return pickle.dumps((order.payload, data))
 
     def _execute(self, order: Execute) -> None:
-        kit, link, allowance = self._kit, self._link, self._kit.allowance
-        may_end = not (order.sets_up or staying.has_results())
+        link, allowance, imports = self._link, self._allowance, self._imports
+        may_end = not (order.sets_up or staying.kept)
         if order.context and may_end and self._setup.code.would_leak(order.context.code):
             self._give_up()
         self._stopper.stopped = False
         self._console.begin_task()
-        self._imports.reset()
-        link.task, link.seconds_waited, imports = order.key, 0.0, self._imports
+        imports.reset()
+        link.task, link.seconds_waited = order.key, 0.0
         program.laps.start(
-            lambda: link.seconds_waited + max(allowance.seconds_waited, imports.seconds)
+            lambda: link.seconds_waited + max(allowance.page.waited / 1e6, imports.seconds)
         )
         self._prefaulter.begin_task()
         if order.sets_up:
@@ -143,52 +142,35 @@ class Slot:
         if order.context is not None:
             self._setup.use(order.context)
             self._kept.code = order.context.code
-        execution = Execution(kit, order)
-        worker.begin_task(link, order.sets_up)
+        worker.task = task = worker.Task(link, order.sets_up)
         self._witness.begin_task(order.logs, watch=not order.sets_up)
-        outcome = execution.run()
+        outcome = Execution(order, link, allowance, self._inputs).run()
         self._witness.end_task()
-        worker.end_task(link)
+        task.end()
         self._prefaulter.in_task = False
         if order.sets_up and (unforkable := self._setup.finish(partial(self._repeatable, order))):
             link.send(unforkable)
         if self._stopper.stopped:  # whatever it made of the exception is not its result
-            outcome = Failure(Cause.CANCELLED, "was cancelled")
+            outcome = Raised(Failure(Cause.CANCELLED, "was cancelled"))
         seconds = program.laps.stop()
         if notable := timed(*program.laps.slowest, imports.seconds):
             link.send(notable)
         # An exception from outside can leave any library half-way through a change.
-        tainted = not kit.inputs.let_go() or (self._stopper.stopped and not staying.has_results())
-        if tainted and staying.has_results():  # so this process can't be ended
-            kit.inputs.arena.leave_to_task()
+        tainted = not self._inputs.let_go() or (self._stopper.stopped and not staying.kept)
+        if tainted and staying.kept:  # so this process can't be ended
+            self._inputs.arena.leave_to_task()
         with link.lock:
             self._console.end_task()
             link.task = None
         if outcome is None:
-            self._leave_task()
-            return
-        if isinstance(outcome, Failure):
-            self._send_at_rest(
-                Raised(outcome, tainted, None if self._stopper.stopped else execution.cut)
-            )
-        else:
-            size, checksum, data = outcome.size, outcome.checksum, outcome.data
-            facts = outcome.meaning, execution.stays, staying.keeps(order.key), execution.drew
-            self._send_at_rest(
-                Result(
-                    size,
-                    checksum,
-                    seconds,
-                    data,
-                    tainted,
-                    *facts,
-                    execution.cut,
-                    execution.checksums,
-                )
-            )
+            return self._leave_task()
+        outcome.tainted = tainted
+        if isinstance(outcome, Result):
+            outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
+        self._send_at_rest(outcome)
         self._kept.check()
         if self._kept.must_end:
             self._leave_task()
-        if self._imports.seconds > FREEZE_AFTER_IMPORT_SECONDS and not self._kept:
+        if imports.seconds > FREEZE_AFTER_IMPORT_SECONDS and not self._kept:
             gc.collect()
             gc.freeze()  # so that later collections don't walk the libraries again

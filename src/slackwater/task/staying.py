@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import os
 import pickle
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from slackwater.serialization import Serialized, describe_exception, serialize
@@ -15,7 +15,7 @@ from slackwater.task import worker
 
 REASON_CHARACTERS = 150  # so that a stub is tiny
 
-_kept: dict[int, tuple[bytes, Any]] = {}  # by key
+kept: dict[int, tuple[bytes, Any]] = {}  # by key, until the worker says Forget
 
 
 class _Stub:
@@ -29,37 +29,24 @@ class _Stub:
 def keep(key: int, value: Any, error: Exception) -> Serialized:
     """No two stubs are equal, as nothing can show that a value was made again the same."""
     mark = os.urandom(8)
-    _kept[key] = mark, value
+    kept[key] = mark, value
     return serialize(_Stub(key, mark, describe_exception(error)[:REASON_CHARACTERS]))
 
 
 def keep_referents(key: int) -> None:
     """Futures in a result must be held until it is freed."""
-    _kept.pop(key, None)  # of an earlier run
+    kept.pop(key, None)  # of an earlier run
     if worker.task is not None and worker.task.referents and not worker.task.sets_up:
-        _kept[key] = b"", worker.task.referents
-
-
-def keeps(key: int) -> bool:
-    return key in _kept
-
-
-def has_results() -> bool:
-    return bool(_kept)
+        kept[key] = b"", worker.task.referents
 
 
 def iterators() -> tuple[int, ...]:
     """The keys of the results that are used up by reading them."""
-    return tuple(key for key, (_, value) in _kept.items() if issubclass(type(value), Iterator))
-
-
-def forget(keys: Iterable[int]) -> None:
-    for key in keys:
-        _kept.pop(key, None)
+    return tuple(key for key, (_, value) in kept.items() if issubclass(type(value), Iterator))
 
 
 def _find(key: int, mark: bytes, reason: str) -> Any:
-    found, value = _kept.get(key, (b"", None))
+    found, value = kept.get(key, (b"", None))
     if found != mark:
         raise pickle.PicklingError(
             f"the task's result can't be pickled ({reason}), so it stays in the process that "

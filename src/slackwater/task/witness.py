@@ -49,7 +49,10 @@ class Witness:
         self._link = link
         self._pid = 0
         self._stacks = -1
-        self._watching = False
+        self._base: FrameType | None = None  # set while a watched task runs
+        self._began = 0.0
+        self._asleep = True
+        self._seconds: dict[str, float] = defaultdict(float)
         self._forwarders: list[_Forwarder] = []
         self._worker_log = _Forwarder(link, WORKER_LOGGER, logging.INFO, "worker-log")
 
@@ -58,15 +61,21 @@ class Witness:
         self._worker_log.sent = 0
         if logs:
             self._forwarders = [_Forwarder(self._link, *each, "log") for each in logs.items()]
-        if watch:
-            if self._pid != os.getpid():
-                self._start()
-            self._sampler.begin(sys._getframe(1))
-        self._watching = watch
+        if not watch:
+            return
+        if self._pid != os.getpid():
+            self._start()
+        with self._looking:
+            self._base, self._began = sys._getframe(1), monotonic()
+            if self._asleep:
+                self._asleep = False
+                self._alarm.release()
 
     def end_task(self) -> None:
-        if self._watching:
-            self._sampler.end()
+        if self._base is not None:
+            with self._looking:
+                self._base = None
+                self._send()
         while self._forwarders:
             self._forwarders.pop().detach()
 
@@ -78,34 +87,12 @@ class Witness:
         faulthandler.register(STACKS_SIGNAL, self._stacks, all_threads=True)
         if inherited >= 0:
             os.close(inherited)
-        self._sampler = _Sampler(self._link, self._stacks)
-
-
-class _Sampler:
-    def __init__(self, link: Link, stacks: int) -> None:
-        self._link = link
-        self._stacks = stacks
         self._thread = _thread.get_ident()
-        self._base: FrameType | None = None  # set while a task runs
-        self._began = 0.0
-        self._seconds: dict[str, float] = defaultdict(float)
         self._looking = _thread.allocate_lock()  # a frame in hand keeps a task's inputs alive
         self._alarm = _thread.allocate_lock()
         self._alarm.acquire()
         self._asleep = True
         _thread.start_new_thread(self._run, ())  # unknown to `threading`, and so to user code
-
-    def begin(self, base: FrameType) -> None:
-        with self._looking:
-            self._base, self._began = base, monotonic()
-            if self._asleep:
-                self._asleep = False
-                self._alarm.release()
-
-    def end(self) -> None:
-        with self._looking:
-            self._base = None
-            self._send()
 
     def _run(self) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # they are the task's

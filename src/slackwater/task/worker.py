@@ -97,6 +97,13 @@ class Task:
                 modules = [name for name in _WORTH_SHARING if name in sys.modules]
                 self._link.send(Secede(waits, modules, is_blocked))
 
+    def end(self) -> None:
+        while task is self and self.at_end:
+            with contextlib.suppress(Exception):  # its client has lost the scheduler
+                self.at_end.pop()()
+        with self._link.lock:
+            _forget_task()
+
 
 class seceded(contextlib.AbstractContextManager[None]):
     """Gives the task's slot to others within the block. Outside a task it does nothing."""
@@ -120,33 +127,16 @@ class seceded(contextlib.AbstractContextManager[None]):
 @contextlib.contextmanager
 def blocked() -> Iterator[None]:
     """Within the block a task keeps its slot, but waits for another, which may need its memory."""
-    if (waiter := task) is None:
+    with contextlib.ExitStack() as stack:
+        if task is not None:
+            task.count_waiters(0, 1)
+            stack.callback(task.count_waiters, 0, -1)
         yield
-        return
-    waiter.count_waiters(0, 1)
-    try:
-        yield
-    finally:
-        waiter.count_waiters(0, -1)
 
 
 _WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits imports these
 current: Worker | None = None  # set only in task processes
 task: Task | None = None
-
-
-def begin_task(link: Link, sets_up: bool) -> None:
-    global task
-    task = Task(link, sets_up)
-
-
-def end_task(link: Link) -> None:
-    global task
-    while task is not None and task.at_end:
-        with contextlib.suppress(Exception):  # its client has lost the scheduler
-            task.at_end.pop()()
-    with link.lock:
-        task = None
 
 
 def secede() -> None:

@@ -4,15 +4,18 @@ from __future__ import annotations
 
 import gc
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from slackwater.protocol.live import LARGE_VALUE
+from slackwater import program
+from slackwater.protocol.live import LARGE_VALUE, Hold, Loaded
 from slackwater.protocol.slots import Placed
+from slackwater.system.collector import collector_paused
 from slackwater.task import forking, staying
 from slackwater.task.draws import Given, Noting
+from slackwater.task.live import native
 from slackwater.task.live.loading import CHEAP, LEAST_LAID_OUT, load_if_costly
 from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
@@ -50,9 +53,8 @@ class _Value:
 
 
 class Kept:
-    def __init__(self, descriptor: int, arena: ArenaMap, spill_file: SpillFile) -> None:
+    def __init__(self, arena: ArenaMap, spill_file: SpillFile) -> None:
         self.code: tuple[str, ...] = ()
-        self._descriptor = descriptor
         self._arena = arena
         self._spill_file = spill_file
         self._values: dict[Name, _Value] = {}
@@ -66,13 +68,42 @@ class Kept:
     @property
     def must_end(self) -> bool:
         """An inherited value has been changed, and the process has nothing that must stay."""
-        return bool(self._spoilt) and not staying.has_results()
+        return bool(self._spoilt) and not staying.kept
 
     def has(self, placed: Placed) -> bool:
         return bool(self._values) and self._check(self._name(placed))
 
-    def owns(self, placed: Placed) -> bool:
-        return self.has(placed) and not self._values[self._name(placed)].inherited
+    def load_reused(
+        self, inputs: Collection[Placed], first: program.Step, ask: Callable[[Loaded], object]
+    ) -> float | None:
+        """Comes before a task starts, and offers the large values to the worker.
+
+        Returns the seconds spent, or None if this process is stale or is now a parent.
+        """
+        if self._values:
+            self._make_way(inputs)
+        if not (reused := [each for each in inputs if each.keep]):
+            return 0.0
+        if is_offering := any(each.offer for each in reused):
+            self.check(everything=True)
+        lacking = [each for each in reused if not (self.has(each) or each.is_absent)]
+        if self.must_end:
+            return None
+        started = time.perf_counter()
+        with collector_paused():
+            new = [each for each in lacking if self.has(each) or self._load(each)]
+            if (fresh := any(each.size >= LARGE_VALUE for each in new)) or is_offering:
+                found = {name: self._values.get(name) for name in map(self._name, reused)}
+                own = {n: v for n, v in found.items() if v and v.is_large and not v.inherited}
+                if own and is_offering:  # or else each fork would do this
+                    first.import_code()
+                    for kept in own.values():
+                        kept.watch.prime()
+                forkable = bool(own) and forking.can_fork_after_tasks()
+                if isinstance(ask(Loaded([key for key, _, _ in own], fresh, forkable)), Hold):
+                    self._bequeath(own)
+                    return None
+        return time.perf_counter() - started
 
     def lend(self, placed: Placed, given: list[Given]) -> Any:
         """Something that it `has`."""
@@ -83,7 +114,7 @@ class Kept:
         kept.watch.restore_classes()
         return kept.value
 
-    def load(self, placed: Placed) -> bool:
+    def _load(self, placed: Placed) -> bool:
         """False if it is not worth keeping."""
         from slackwater.task.live.watch import Watch  # few processes need it
 
@@ -97,7 +128,7 @@ class Kept:
                     self._unmapped.add(placed.key)
                     self._arena.unmap(placed.offset, placed.size)
                 stored = self._arena.read(placed.offset, placed.size)
-                value = load_if_costly(placed, self._descriptor, stored)
+                value = load_if_costly(placed, self._arena.descriptor, stored)
         if value is CHEAP:
             return False
         kept = _Value(value, Watch(value), generators, placed.size >= LARGE_VALUE, time.monotonic())
@@ -105,10 +136,8 @@ class Kept:
         self._values[self._name(placed)] = kept
         return True
 
-    def make_way(self, inputs: Collection[Placed]) -> None:
+    def _make_way(self, inputs: Collection[Placed]) -> None:
         """Drops the values that the task with these inputs, and later ones, seem not to want."""
-        if not self._values:
-            return
         wanted, oldest = set(map(self._name, inputs)), time.monotonic() - KEEP_SECONDS
         spare = [n for n, kept in self._values.items() if not kept.inherited and n not in wanted]
         spare.sort(key=lambda name: -self._values[name].used_at)
@@ -132,21 +161,14 @@ class Kept:
         self._unmapped.clear()
         gc.collect()
 
-    def prime(self) -> None:
-        """Does once what the first task in each fork would do to the large values."""
-        for kept in self._values.values():
-            if kept.is_large and not kept.inherited:
-                kept.watch.prime()
-
-    def bequeath(self, inputs: Collection[Placed]) -> None:
-        """Keeps the large ones among these for good, as this process becomes a parent."""
-        wanted = set(map(self._name, inputs))
-        for name, kept in list(self._values.items()):
-            if kept.is_large and name in wanted and not kept.inherited:
-                kept.inherited = True
-                kept.watch.make_permanent()
-            elif not kept.inherited:
-                del self._values[name]
+    def _bequeath(self, own: dict[Name, _Value]) -> None:
+        """Keeps these for good, as this process becomes a parent."""
+        for kept in own.values():
+            kept.inherited = True
+            kept.watch.make_permanent()
+        self._values = {name: kept for name, kept in self._values.items() if kept.inherited}
+        gc.freeze()
+        native.share_numbers()
 
     def after_fork(self) -> None:
         for kept in self._values.values():

@@ -13,7 +13,7 @@ from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, is_plain_data, pickle_bytes, tables
 from slackwater.system import pages
 from slackwater.system.linux import checked, libc
-from slackwater.task.live import heap, native
+from slackwater.task.live import native
 from slackwater.task.live.indexes import is_lookup_table
 
 LEAST_LAID_OUT = 4 * MIB  # as stored: a smaller value would not fill the special heap's chunks
@@ -36,7 +36,7 @@ def load_if_costly(placed: Placed, file: int, stored: memoryview) -> Any:
     # Only loading shows which buffers a value copies, as a forest does, and which it points at.
     mapping = _Mapping(file, placed)
     tables.insert = native.library().table_insert
-    with heap.laid_out_for_forks():
+    with native.laid_out_for_forks():
         value = deserialize(mapping.bytes, copy=mapping.lend)
     copied = placed.size - sum(map(len, mapping.lent.values()))
     is_mapped = copied < placed.size // MOST_MAPPED and not placed.on_disk

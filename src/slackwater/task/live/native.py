@@ -2,13 +2,19 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import functools
 import sys
+from collections.abc import Iterator
+
+from slackwater.system.cgroups import usable_cores
+from slackwater.system.linux import memfd_create
 
 HAS_IMMORTALS = sys.version_info >= (3, 12)
 # The first word of an object that is never freed. On 3.11 it is a count that never runs out.
 IMMORTAL = {11: 1 << 60, 14: 1 << 48 | 3 << 30}.get(sys.version_info.minor, 0xFFFF_FFFF)
+_NUMBERS = {"numpy": ("float64", "float32", "int64", "int32"), "datetime": ("date",)}
 
 
 @functools.cache
@@ -28,3 +34,28 @@ def library() -> ctypes.PyDLL:
     native.table_insert.argtypes = [anything, anything]
     native.heap_share_numbers.argtypes = [ctypes.c_int, address, number, address]
     return native
+
+
+@contextlib.contextmanager
+def laid_out_for_forks() -> Iterator[None]:
+    """For loading a large value so that forks copy little of it: see heap.c."""
+    tracer = sys.modules.get("_tracemalloc")
+    if tracer and tracer.is_tracing():  # it would remove our allocator when it stops
+        yield
+        return
+    library().heap_set_loading(usable_cores())
+    try:
+        yield
+    finally:
+        library().heap_set_loading(0)
+
+
+def share_numbers() -> None:
+    """They are never freed after this."""
+    kinds = [float, int]
+    for module in _NUMBERS.keys() & sys.modules.keys():
+        kinds += [getattr(sys.modules[module], name) for name in _NUMBERS[module]]
+    table = (ctypes.c_void_p * (len(kinds) + 1))(*map(id, kinds))
+    charge = ctypes.cast(ctypes.PyDLL(None).slackwater_hold, ctypes.c_void_p)
+    # The file stays open, so that those who measure the node from outside can find it.
+    library().heap_share_numbers(memfd_create("slackwater-numbers"), table, IMMORTAL, charge)
