@@ -69,12 +69,12 @@ where `compute` doesn't use Dask's fusion. Both forms are handled now.
 ### A partition that is taken whole
 
 `persist`, `map_partitions` and `to_parquet` need the merged partition as one frame, and that did not
-fit beside the section, which stays in memory until the task ends.
+fit beside the section.
 
 | Option | |
 |---|---|
 | Call the user's function on each slice | Not exact: it may look at the whole partition |
-| Let go of the section before the frame is built | Needs a new message to the worker, and the frame must still fit. Not built |
+| Let go of the section before the frame is built | The frame must still fit. Not built |
 | **Put the frame together in mapped files** (`task/scratch.py`) | The same values and blocks. The kernel can write those pages out, so they count against no cap |
 
 20 million rows on two workers of 640 MiB, in seconds; single runs on a busy machine. The placeholder
@@ -86,8 +86,19 @@ has 30% of the rows, in a section of 347 MiB.
 | `map_partitions` | Fails | 5 | 6 |
 | `to_parquet` | Fails | Fails, needing 627 MiB or more | 11 |
 
-What the last step allocates must still fit beside the section, and in that one case it does not.
-Letting go of the section would be the next step. The error names the skew.
+In that one case, what the writer allocated did not fit beside the section, which nothing needed
+any more. A task already told its worker when its last step no longer referred to its inputs, but a
+cycle of references kept the section alive.
+
+| Option | |
+|---|---|
+| Break the cycle | Cures `to_parquet` (28 s). But a step between the merge and the last one still runs beside the section, and so does whatever Dask has fused into the merge's own step, as it does for `persist` and `to_csv` |
+| Write the file a slice at a time | A rule for each format, and other row groups than Dask's. Not built |
+| **The merge releases its sections once it has read them, and tells the worker at once** | The callers hold only a released view. A merge that is not sliced gains the same room |
+
+`to_parquet`, `to_csv`, `to_orc` and `to_dask_array` now finish that job. Columns of categories and
+nullable numbers go to files too. What a function allocates itself must still fit the cap, and the
+error names the skew: `to_json` builds one string of the partition, and `partition_on` copies it.
 
 ### Outputs must have Dask's blocks
 

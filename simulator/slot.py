@@ -138,7 +138,8 @@ class Slot:
             copied = sum(each.size for each in placed if habits.writes_inputs or not each.shared)
             stage = Stage.RUNNING if step or shared else Stage.LOADING
             yield from self._grow(self._kept + carried + copied, stage)
-            if copied >= WORTH_FREEING and not shared and step == habits.steps - 1:
+            later = (task.positions(each) for each in range(step + 1, habits.steps))
+            if copied >= WORTH_FREEING and not shared and not any(later):
                 self._worker.slot_said(self._index, link.InputsCopied())
                 placed, inputs = [], placed
             else:

@@ -12,6 +12,7 @@ from dask.dataframe.dask_expr._groupby import _mean_chunk, _var_chunk
 from dask.task_spec import Task, TaskRef
 
 from slackwater import Client, LocalCluster
+from slackwater.config.limits import MIB
 from slackwater.dask_compat.exchanges import sliced
 from slackwater.dask_compat.exchanges.totals import Total
 from slackwater.exchange.columns import is_flat
@@ -169,3 +170,33 @@ def test_a_partition_may_be_taken_whole_that_does_not_fit_beside_its_section(cli
     merged = client.persist(left.merge(right, "left", on="k", broadcast=False))
     sums = client.compute(merged.map_partitions(lambda part: part.k.sum())).result()
     assert sums.sum() == sum(orders(at).k.sum() for at in range(60))
+
+
+def stored(folder):
+    return {each.name: each.read_bytes() for each in folder.iterdir()}
+
+
+def with_room_to_spare(part):
+    """Takes more memory than is left beside the section."""
+    return len(part) + np.ones(180 * MIB * (len(part) > 2_000_000), bool).all()
+
+
+def test_a_skewed_merge_is_written_to_the_files_that_dask_writes(client, tmp_path):
+    def write(folder, scheduler):
+        left, right = dd.from_map(orders, range(60)), dd.from_map(customers, range(10))
+        right = right.assign(level=right.group.astype("Int64"))
+        merged = left.merge(right, "left", on="k", broadcast=False, shuffle_method="tasks")
+        merged.to_parquet(folder, compute_kwargs={"scheduler": scheduler})
+        return stored(folder)
+
+    assert write(tmp_path / "ours", client.get) == write(tmp_path / "dask's", "sync")
+
+
+@pytest.mark.parametrize("is_fused", [True, False])
+def test_what_follows_a_merge_has_the_memory_of_its_section(client, is_fused):
+    """`persist` applies Dask's fusion, which puts the merge and the function in one step."""
+    left, right = dd.from_map(orders, range(60)), dd.from_map(customers, range(10))
+    merged = left.merge(right, "left", on="k", broadcast=False)
+    counts = merged.map_partitions(with_room_to_spare, meta=(None, int))
+    counts = client.persist(counts) if is_fused else counts
+    assert client.compute(counts).result().sum() == 60 * 50_000 + counts.npartitions

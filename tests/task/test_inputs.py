@@ -85,6 +85,15 @@ def test_the_stored_bytes_of_large_inputs_are_let_go_once_they_are_unpickled(wor
     assert not worker.needs(InputsCopied)
 
 
+def test_inputs_are_let_go_before_the_first_step_that_neither_has_nor_needs_them(worker):
+    inputs = [worker.place(np.ones(3 * MIB), shared=True)]
+    steps = step(np.sum, 0), step(lambda _: 1 / 0, CARRIED), step(abs, CARRIED)
+    worker.run(*steps, inputs=inputs)
+    assert len(worker.needs(InputsCopied)) == 1
+    worker.run(step(np.sum, 0), step(abs, CARRIED), step(np.add, CARRIED, 0), inputs=inputs)
+    assert not worker.needs(InputsCopied)
+
+
 def test_a_result_may_be_a_view_of_an_input(worker):
     inputs = [worker.place(np.arange(10_000), shared=True)]
     assert np.array_equal(worker.run(lambda x: x[5:], inputs=inputs), np.arange(5, 10_000))

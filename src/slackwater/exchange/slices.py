@@ -30,7 +30,7 @@ class Side:
     """An exchange's output that is not a frame yet. If it is stored, it becomes one."""
 
     def __init__(self, section: Any, by: str, meta: Any, index: int, output: int, survey: Any):
-        self._pieces = pieces_of(section)
+        self._section, self._pieces = section, pieces_of(section)
         self._arguments = by, meta, index, output, survey
         self._counts = self._pieces.rows()
         self._whole: Any = None
@@ -45,8 +45,14 @@ class Side:
         """Lets go of the section, so there can be no slices afterwards."""
         if self._whole is None:
             self._whole = frames.join(self._pieces.runs(), *self._arguments)
-            del self._pieces
+            self.close()
         return self._whole
+
+    def close(self) -> None:
+        """Lets go of the section, although the task's callers still hold it and this."""
+        vars(self).pop("_pieces", None)
+        if isinstance(self._section, memoryview):
+            self._section.release()
 
     def slices(self, rows: int) -> Iterator[Any]:
         """Of about this many rows. A piece is never cut."""

@@ -24,7 +24,7 @@ from slackwater.serialization import (
     serialize,
 )
 from slackwater.system.pages import LEAST_HUGE
-from slackwater.task import draws, staying
+from slackwater.task import draws, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.inputs import Inputs
@@ -120,12 +120,13 @@ class Execution:
 
     def _run_chain(self, steps: list[program.Step], is_last: bool) -> Serialized:
         tile = self._tile
-        for step in steps:
+        last_taker = max((at for at, step in enumerate(steps) if step.inputs), default=0)
+        for at, step in enumerate(steps):
             self._name = step.name
             if self._may_lack and not self._is_stepwise:
                 positions = step.inputs if tile is None else tile.positions(step)
                 self._is_stepwise = any(map(self._lacks, positions))
-            self._carried = self._run_step(step, is_last and step is steps[-1])
+            self._carried = self._run_step(step, is_last and at >= last_taker)
         if self._given:
             self._report.drew = draws.marks(self._given, self._report.drew or {})
             self._given.clear()
@@ -144,6 +145,7 @@ class Execution:
             return staying.keep(self._order.key, self._carried, error)
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
+        """`is_last` says that no later step of the task takes an input."""
         inputs, tile = self._inputs, self._tile
         self._doing = "an input can't be loaded on the worker"
         given: list[draws.Given] = []
@@ -176,11 +178,9 @@ class Execution:
         if is_last:
             self._bundles.clear()
         self._doing = ""
-        if is_last and not inputs.arena.is_referred_to:
-            pinned = (each for each in self._placed.values() if not (each.hot or each.is_absent))
-            if sum(each.size for each in pinned) >= WORTH_FREEING:
-                inputs.arena.restore()
-                self._link.send(slots.InputsCopied())
+        if is_last and worker.task is not None:
+            worker.task.let_go = self._let_go
+            self._let_go()
         self._allowance.page.stage = Stage.RUNNING
         inputs.kept.doubt()
         with draws.Noting(given):
@@ -188,6 +188,15 @@ class Execution:
         if given:
             self._given |= dict.fromkeys(given, step.name)
         return result
+
+    def _let_go(self) -> None:
+        """Lets the worker reuse the inputs' memory, unless something refers to it."""
+        arena, placed = self._inputs.arena, self._placed.values()
+        pinned = sum(each.size for each in placed if not (each.hot or each.is_absent))
+        if pinned >= WORTH_FREEING and not arena.is_referred_to:
+            arena.restore()
+            self._link.send(slots.InputsCopied())
+            self._placed = {}
 
     def _turns(self, step: program.Step) -> list[tuple[list[int], Sequence[int]]]:
         """The inputs to ask for at a time, if any, each with the step's inputs to load then.

@@ -5,6 +5,7 @@ The kernel can write them out and drop them. A file goes with the last reference
 
 from __future__ import annotations
 
+import contextlib
 import mmap
 import os
 import tempfile
@@ -27,6 +28,12 @@ def empty(shape: tuple[int, int], dtype: Any) -> Any:
     with _file() as file:
         os.posix_fallocate(file.fileno(), 0, size)  # or a full disk would give SIGBUS
         return np.frombuffer(mmap.mmap(file.fileno(), size), dtype).reshape(shape)
+
+
+def moved(value: Any) -> Any:
+    """An equal value whose buffers are in a file."""
+    with contextlib.closing(Shelf()) as shelf:
+        return shelf.put(value)()
 
 
 class Shelf:

@@ -73,6 +73,7 @@ class Task:
         self.access: Access | None = None
         self.at_end: list[Callable[[], object]] = []
         self.cancel_children: Callable[[], object] | None = None
+        self.let_go: Callable[[], object] | None = None  # of its inputs, once it has loaded all
         self.referents: list[object] = []  # the futures that it has pickled
         self.has_seceded = False  # by `secede`, and not only for one wait
         self._link = link

@@ -23,7 +23,7 @@ from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.slices import CannotSliceError, Side, Slicing, are_alike, frame_of
 from slackwater.system.linux import trim_heap
 from slackwater.task import scratch
-from slackwater.task.cap import memory_limit
+from slackwater.task.cap import let_go_of_inputs, memory_limit
 
 MOST_WHOLE = 0.6  # of the cap, for a merge that is not sliced
 SLICE = 1 / 24  # of the cap
@@ -50,12 +50,16 @@ class Recipe:
         if type(left) is type(right) is Side and (rows := _rows_in_a_slice(left, right)):
             with contextlib.suppress(CannotSliceError):
                 given = _Run(self, (left, right), given, rows).results()
+                left.close()
+                right.close()
+                let_go_of_inputs()
                 if last in given:
                     return given[last]
                 rest = cull({k: task for k, task in self.tasks.items() if k not in given}, [last])
                 return _execute_subgraph(rest, last, tuple(given), *given.values())
-        keys = *self.shuffles, *self.scalars
-        return _execute_subgraph(self.tasks, last, keys, frame_of(left), frame_of(right), *scalars)
+        keys, sides = (*self.shuffles, *self.scalars), (frame_of(left), frame_of(right))
+        let_go_of_inputs()
+        return _execute_subgraph(self.tasks, last, keys, *sides, *scalars)
 
 
 def _rows_in_a_slice(left: Side, right: Side) -> int:
@@ -189,7 +193,7 @@ def _end_to_end(parts: list[list[Any]], sample: Any, count: int, groups: sharing
     index = _labels((part.pop(0) for part in parts), count)
     if isinstance(sample, pd.Index):
         return index
-    columns = (pd.concat([part.pop(0)() for part in parts], ignore_index=True) for _ in repeat(0))
+    columns = (_joined([part.pop(0)() for part in parts]) for _ in repeat(0))
     if sample.ndim == 1:
         return next(columns).set_axis(index)
     dtypes, grouped = list(sample.dtypes), {place for group in groups for place in group}
@@ -200,6 +204,13 @@ def _end_to_end(parts: list[list[Any]], sample: Any, count: int, groups: sharing
         trim_heap()  # or malloc would keep the memory of them all
     whole = blocks.frame() if sample.shape[1] else pd.DataFrame(index=index)
     return whole.set_axis(index).set_axis(sample.columns, axis=1)
+
+
+def _joined(pieces: list[Any]) -> Any:
+    """Arrow's pieces stay on their shelf, and numpy's are about to be copied into a block."""
+    column = pd.concat(pieces, ignore_index=True)
+    is_arrow = isinstance(column.array, pd.arrays.ArrowExtensionArray)
+    return column if is_arrow or isinstance(column.dtype, np.dtype) else scratch.moved(column)
 
 
 def _labels(indexes: Iterable[Any], count: int) -> Any:
