@@ -13,6 +13,9 @@ SYNTHETIC = {
     "hot-keys": ".workloads.replicas:HotKeys",
     "latency": ".workloads.overhead:Latency",
     "tiny-tasks": ".workloads.overhead:TinyTasks",
+    "scatter": ".workloads.calls:Scatter",
+    "queueing": ".workloads.calls:Queueing",
+    "nested": ".workloads.calls:Nested",
     "fairness": ".workloads.fairness:Fairness",
     "real-size": ".workloads.graphs:RealSize",
 }
@@ -50,10 +53,12 @@ HOT = {
     "broadcast": ".workloads.hot:Broadcast",
     "lookup": ".workloads.hot:Lookup",
     "scoring": ".workloads.hot:Scoring",
+    "records": ".workloads.records:Records",
     "forest": ".workloads.hot:Forest",
 }
 TPCH = {f"tpch-{number}": f".tpch.queries:Q{number}" for number in range(1, 23)}
 WORKLOADS = SYNTHETIC | REALISTIC | EXCHANGES | STREAMS | NIGHTS | HOT | TPCH
+WORKLOADS["tpch-suite"] = ".tpch.suite:Suite"
 GROUPS = {
     "realistic": [*REALISTIC],
     "exchanges": [*EXCHANGES],

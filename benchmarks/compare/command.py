@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import argparse
 import os
-from collections.abc import Iterator, Mapping, Sequence
+import signal
+import sys
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import fields, replace
 from importlib.metadata import distributions
 from importlib.util import find_spec
@@ -15,11 +17,12 @@ from rich.console import Console
 from benchmarks.compare import report
 from benchmarks.compare.answers import expected_answer
 from benchmarks.compare.catalogue import GROUPS, SYNTHETIC, TPCH, WORKLOADS, workload_class
-from benchmarks.compare.report import FLOOR, Run
+from benchmarks.compare.report import Run
 from benchmarks.compare.systems import SYSTEMS, USUAL_SYSTEMS
 from benchmarks.compare.trial import Conditions, run_floor, run_trial
 from slackwater.bench.options import check_memory, cluster_parser, number
 from slackwater.bench.workload import Size
+from slackwater.cli import BAD_SETUP, INTERRUPTED
 from slackwater.config.settings import SettingError
 from slackwater.deploy import machine
 from slackwater.deploy.sources import unknown
@@ -30,16 +33,16 @@ SHOWN_ANSWER = 60  # characters
 
 def main(argv: Sequence[str]) -> int:
     """Returns 1 if any run gave no answer or a wrong one, or Slackwater passed its cap."""
-    options = _parse(argv)
-    names = _chosen("workload", options.names or ["nightly"], WORKLOADS, GROUPS)
-    systems = _chosen("system", [options.systems], SYSTEMS, {})
+    options = parse(argv)
+    names = chosen("workload", options.names or ["nightly"], WORKLOADS, GROUPS)
+    systems = chosen("system", [options.systems], SYSTEMS, {})
     if options.address and (len(systems) > 1 or options.nodes is None):
         raise SettingError("--address needs --nodes, and only the one system that runs there")
     if options.address and "hot-keys" in names:
         raise SettingError("hot-keys measures its nodes from outside, so it can't use --address")
-    _check_packages(names, systems, options)
+    check_packages(names, systems, options)
     _check_files(options)
-    sizes = {name: _size(name, options) for name in names}
+    sizes = {name: size_of(name, options) for name in names}
     conditions = Conditions(
         options.timeout, options.spill_dir, options.log, options.address, options.cores
     )
@@ -66,33 +69,54 @@ def main(argv: Sequence[str]) -> int:
     return int(any(map(failed, runs)))
 
 
+def run_as_program(main: Callable[[Sequence[str]], int]) -> None:
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # ignored in a background job
+    try:
+        sys.exit(main(sys.argv[1:]))
+    except KeyboardInterrupt:
+        sys.exit(INTERRUPTED)
+    except (SettingError, OSError) as error:
+        print(error, file=sys.stderr)
+        sys.exit(BAD_SETUP)
+
+
 def compare(
     name: str, size: Size, systems: list[str], repeats: int, conditions: Conditions
 ) -> Iterator[Run]:
-    expected, floor = expected_answer(name, size, conditions), run_floor(name, size, conditions)
-    bounds, error = expected.figures | floor.figures, expected.error or floor.error
-    if error or not repeats:
-        yield Run(name, "no cluster", size, bounds, error, expected.answer)
+    alone = bounds(name, size, conditions)
+    if alone.error or not repeats:
+        yield alone
         return
-    job = workload_class(name)(size)
-    if not job.caps_dask:
+    if not workload_class(name).caps_dask:
         systems = [*dict.fromkeys("dask-unlimited" if s == "dask" else s for s in systems)]
     for system in systems * repeats:  # in turn, so that a noisy minute falls on them all
-        result = run_trial(name, size, system, conditions)
-        if not result.error and not job.agrees(result.answer, expected.answer):
-            answers = (each.answer[:SHOWN_ANSWER] for each in (result, expected))
-            result.error = "wrong answer: {}, not {}".format(*answers)
-        figures = result.figures | bounds
-        if paced := result.figures.get(FLOOR):
-            figures[FLOOR] = max(paced, figures[FLOOR])
-        yield Run(name, system, size, figures, result.error, result.answer)
+        run = checked_run(name, size, system, conditions)
+        for figure, least in alone.figures.items():  # a pace may set a higher floor
+            run.figures[figure] = max(least, run.figures.get(figure, 0))
+        yield run
+
+
+def bounds(name: str, size: Size, conditions: Conditions) -> Run:
+    """The answer and the floor."""
+    expected, floor = expected_answer(name, size, conditions), run_floor(name, size, conditions)
+    figures, error = expected.figures | floor.figures, expected.error or floor.error
+    return Run(name, "no cluster", size, figures, error, expected.answer)
+
+
+def checked_run(name: str, size: Size, system: str, conditions: Conditions) -> Run:
+    expected = expected_answer(name, size, conditions)
+    result = expected if expected.error else run_trial(name, size, system, conditions)
+    if not result.error and not workload_class(name)(size).agrees(result.answer, expected.answer):
+        answers = (each.answer[:SHOWN_ANSWER] for each in (result, expected))
+        result.error = "wrong answer: {}, not {}".format(*answers)
+    return Run(name, system, size, result.figures, result.error, result.answer)
 
 
 def failed(run: Run) -> bool:
     return bool(run.error or (run.system == "slackwater" and run.figures.get("nodes over cap")))
 
 
-def _parse(argv: Sequence[str]) -> argparse.Namespace:
+def parse(argv: Sequence[str]) -> argparse.Namespace:
     parser = cluster_parser(
         "python -m benchmarks.compare", "Compare with Dask and Frisky.", "the workload's own"
     )
@@ -129,7 +153,7 @@ def _parse(argv: Sequence[str]) -> argparse.Namespace:
     return options
 
 
-def _chosen(
+def chosen(
     what: str, texts: list[str], known: Mapping[str, object], groups: Mapping[str, list[str]]
 ) -> list[str]:
     names: list[str] = []
@@ -142,13 +166,15 @@ def _chosen(
     return [*dict.fromkeys(names)]
 
 
-def _check_packages(names: list[str], systems: list[str], options: argparse.Namespace) -> None:
+def check_packages(names: list[str], systems: list[str], options: argparse.Namespace) -> None:
     needed = {SYSTEMS[system].package for system in systems}
     needed |= {"pandas", "pyarrow"} if set(names) - SYNTHETIC.keys() else set()
     needed |= {FURTHER_PACKAGES[name] for name in names if name in FURTHER_PACKAGES}
     needed |= {"matplotlib"} if options.plot else set()
     missing = sorted(package for package in needed if not find_spec(package))
-    if TPCH.keys() & names and not any(distributions(name="tpchgen-cli")):
+    if any(name.startswith("tpch") for name in names) and not any(
+        distributions(name="tpchgen-cli")
+    ):
         missing.append("tpchgen-cli")
     if missing:
         raise SettingError(f"this needs {', '.join(missing)}: pip install '.[bench]'")
@@ -163,7 +189,7 @@ def _check_files(options: argparse.Namespace) -> None:
         path.open("ab").close()
 
 
-def _size(name: str, options: argparse.Namespace) -> Size:
+def size_of(name: str, options: argparse.Namespace) -> Size:
     kind = workload_class(name)
     given = {field.name: getattr(options, field.name) for field in fields(Size)}
     size = replace(kind.default_size, **{k: v for k, v in given.items() if v is not None})

@@ -34,9 +34,9 @@ class Run(msgspec.Struct):
 
 
 def line(run: Run) -> str:
-    figures = ", ".join(f"{name} {_number(value)}" for name, value in run.figures.items())
-    outcome = run.error or f"answer {run.answer[:SHOWN_ANSWER]}"
-    return f"{run.workload} on {run.system}: {outcome}" + ("" if run.error else f", {figures}")
+    figures = (f"{name} {_number(value)}" for name, value in run.figures.items())
+    outcome = run.error or ", ".join([f"answer {run.answer[:SHOWN_ANSWER]}", *figures])
+    return f"{run.workload} on {run.system}: {outcome}"
 
 
 def table(runs: Sequence[Run]) -> Table:
@@ -52,7 +52,7 @@ def table(runs: Sequence[Run]) -> Table:
     result.add_row("right answers", *right)
     result.add_row("answer", *(own[-1].answer[:SHOWN_ANSWER] for own in by_system.values()))
     for name in dict.fromkeys(name for run in runs if not run.error for name in run.figures):
-        result.add_row(name, *(spread(_values(own, name)) for own in by_system.values()))
+        result.add_row(name, *(spread(values(own, name)) for own in by_system.values()))
     return result
 
 
@@ -63,8 +63,8 @@ def summary(runs: Sequence[Run]) -> Table:
     ratios: dict[str, list[float]] = {system: [] for system in systems}
     rows = []
     for workload, own in _grouped(runs, "workload").items():
-        times = {s: _values(repeats, "seconds") for s, repeats in _grouped(own, "system").items()}
-        medians = {system: median(values) for system, values in times.items() if values}
+        times = {s: values(repeats, "seconds") for s, repeats in _grouped(own, "system").items()}
+        medians = {system: median(each) for system, each in times.items() if each}
         rows.append([workload, *(_number(medians[s]) if s in medians else "-" for s in systems)])
         for system in medians if systems[0] in medians else ():
             ratios[system].append(medians[system] / medians[systems[0]])
@@ -78,10 +78,10 @@ def summary(runs: Sequence[Run]) -> Table:
     return result
 
 
-def spread(values: Sequence[float]) -> str:
-    if not values:
+def spread(found: Sequence[float]) -> str:
+    if not found:
         return "-"
-    low, middle, high = map(_number, (min(values), median(values), max(values)))
+    low, middle, high = map(_number, (min(found), median(found), max(found)))
     return middle if low == high else f"{middle}\n({low} to {high})"
 
 
@@ -106,11 +106,11 @@ def write_plot(runs: Sequence[Run], path: Path) -> None:
     for place, (workload, own) in enumerate(by_workload.items(), 1):
         axes, headline = figure.add_subplot(rows, columns, place), workload_class(workload).headline
         for system, repeats in _grouped(own, "system").items():
-            values = _values(repeats, headline)
-            middle = median(values or [0])
-            whiskers = [[middle - min(values, default=0)], [max(values, default=0) - middle]]
+            found = values(repeats, headline)
+            middle = median(found or [0])
+            whiskers = [[middle - min(found, default=0)], [max(found, default=0) - middle]]
             bars = axes.barh(system, middle, xerr=whiskers, color=COLOURS.get(system))
-            axes.bar_label(bars, [_number(middle) if values else "no answer"], padding=4)
+            axes.bar_label(bars, [_number(middle) if found else "no answer"], padding=4)
         axes.set_title(f"{workload}, {own[0].size.nodes} nodes", loc="left")
         axes.set_xlabel(f"{headline} (less is better)")
         axes.margins(x=0.2)
@@ -127,7 +127,7 @@ def _grouped(runs: Iterable[Run], field: str) -> dict[str, list[Run]]:
     return groups
 
 
-def _values(runs: Iterable[Run], name: str) -> list[float]:
+def values(runs: Iterable[Run], name: str) -> list[float]:
     return [run.figures[name] for run in runs if not run.error and name in run.figures]
 
 

@@ -142,3 +142,10 @@ def test_a_tpch_answer_may_differ_only_by_rounding():
     assert query.agrees('["a", 1, 0.30000000000000004]', '["a", 1, 0.3]')
     for wrong in '["a", 1, 0.3001]', '["a", 2, 0.3]', '["a", 1]':
         assert not query.agrees(wrong, '["a", 1, 0.3]')
+
+
+@pytest.mark.parametrize("name", ["scatter", "queueing", "nested"])
+def test_other_calls_give_their_references(name, cluster):
+    job = workload_class(name)(Size(scale=0.02))
+    with Client(cluster) as client:
+        assert job.run(client) == job.reference()

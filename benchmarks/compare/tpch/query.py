@@ -13,7 +13,7 @@ import msgspec
 import pandas as pd
 
 from benchmarks.compare.tpch import data
-from slackwater.bench.workload import Client, Size, Workload
+from slackwater.bench.workload import Client, Connect, Size, Workload
 
 Frame = Any  # of dask.dataframe, whose methods have no annotations
 Column = Any
@@ -21,7 +21,7 @@ TOLERANCE = 1e-9  # sums of floats depend on the order of rows, which shuffles d
 
 
 class Query(Workload):
-    """`scale` is TPC-H's scale factor. The data and the expected answers are made only once."""
+    """`scale` is TPC-H's scale factor. The data is made only once."""
 
     default_size = Size(nodes=8, slots=4, cap_mib=2048, scale=20)
     imports = (__name__, "pyarrow.dataset")
@@ -45,17 +45,17 @@ class Query(Workload):
         nations = self.read("nation")
         return nations[nations.n_name.isin(names)]
 
+    def prepare(self, connect: Connect) -> None:
+        data.make(self.folder, self.size.scale)
+
     def run(self, client: Client) -> str:
         with dask.config.set(scheduler=client.get):
             return self._answer()
 
     def reference(self) -> str:
         data.make(self.folder, self.size.scale)
-        kept = self.folder / f"{type(self).__name__}.json"
-        if not kept.exists():
-            with dask.config.set({"scheduler": "threads", "dataframe.shuffle.method": "tasks"}):
-                kept.write_text(self._answer())
-        return kept.read_text()
+        with dask.config.set({"scheduler": "threads", "dataframe.shuffle.method": "tasks"}):
+            return self._answer()
 
     def agrees(self, answer: str, expected: str) -> bool:
         cells, wanted = msgspec.json.decode(answer), msgspec.json.decode(expected)

@@ -1,1 +1,0 @@
-"""Jobs written as users write them, with Dask's collections."""
