@@ -116,6 +116,9 @@ def run(world: World) -> None:
             lambda: not any(w.blocked for w in world.workers.values()), HOPELESS_SECONDS
         )
         world.settle(within=300.0)
+        world.run_for(world.pace.heartbeat)  # for the last records to be made
+        for client in world.clients:
+            client.check_history()
 
 
 def _thin_slices(seed: int) -> ExitStack:

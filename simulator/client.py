@@ -12,6 +12,7 @@ import msgspec
 
 from simulator.clock import Action, Violation
 from simulator.peer import Peer
+from simulator.told import Told
 from simulator.transfers import Transfer
 from simulator.work import LEAST_SIZE, Habits, Task, checksum_of, tiny_bytes
 from slackwater.config.limits import MAX_BATCH_TASKS
@@ -43,6 +44,7 @@ class Client(Peer):
         self.ended: dict[int, Failure | None] = {}
         self.failures: Counter[Cause] = Counter()  # of collections, each with a good reason
         self.completed = False  # the program ran to its end
+        self.told = Told(world.work)
         self._program = program(self)
         self._next_key = count(session << COUNTER_BITS)
         self._numbers = count(1)
@@ -55,6 +57,9 @@ class Client(Peer):
         self._welcomed = False
         self._heard_at = self.clock.now
         self._overstayed = False
+        self._releasing: dict[
+            int, list[int]
+        ] = {}  # keys that had finished, by unacknowledged change
 
     def task(
         self,
@@ -100,6 +105,7 @@ class Client(Peer):
 
     def release(self, tasks: Iterable[Task]) -> None:
         keys = _keys(tasks)
+        self._note_finished(keys)
         for key in keys:
             self.held.pop(key, None)
             self.ended.pop(key, None)
@@ -122,6 +128,7 @@ class Client(Peer):
         for task in self.world.work.tasks.values():
             if session_of(task.key) == self.session:
                 task.excuse(Cause.CANCELLED)
+        self._note_finished(self.ended)
         self.held.clear()
         self.ended.clear()
         self.change(link.Reset(0))
@@ -130,6 +137,7 @@ class Client(Peer):
         """Numbers any change, and sends it until it is acknowledged."""
         change.seq = self._seq = self._seq + 1
         self._unacknowledged.append(change)
+        self.told.sent(change)
         self._send([change])
 
     def until(self, condition: Callable[[], object]) -> Wait[None]:
@@ -174,6 +182,7 @@ class Client(Peer):
                 if not (self.world.may_fail(failure.cause) or work.may_fail(tasks, failure.cause)):
                     raise Violation(f"promise 2: {self.name} got {failure} for no good reason")
                 self.failures[failure.cause] += 1
+                self.told.refused_values(_keys(tasks))
                 return failure
             if _keys(tasks) != [value.key for value in reply.values]:
                 raise Violation(f"promise 2: {self.name} was sent other keys than it collected")
@@ -215,6 +224,7 @@ class Client(Peer):
 
     def receive(self, messages: list[link.ToClient]) -> None:
         for message in messages:
+            self.told.heard(message)
             match message:
                 case link.ClientWelcome():
                     self._resume(message.seq)
@@ -233,6 +243,20 @@ class Client(Peer):
                     raise Violation(message.error)
                 case link.Collected() | link.Answer() if message.request in self._requests:
                     self._take_reply(message)
+
+    def check_history(self) -> None:
+        """An error is on record before it is told. A result may have to be told again."""
+        past = self.world.scheduler.machine.cluster.past
+        for job, outcome in self.told.outcomes():
+            kept = past.job(self.session << COUNTER_BITS | job)
+            state = kept.record.state if kept else "missing"
+            may_be_lost = outcome == "finished" and (self._overstayed or not self.completed)
+            if state != outcome and not may_be_lost:
+                raise Violation(f"history: {self.name}'s job {job} {outcome}, but is {state}")
+
+    def _note_finished(self, keys: Iterable[int]) -> None:
+        """Of those that its next change lets go."""
+        self._releasing[self._seq + 1] = [key for key in keys if self.ended.get(key, 1) is None]
 
     def _refused(self, refusal: link.Refused) -> None:
         for change in self._unacknowledged:
@@ -262,12 +286,14 @@ class Client(Peer):
         unheard = [change for change in self._unacknowledged if change.seq > seq]
         delivered = link.Delivered(list(self._delivered.items()))
         finished = link.SeenFinished([key for key, failure in self.ended.items() if not failure])
+        finished.keys += [key for each in unheard for key in self._releasing.get(each.seq, ())]
         self._send([finished, *unheard, delivered, *self._requests.values()])
 
     def _acknowledge(self, seq: int) -> None:
         self._acknowledged = max(seq, self._acknowledged)
         while self._unacknowledged and self._unacknowledged[0].seq <= seq:
             change = self._unacknowledged.popleft()
+            self._releasing.pop(change.seq, None)
             released = change.keys if isinstance(change, link.Release) else []
             for key in list(self._delivered) if isinstance(change, link.Reset) else released:
                 if key not in self.held:

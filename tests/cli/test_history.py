@@ -75,3 +75,47 @@ def test_the_nights_jobs_are_found_after_a_crash(tmp_path, capsys, monkeypatch):
                 process.send_signal(signal.SIGINT), process.wait()
     lines = [line for line in path.read_text().splitlines() if f"{UNRULY!r} of 'ann'" in line]
     assert [line.partition("'ann' ")[2].split()[0] for line in lines] == ["started", "finished"]
+
+
+def test_a_crash_just_after_an_outcome_was_told_does_not_change_it(tmp_path, capsys, monkeypatch):
+    def start(*words):
+        return subprocess.Popen([sys.executable, "-m", "slackwater", *words], cwd=tmp_path)
+
+    def crash():
+        """With the worker too, so that only the client knows what the state folder lacks."""
+        for process in processes:
+            process.kill(), process.wait()
+        processes[:] = [start("scheduler", f"--port={port}", "--recovery-wait=0")]
+
+    def add_worker():
+        """The next job then ends before the scheduler's next write is due."""
+        processes.append(start("worker", "--memory-limit=512MiB"))
+        dask.delayed(abs)(dask.delayed(neg)(1)).compute(job_name="first")
+        client.publish_dataset(written=0, override=True)
+
+    def states():
+        assert main(["history", "--json", "--timeout=60"]) == 0
+        jobs = json.loads(capsys.readouterr().out)["jobs"]
+        jobs = [job for job in jobs if job["name"] not in ("first", "scatter")]
+        return {job["name"]: (job["state"], "ZeroDivisionError" in job["error"]) for job in jobs}
+
+    port = free_port()
+    monkeypatch.setenv("SLACKWATER_TOKEN", "the morning after")
+    monkeypatch.setenv("SLACKWATER_ADDRESS", address := f"tcp://127.0.0.1:{port}")
+    processes = [start("scheduler", f"--port={port}")]
+    try:
+        with Client(address, timeout=60) as client:
+            add_worker()
+            future = client.submit(truediv, 1, 0)
+            assert isinstance(future.exception(), ZeroDivisionError)
+            crash()
+            future.release()
+            add_worker()
+            assert dask.delayed(sum)([dask.delayed(neg)(n) for n in range(3)]).compute() == -3
+            crash()
+            client.nthreads()
+            eventually(lambda: "running" not in {state for state, _ in states().values()})
+            assert states() == {"truediv": ("failed", True), "sum": ("finished", False)}
+    finally:
+        for process in processes:
+            process.send_signal(signal.SIGINT), process.wait()

@@ -1,5 +1,7 @@
 """The history of jobs, through restarts, takeovers, floods and full disks."""
 
+import copy
+
 import pytest
 from core.desk import Desk, FollowedDesk
 
@@ -10,7 +12,17 @@ from slackwater.core.state import job_search
 from slackwater.core.state.past_jobs import DAY, HOUR, LEAST_BYTES, PastJobs
 from slackwater.core.state.stored import EXPENDABLE, Shelf, StoredJob
 from slackwater.protocol.base import Cause, Failure, basis_of
-from slackwater.protocol.clients import Goodbye, Release, Submit
+from slackwater.protocol.clients import (
+    Collect,
+    Collected,
+    Failed,
+    Goodbye,
+    JobFailed,
+    Release,
+    Retry,
+    SeenFinished,
+    Submit,
+)
 from slackwater.protocol.history import JobRecord
 from slackwater.protocol.questions import History
 from slackwater.protocol.workers import Done, Erred, Held
@@ -117,6 +129,111 @@ def test_a_failure_is_stored_at_once_though_its_job_goes_on():
     fail(desk, first)
     desk.wait(0.15)
     assert listed(desk.restarted(), "error") == [("fetch: OSError: 503",)]
+
+
+def errors_told(client):
+    collected = [each for each in client.heard(Collected) if each.failure]
+    return [*client.heard(Failed), *client.heard(JobFailed), *collected]
+
+
+def syncing_again(desk):
+    desk.syncing = True
+    desk.handle(events.Tick())
+
+
+@pytest.mark.parametrize("kind", [Desk, FollowedDesk])
+@pytest.mark.parametrize("returns", [True, False])
+def test_an_error_is_told_only_once_a_crash_could_not_lose_it(kind, returns):
+    desk = with_worker(kind())
+    (key,) = start(ann := desk.client(1), "scoring")
+    ann.say(Collect(1, [key]))
+    desk.syncing = False
+    fail(desk, key)
+    desk.wait(2)
+    assert not errors_told(ann)
+    syncing_again(desk)
+    assert len(errors_told(ann)) == 3
+    desk = succeeded(desk)
+    if returns:
+        desk.client(1).change(Release, [key])
+    desk.wait(0.5 if returns else desk.cluster.settings.client_grace + 15)
+    assert listed(desk, "state", "error") == [("failed", "fetch: OSError: 503")]
+
+
+@pytest.mark.parametrize(("error", "seconds"), [("has a full disk", 0.1), ("", 11)])
+def test_an_error_does_not_wait_for_a_disk_that_fails_or_hangs(error, seconds):
+    desk = with_worker(Desk())
+    (key,) = start(ann := desk.client(1), "scoring")
+    desk.syncing = False
+    fail(desk, key)
+    desk.handle(events.DiskState(GIB, error))
+    desk.wait(seconds)
+    assert len(errors_told(ann)) == 2
+
+
+@pytest.mark.parametrize("kind", [Desk, FollowedDesk])
+@pytest.mark.parametrize("was_stored", [True, False])
+def test_a_job_that_was_seen_to_finish_did_though_only_its_client_knows(kind, was_stored):
+    desk = with_worker(kind())
+    ann = desk.client(1)
+    last = ann.spec([(first := ann.spec()).key])
+    submit = 1, "billing", 2, ["group"], [first, last], [last.key]
+    desk.syncing = was_stored
+    ann.change(Submit, *submit)
+    desk = succeeded(desk)  # which never hears from the worker that ran both
+    (ann := desk.client(1)).say(SeenFinished([last.key]))
+    if not was_stored:
+        ann.change(Submit, *submit)
+    ann.change(Release, [last.key])
+    again = desk.restarted(copy.deepcopy(desk.journal)) if kind is Desk else desk
+    for each in (desk, again):
+        each.wait(0.5)
+        assert listed(each, "state", "finished") == [("finished", 2)]
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+@pytest.mark.parametrize(("retried", "state"), [(1, "failed"), (2, "finished")])
+def test_a_job_has_failed_until_every_failure_in_it_is_retried(crashes, retried, state):
+    desk = with_worker(Desk())
+    keys = start(ann := desk.client(1), "scoring", steps=0, tasks=2)
+    for key in keys:
+        fail(desk, key)
+    desk.wait(1)
+    if crashes:  # so the retry comes while it recovers
+        desk = with_worker(desk.restarted())
+        ann = desk.client(1)
+    ann.change(Retry, keys[:retried])
+    assert listed(desk, "name") == [("scoring",)]
+    for key in keys[:retried]:
+        finish(desk, key)
+    desk.wait(0.15)
+    again = desk.restarted(copy.deepcopy(desk.journal))
+    ann.change(Release, keys)
+    again.client(1).change(Release, keys)
+    expected = [(state, "fetch: OSError: 503" * (state == "failed"))]
+    for each in (desk, again, desk.restarted()):
+        each.wait(0.5)
+        assert listed(each, "state", "error") == expected
+
+
+def test_a_finished_job_is_not_failed_by_a_second_run_that_its_client_never_hears_of():
+    desk = with_worker(Desk())
+    (key,) = start(desk.client(1), "billing")
+    finish(desk, key)
+    desk.wait(1)
+    desk = with_worker(desk.restarted())  # with neither the client nor the result
+    assert listed(desk, "state") == [("running",)]
+    fail(desk, key)
+    desk.wait(35)
+    assert desk.cluster.result(key).error and listed(desk, "state") == [("finished",)]
+
+
+def test_a_job_whose_later_batch_is_refused_has_failed():
+    desk = with_worker(Desk())
+    finish(desk, *start(ann := desk.client(1), "calls", steps=0))
+    twice = ann.spec()
+    assert ann.change(Submit, 1, "calls", 0, ["group"], [twice, twice], [twice.key])
+    assert listed(desk, "state", "error") == [("failed", "calls: two tasks have the same key")]
 
 
 @pytest.mark.parametrize("kind", [Desk, FollowedDesk])

@@ -161,11 +161,16 @@ class Holds:
                 if hold.status == "error":
                     hold.failure, hold.status, hold.may_return = None, "pending", False
 
-    def deliver(self, values: list[Value]) -> None:
+    def deliver(self, values: list[Value]) -> list[int]:
+        """Returns the ids that no future has."""
+        others = []
         for value in values:
             if (hold := self._by_id.get(value.key)) is not None:
                 hold.checksum, hold.is_tiny = value.checksum, value.data is not None
+            else:
+                others.append(value.key)
         self.end(value.key for value in values)
+        return others
 
     def delivered(self) -> list[tuple[int, int]]:
         with self._lock:

@@ -136,6 +136,7 @@ class Session:
         self._requests: dict[int, Outgoing] = {}
         self._unsent: deque[Outgoing] = deque()
         self._refusals = Refusals()
+        self._collected: set[int] = set()  # a graph's outputs, until they are released
 
     # For any thread.
 
@@ -292,7 +293,8 @@ class Session:
         releasing = [each for item in self._unacknowledged for each in item.seen]
         seen = [Delivered(piece) for piece in pieces(self.holds.delivered() + releasing)]
         reminders = [Outgoing(message, _size_of(message)) for message in seen]
-        finished = self.holds.finished() + [id for item in unheard for id in item.finished]
+        finished = [*self.holds.finished(), *self._collected]
+        finished += [id for item in unheard for id in item.finished]
         news = [Outgoing(each, _size_of(each)) for each in map(SeenFinished, pieces(finished))]
         self._unsent = deque([*news, *unheard, *reminders, *self._requests.values()])
         for item in self._unsent:
@@ -397,6 +399,9 @@ class Session:
                 change.seq = self._seq = self._seq + 1
                 self._unacknowledged.append(item)
                 self._refusals.follow(change)
+                if isinstance(change, Release) and self._collected:
+                    item.finished += self._collected.intersection(change.keys)
+                    self._collected.difference_update(change.keys)
                 if isinstance(change, Settle):
                     self._requests.pop(change.receipt - receipt_number(self.number, 0), None)
             case Collect(request, []):
@@ -463,6 +468,6 @@ class Session:
             if message.failure is not None and isinstance(item.message, Collect):
                 message.failure = self._refusals.explain(item.message.keys, message.failure)
             if message.failure is None and message.final:
-                self.holds.deliver(item.values)
+                self._collected.update(self.holds.deliver(item.values))
             assert item.reply is not None
             item.reply.set_result(message)

@@ -33,6 +33,7 @@ class _Connection:
     inbox: deque[link.FromClient] = field(default_factory=deque)
     parts: Joiner = field(default_factory=Joiner)
     finished: list[int] = field(default_factory=list)  # as it heard before it reconnected
+    unsent: set[int] = field(default_factory=set)  # those whose Submit is yet to come again
     held_for: float = 0.0  # seconds since one of its changes last found room, if one has not
 
     @property
@@ -214,6 +215,9 @@ class Clients:
                 if isinstance(message, link.Cancel) and connection.finished:
                     self._spare_finished(session, connection, message)
                 self._intake.take(session, message, connection.operator)
+                if isinstance(message, link.Submit) and connection.unsent:
+                    keys = connection.unsent.intersection([*message.want, *message.hold])
+                    self._count_finished(connection, sorted(keys))
                 if isinstance(message, link.Settle):  # which does no harm a second time
                     self._coordination.settle(message.receipt, message.undo)
             case Coordinate():
@@ -226,12 +230,19 @@ class Clients:
                         self._engine.generations.seen_as(result, checksum)
             case link.SeenFinished():
                 connection.finished += self._not_made(message.keys)
+                self._count_finished(connection, message.keys)
             case link.Ask():
                 self._questions.ask(Asker(session, connection.operator), message)
             case link.Confirmed():
                 self._intake.confirmed(session, message.seq)
             case link.Goodbye():
                 self.end(session, for_good=True)
+
+    def _count_finished(self, connection: _Connection, keys: list[int]) -> None:
+        known = list(filter(None, map(self._cluster.result, keys)))
+        connection.unsent.update(keys)
+        connection.unsent.difference_update(result.key for result in known)
+        self._engine.generations.count_finished(known)
 
     def _not_made(self, keys: list[int]) -> list[int]:
         """As far as is recorded. Their Submit may be yet to come."""

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
+from functools import partial
 
+from slackwater.core.scheduler.bad_news import BadNews
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations
@@ -11,7 +13,7 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
 from slackwater.core.state.history import History
-from slackwater.core.state.records import FAILED, Result, Session
+from slackwater.core.state.records import FAILED, Job, Result, Session
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, basis_of
 
@@ -27,12 +29,15 @@ class _Reporter:
     session: Session
     unsettled: set[Result]
     postponed: list[tuple[Session, Result]]
+    bad_news: BadNews
 
     def ended(self, result: Result) -> None:
         outbox, error = self.session.outbox, result.error
         latest = outbox[-1] if outbox else None
         if error is not None:
-            if isinstance(latest, link.Failed) and latest.failure is error:
+            if self.bad_news.is_early(self.session, result.group.job, error):
+                self.bad_news.postpone(result.group.job, partial(self._try_again, result))
+            elif isinstance(latest, link.Failed) and latest.failure is error:
                 latest.keys.append(result.key)
             else:
                 self.cluster.reply(self.session, link.Failed([result.key], error))
@@ -42,6 +47,11 @@ class _Reporter:
             latest.keys.append(result.key)
         else:
             self.cluster.reply(self.session, link.Finished([result.key]))
+
+    def _try_again(self, result: Result) -> None:
+        """One that has been revived since is reported for that reason."""
+        if result.key in self.session.wanted and result.error is not None:
+            self.ended(result)
 
 
 @dataclass(slots=True, eq=False)
@@ -79,6 +89,8 @@ class Delivery:
         self._facts = facts
         self._lifecycle = lifecycle
         self._revived = failures.revived
+        failures.report_job = self.report_job
+        self._bad_news = BadNews(cluster, history)
         self._unsettled = generations.unsettled
         self._reporters: dict[Session, _Reporter] = {}
         self._open: dict[Session, dict[int, _Collection]] = {}
@@ -89,7 +101,7 @@ class Delivery:
 
     def connected(self, session: Session) -> None:
         self._reporters[session] = _Reporter(
-            self._cluster, session, self._unsettled, self._postponed_ends
+            self._cluster, session, self._unsettled, self._postponed_ends, self._bad_news
         )
         self._open[session] = {}
         self._lifecycle.chores.start(self._report_wanted(session))
@@ -117,6 +129,7 @@ class Delivery:
     def advance(self) -> None:
         if self._revived:
             self._report_revived()
+        self._bad_news.advance()
         if not self._unsettled:
             while self._postponed_ends:
                 session, result = self._postponed_ends.pop()
@@ -128,6 +141,14 @@ class Delivery:
             collection = self._due.pop()
             if self._open.get(collection.session, {}).get(collection.request) is collection:
                 self._examine(collection)
+
+    def report_job(self, job: Job, failure: Failure) -> None:
+        if not job.outcome:  # it has been revived since
+            return
+        if self._bad_news.is_early(job.session, job, failure):
+            self._bad_news.postpone(job, partial(self.report_job, job, failure))
+        else:
+            self._cluster.reply(job.session, link.JobFailed(job.number, failure))
 
     def _report_revived(self) -> None:
         watched = [result for result in self._revived if result.watched]
@@ -150,9 +171,12 @@ class Delivery:
         unfinished = dict.fromkeys(r for r in results if not r.ready or r.cancelled)
         ended = next((r for r in unfinished if r.cancelled or r.task.state >= FAILED), None)
         if ended is not None:
-            del self._open[session][request]
-            failure = ended.error or _RELEASED
-            self._cluster.reply(session, link.Collected(request, [], failure=failure))
+            job, failure = ended.group.job, ended.error or _RELEASED
+            if ended.error and self._bad_news.is_early(session, job, failure):
+                self._bad_news.postpone(job, partial(self._due.append, collection))
+            else:
+                del self._open[session][request]
+                self._cluster.reply(session, link.Collected(request, [], failure=failure))
         elif unfinished:
             collection.unfinished = len(unfinished)
             for result in unfinished:

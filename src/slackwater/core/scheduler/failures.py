@@ -12,9 +12,8 @@ from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.scheduler.tuning import RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.records import FAILED, IDLE, MISSING, RUNNING, Result, Task, Worker
+from slackwater.core.state.records import FAILED, IDLE, MISSING, RUNNING, Job, Result, Task, Worker
 from slackwater.protocol.base import Cause, Failure
-from slackwater.protocol.clients import JobFailed
 from slackwater.protocol.coordination import Process
 
 
@@ -45,6 +44,7 @@ class Failures:
     """
 
     opens_tiles: Callable[[Task, Failure], bool]  # see Tiles.spares
+    report_job: Callable[[Job, Failure], None]  # see Delivery
 
     def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
         self._cluster = cluster
@@ -156,9 +156,6 @@ class Failures:
     def _revive(self, task: Task) -> None:
         if task.state == FAILED:
             self._states.idle(task)
-        if task.group.job.outcome == "failed":
-            job = task.group.job
-            job.outcome, job.error, job.failed = "", None, 0
         self._cleared.append(task)
         self.revived += task.results
 
@@ -240,8 +237,8 @@ class Failures:
 
     def _enter_failed(self, task: Task, failure: Failure) -> None:
         self._cluster.strike_all(task.result)
-        # An ancestor that can't be made again fails no job until that reaches something wanted.
-        if not task.made or task.result.holds:
+        # What has finished once fails no job until that reaches a new task, or its client is told.
+        if not (task.made or task.key in task.group.job.finished_once):
             self._report(task, failure)
         self._states.fail(task)
         for result in task.results:
@@ -255,7 +252,7 @@ class Failures:
 
     def _report(self, task: Task, failure: Failure) -> None:
         job = task.group.job
+        is_first = not job.outcome
         note_failure(self._cluster, job, failure)
-        if job.number and not job.outcome:
-            job.outcome = "cancelled" if failure.cause is Cause.CANCELLED else "failed"
-            self._cluster.reply(job.session, JobFailed(job.number, failure))
+        if is_first:
+            self.report_job(job, failure)

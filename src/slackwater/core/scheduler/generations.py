@@ -139,6 +139,15 @@ class Generations:
                 self._facts.record(task.result, Fact.MADE, 1)
                 stack += (user for each in task.results for user in each.dependents or ())
 
+    def count_finished(self, finished: list[Result]) -> None:
+        """A user saw these finish, so their jobs count them and all that they were made from."""
+        stack = [each.task for each in finished]
+        while stack:
+            task = stack.pop()
+            if not (task.result.checksum or task.key in task.group.job.finished_once):
+                self._facts.record(task.result, Fact.SEEN, 1)
+                stack += (dep.task for dep in task.deps)
+
     def restore(self, marked: list[Task]) -> None:
         """After a restart, finds the tasks that were undone and have not run again."""
         for task in marked:

@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
+from msgspec.structs import replace
+
 from slackwater.config.limits import MAX_FILE_BYTES, MAX_SESSION_TASKS, MOST_MEMBERS
+from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.durable import Durable, uploaded_literals
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.names import Names
@@ -58,6 +61,8 @@ class Intake:
                 if session_of(key) == session.number and not self._cluster.result(key)
             ]
             self._release(session, change.release)
+            if change.job and (job := session.jobs.get(change.job)):
+                note_failure(self._cluster, job, replace(failure, task=change.job_name))
         self._advance(session, change.seq, link.Refused(change.seq, failure))
 
     def confirmed(self, session: Session, seq: int) -> None:

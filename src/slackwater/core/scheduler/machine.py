@@ -202,6 +202,7 @@ class SchedulerMachine:
 
     def _disk_state(self, event: events.DiskState) -> None:
         self.quota.free, self.quota.error = event.free, event.error
+        self.history.is_failing = bool(event.error)
         self.engine.accounts.settle(self.quota.spare())
 
     def _tick(self, event: events.Tick) -> None:

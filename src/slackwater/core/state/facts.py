@@ -7,7 +7,7 @@ from functools import partial
 from typing import Protocol
 
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Meaning, Result
+from slackwater.core.state.records import Job, Meaning, Result
 from slackwater.protocol.base import Failure
 
 
@@ -30,6 +30,7 @@ class Fact(IntEnum):
     CUT = 13  # a tile keeps this many members; 0 is one, with only its own inputs
     MEMBERS = 14  # the checksum of each member of a tile, as in Done
     MADE = 15  # as a client says, though a restart has lost its checksum
+    SEEN = 16  # the same, but it only counts as finished in its job's record
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | bytes) -> None:
@@ -44,8 +45,12 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         assert task.tile is not None
         task.tile.checksums = value
     elif not fact:  # CHECKSUM, which every task has
-        if result is task.result:
-            task.group.job.finished += task.steps * (bool(value) - bool(result.checksum))
+        if result is task.result and bool(value) != bool(result.checksum):
+            job = task.group.job
+            if value:
+                job.finished += task.steps - job.finished_once.pop(task.key, 0)
+            else:
+                job.finished_once[task.key] = task.steps
         result.checksum = value
         if task.tile is not None:
             task.tile.checksums = b""
@@ -55,16 +60,29 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
             cluster.meanings.pop(result.key, None)
     elif fact == Fact.MADE:
         task.made = True
+    elif fact == Fact.SEEN:
+        task.group.job.finished += task.steps
+        task.group.job.finished_once[task.key] = task.steps
     elif fact == Fact.DELIVERED:
         result.delivered = 1
     elif fact == Fact.COPIES:
         cluster.requested_copies[result.key] = value
     elif fact == Fact.CLEARED:
         task.failure = None
+        _take_back_error(cluster, task.group.job)
     elif fact == Fact.MEANING:
         cluster.meanings[result.key] = Meaning(value)
     elif fact == Fact.EQUIVALENT:
         cluster.meanings[result.key].checksums.append(value)
+
+
+def _take_back_error(cluster: Cluster, job: Job) -> None:
+    job.was_retried = True
+    if job.outcome == "failed":
+        job.outcome = ""
+    if job.error is not None:
+        job.retried_error, job.error, job.failed, job.error_write = job.error, None, 0, 0
+        cluster.turned[job] = None
 
 
 class Journal(Protocol):

@@ -34,6 +34,7 @@ class History:
     def __init__(self) -> None:
         self.awaited = False  # a client's change is to be acknowledged
         self.urgent = False  # and it can't go on until then
+        self.is_failing = False  # the disk takes no writes for now
         self.taken = self.written = 0  # the numbers of the latest write, and the latest on disk
         self.unwritten_bytes = 0
         self.recent: deque[Made] = deque(maxlen=1 << 15)  # the driver notes these before any mail

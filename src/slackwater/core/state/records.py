@@ -279,6 +279,9 @@ class Job:
     outcome: str = ""  # "failed" or "cancelled"
     failed: int = 0  # tasks
     error: JobError | None = None
+    error_write: int = 0  # the number of the write that stores it, once there is one
+    was_retried: bool = False  # one of its failures has been taken back
+    retried_error: JobError | None = None  # which stands again unless all its tasks finish
     in_memory: int = 0  # bytes of every copy of its results
     spilled_bytes: int = 0  # and of those that are only on disk
     peak: int = 0
@@ -287,6 +290,8 @@ class Job:
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`
     much_read: dict[int, Result] = field(default_factory=dict)
+    # The steps of tasks that count as finished, though they have no checksum on record, by key.
+    finished_once: dict[int, int] = field(default_factory=dict)
 
     @property
     def held(self) -> int:

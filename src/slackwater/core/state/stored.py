@@ -135,6 +135,7 @@ class StoredAccount(Struct, array_like=True):
     step: float
     series: list[tuple[tuple[int, str], bytes]]  # of 32-bit floats
     slowed_by: dict[str, str] = {}
+    retried_error: JobError | None = None
 
 
 class StoredJob(Struct, array_like=True, gc=False):

@@ -106,14 +106,19 @@ class Account:
             step=self.series.step,
             series=self.series.packed(),
             slowed_by=job.slowed_by,
+            retried_error=job.retried_error,
         )
 
     def restore(self, stored: StoredAccount, restarted: float) -> None:
         job = self.job
         job.started, job.peak = stored.started, max(job.peak, stored.peak)
-        job.outcome, job.error = job.outcome or stored.outcome, stored.error or job.error
         job.slowed_by = stored.slowed_by | job.slowed_by
-        job.failed = max(job.failed, stored.failed)
+        job.retried_error = job.retried_error or stored.retried_error
+        if job.was_retried and stored.error:  # perhaps since; then its tasks show how it ends
+            job.retried_error = stored.error
+        else:
+            job.outcome, job.error = job.outcome or stored.outcome, stored.error or job.error
+            job.failed = max(job.failed, stored.failed)
         # The journal drops batches that are over, so it alone would count too few.
         dropped = max(stored.received - job.received, stored.finished - job.finished, 0)
         job.received, job.finished = job.received + dropped, job.finished + dropped

@@ -31,6 +31,14 @@ def note_failure(cluster: Cluster, job: Job, failure: Failure) -> None:
         job.failed += 1
         cluster.totals.jobs_failed += job.error is None
         job.error = with_error(job.error, failure)
+    if job.number and not job.outcome:
+        job.outcome = "cancelled" if failure.cause is Cause.CANCELLED else "failed"
+
+
+def standing_error(job: Job) -> JobError | None:
+    """Retrying some of a job's failures does not mend the others."""
+    fell_short = job.retried_error and job.finished < job.received and not is_running(job)
+    return job.error or (job.retried_error if fell_short else None)
 
 
 def charged_for_copy(result: Result) -> Group:
@@ -47,7 +55,8 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
     # After a restart, tasks that came and went just before it are not counted.
     expected = total if job.started >= cluster.started else job.received
     outcome = job.outcome or ("cancelled" if job.finished < expected else "finished")
-    state = "running" if running else "failed" if job.error else outcome
+    error = job.error if running else standing_error(job)
+    state = "running" if running else "failed" if error else outcome
     return JobView(
         *(job.id, job.name, job.session.user, state, job.started),
         max((cluster.now if running else job.ended) - job.started, 0.0),
@@ -55,7 +64,7 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
         total if state == "finished" else min(job.finished, total),
         job.held,
         job.failed,
-        job.error and _without_tracebacks(job.error),
+        error and _without_tracebacks(error),
     )
 
 
@@ -64,7 +73,7 @@ def _without_tracebacks(error: JobError) -> JobError:
 
 
 def job_record(job: Job, cluster: Cluster) -> JobRecord:
-    view, error = job_view(job, cluster), job.error
+    error = (view := job_view(job, cluster)).error
     seconds, copied, exchanged, spilled = 0.0, 0, 0, 0
     for group in job.groups.values():
         report, time = group.report, group.report.slot_time

@@ -101,6 +101,8 @@ class Accounts:
         self._resume()
         for _ in range(min(len(cluster.turned), TURNED_AT_ONCE)):
             account = self.account(job := cluster.turned.popitem(last=False)[0])
+            if job.error and not job.error_write:
+                job.error_write = self._history.taken + 1
             if job.live:
                 self._save(account)
                 continue

@@ -11,7 +11,7 @@ from msgspec.structs import astuple
 
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.accounts.account import REPORTED, WHOLE_JOB, Account, Levels
-from slackwater.core.scheduler.accounts.jobs import plain_name
+from slackwater.core.scheduler.accounts.jobs import plain_name, standing_error
 from slackwater.core.scheduler.accounts.outlook import Outlook
 from slackwater.core.scheduler.accounts.timelines import Timelines
 from slackwater.core.state.cluster import Cluster
@@ -29,7 +29,7 @@ SUMMED = (
 def report_of(account: Account, cluster: Cluster) -> Report:
     job, series, outlook = account.job, account.series, Outlook(cluster)
     view = outlook.view(account)
-    view.error = job.error
+    view.error = standing_error(job)
     account.catch_up(cluster.now)
     series.reach(view.seconds)
     groups = _by_name(job, series, outlook)

@@ -1,0 +1,53 @@
+"""Keeps the news of a failure from clients until its job's record is on disk."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+from slackwater.core.scheduler.accounts import note_failure
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.history import History
+from slackwater.core.state.records import Job, Session
+from slackwater.protocol.base import Cause, Failure
+
+LONGEST_WAIT_SECONDS = 10.0  # for a disk that is stuck; a standby takes over from one sooner
+
+
+class BadNews:
+    """A client may leave as soon as it has an error, and nothing else could tell a restarted
+    scheduler of it. Only a job's first failure waits, and none waits for a disk that is failing.
+    """
+
+    def __init__(self, cluster: Cluster, history: History) -> None:
+        self._cluster = cluster
+        self._history = history
+        self._postponed: dict[Job, tuple[float, list[Callable[[], object]]]] = {}  # since when
+
+    def is_early(self, session: Session, job: Job, failure: Failure) -> bool:
+        """Whether it must wait. Whatever a job's own client is told fails that job."""
+        if failure.cause is Cause.CANCELLED:
+            return False
+        if self._cluster.recovering or job in self._postponed:
+            return True
+        if job.error is None and job.session is session:
+            note_failure(self._cluster, job, failure)
+        return self._is_unstored(job)
+
+    def postpone(self, job: Job, attempt: Callable[[], object]) -> None:
+        self._postponed.setdefault(job, (self._cluster.now, []))[1].append(attempt)
+
+    def advance(self) -> None:
+        for job, (since, attempts) in list(self._postponed.items()):
+            if job.error_write and self._cluster.now - since > LONGEST_WAIT_SECONDS:
+                job.error_write = min(job.error_write, self._history.written)
+            if not self._is_unstored(job):
+                del self._postponed[job]
+                for attempt in attempts:
+                    attempt()
+            if job in self._postponed and not job.error_write:
+                self._cluster.turned[job] = None
+                self._history.urgent = True
+
+    def _is_unstored(self, job: Job) -> bool:
+        is_stored = 0 < job.error_write <= self._history.written
+        return job.error is not None and not (is_stored or self._history.is_failing)
