@@ -37,6 +37,26 @@ users. Single runs on a loaded machine, of the state machine and journal without
 The large job was kept, and the totals counted all 300,001. On a real cluster, the median of a
 one-task `get` was 4.2 to 5.2 ms before and 3.9 to 4.6 ms after, in three runs each.
 
+## Agreeing with what clients were told
+
+Clients heard of an end up to 0.1 s before it was written. After `kill -9` in that time, the client's
+release stopped the second run, and the job was recorded as cancelled, with no error.
+
+| Option | Outcome |
+|---|---|
+| All news waits for the disk | Not built. Every result would pay for a sync, and jobs could not end while the disk is full |
+| Clients repeat what they heard when they reconnect | Chosen for results, whose ends workers remember too. It can't serve for errors: a script exits on one, and nobody else knows it |
+| A job's first error waits for the disk | Chosen. `submit(...).exception()` took a median of 8.8 and 9.4 ms, against 5.7 and 5.4, on a loaded machine |
+
+Looking for others of the kind found four, three of which need no crash:
+
+- Retrying one of two failures cleared the job's error, so it ended as cancelled.
+- A retry that came during recovery was undone by the stored error.
+- A refused batch left its job finished or cancelled.
+- A finished job turned failed when a lost result could not be made again, though nobody was told.
+
+The simulator now compares the history with what each client heard, in every seed.
+
 ## What failed
 
 - Looking through every record for old ones stalled the loop for 24 ms. Only each user's oldest
