@@ -91,6 +91,7 @@ def _uneven(faults: Faults) -> None:
 
 _NIGHT = partial(Scenario, _of(shapes.nightly, 12 * 37), 12, machines=3)
 _WIDE = partial(Scenario, workers=2, slots=8, memory=2 * GIB)
+_GPUS = partial(Scenario, workers=4, slots=2, memory=GIB, machines=4, resources="GPU=1")
 _FLEET = partial(Scenario, _of(shapes.nightly, 14 * 80, 16 * MIB, 0.05), 14, 4, GIB, 14)
 _SHUFFLES = partial(Scenario, _of(shapes.shuffles, 96, 4), 8, 2, GIB, 8)
 SCENARIOS = {
@@ -103,6 +104,7 @@ SCENARIOS = {
     "waves": Scenario(workloads.waves, 6, machines=2),
     "hot-keys": Scenario(workloads.hot_keys, 12, machines=3),
     "models": Scenario(_of(shapes.models, 4, 600), machines=8),
+    "streamed": Scenario(_of(shapes.streamed_lookups, 400, 32 * MIB), machines=4),
     "storm": Scenario(workloads.storm, 12, machines=3),
     "anomalies": Scenario(_of(shapes.anomalies, 14, 30)),
     "tall-anomalies": Scenario(_of(shapes.anomalies, 5, 90, 0.4)),
@@ -119,7 +121,8 @@ SCENARIOS = {
     "one-link": Scenario(_of(shapes.one_machine_has_all, 150), 32, machines=4),
     "short-tasks": Scenario(_of(shapes.flat, 2000, 0.002), 2, 2, latency=0.005),
     "tiny-tasks": Scenario(_of(shapes.flat, 2000, 0.00005), 2, latency=0.002),
-    "resources": Scenario(_of(shapes.pipeline, 200, GPU), 4, 2, GIB, 4, resources="GPU=1"),
+    "resources": _GPUS(_of(shapes.pipeline, 200, GPU)),
+    "dear-parts": _GPUS(_of(shapes.train, 32, 256 * MIB, GPU), memory=8 * GIB),
     "healthy": _FLEET(),
     "slow-tasks": _FLEET(trouble=lambda faults: faults.slow_tasks("w3", 5)),
     "slow-disk": _FLEET(trouble=lambda faults: faults.slow_disk("w3", 33)),

@@ -198,5 +198,26 @@ def pipeline(client: Client, count: int, options: Options | None = None) -> Wait
     yield from finish(client, wanted)
 
 
+def streamed_lookups(client: Client, count: int, size: int) -> Wait[None]:
+    """Parts are looked up in a larger table, and become ready only a few at a time."""
+    table, found = client.task("table", size=size), []
+    for _ in range(count):
+        part = client.task("load", size=MIB, seconds=0.05)
+        found.append(client.task("lookup", [part, table], seconds=0.05))
+    yield from finish(client, found)
+
+
+def train(client: Client, count: int, size: int, options: Options) -> Wait[None]:
+    """Passes over parts that take longer to copy than to use."""
+    parts = [client.task("part", size=size, seconds=0.02) for _ in range(count)]
+    yield from persist(client, parts)
+    for _ in range(4):
+        seconds = (client.world.random.uniform(0.02, 0.2) for _ in parts)
+        steps = zip(parts, seconds, strict=True)
+        yield from compute(
+            client, [client.task("step", [part], 0, each, options=options) for part, each in steps]
+        )
+
+
 def flat(client: Client, count: int, seconds: float) -> Wait[None]:
     yield from finish(client, [client.task("call", seconds=seconds) for _ in range(count)])

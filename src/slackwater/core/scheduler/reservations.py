@@ -177,7 +177,7 @@ class Reservations:
         return dict.fromkeys(worker for worker in workers if worker.alive)
 
     def _match(self, demand: _Demand, pool: dict[Worker, None]) -> tuple[Task, Worker] | None:
-        """A task goes away from its inputs only if it would end sooner for that. [resources]"""
+        """A task goes away from its inputs only if it would end sooner. [resources, dear-parts]"""
         queue, cluster = self._queues[demand], self._cluster
         head = queue.first()
         for worker in islice(pool, WORKERS_COMPARED) if self._near else ():

@@ -27,6 +27,7 @@ from slackwater.core.state.records import Result, Task, Worker
 
 
 def mark_much_used(cluster: Cluster, results: Iterable[Result]) -> None:
+    """For those whose users become ready only a few at a time. [streamed]"""
     for result in (each for each in results if not each.hot):
         # Uses that are still to come may be spread over many rounds, as for a fit's partitions.
         least = max(HOT_USES, HOT_USES_A_SIBLING * (1 if result.literal else result.group.live))
