@@ -82,14 +82,12 @@ class Coordination:
         self._shared = durable.shared
         self._quota = quota
         self._names = names
-        self._early: dict[_Waiter, None] = {}  # came before the state folder could be trusted
+        self._early: dict[int, _Waiter] = {}  # came before the state folder could be trusted
         self._waiters: dict[int, _Waiter] = {}  # by the receipt that each would get
         self._lines: dict[_Line, dict[_Waiter, None]] = {}
         self._changed: dict[str, None] = {}  # names whose waiters may now be served
         self._silence: dict[int, float] = {}  # in seconds, of sessions that have leases
-        self._heirs: dict[
-            int, int
-        ] = {}  # the present sessions of clients that have lost earlier ones
+        self._heirs: dict[int, int] = {}  # for each session that was lost, its client's present one
 
     def ask(self, session: Session, operator: bool, message: steps.Coordinate) -> None:
         deadline = inf if message.seconds is None else self._cluster.now + message.seconds
@@ -97,11 +95,8 @@ class Coordination:
         self._withdraw(waiter.number)
         if (receipt := self._shared.receipt(waiter.number)) is not None:
             return self._answer(waiter, self._outcome_of(receipt))
-        self._waiters[waiter.number] = waiter
-        for line in waiter.lines:
-            self._lines.setdefault(line, {})[waiter] = None
-        if self._is_too_early(waiter):
-            self._early[waiter] = None
+        if (self._early or self._names.doubts_items) and not isinstance(waiter.step, steps.Acquire):
+            self._early[waiter.number] = waiter
         else:
             self._begin(waiter)
         self._serve()
@@ -118,8 +113,9 @@ class Coordination:
     def disconnected(self, session: Session) -> None:
         """A client asks again when it reconnects, so an earlier answer must not reach it."""
         self._history.drop_answers(session)
-        for number in [each for each in self._waiters if session_of(each) == session.number]:
-            self._withdraw(number)
+        for number in [*self._waiters, *self._early]:
+            if session_of(number) == session.number:
+                self._withdraw(number)
         for number, receipt in self._receipts(session.number):
             if receipt.tentative:
                 self._settle(number, undo=True)
@@ -169,11 +165,9 @@ class Coordination:
 
     def tick(self) -> None:
         while self._early and not self._names.doubts_items:
-            del self._early[waiter := next(iter(self._early))]
-            self._begin(waiter)
+            self._begin(self._early.pop(next(iter(self._early))))
         for waiter in [w for w in self._waiters.values() if w.deadline <= self._cluster.now]:
-            if waiter not in self._early:
-                self._answer(waiter, Outcome(done=False))
+            self._answer(waiter, Outcome(done=False))
         self._serve()
 
     def cycle(self, elapsed: float) -> None:
@@ -186,11 +180,10 @@ class Coordination:
                     self._answer(waiter, Outcome(done=False, silent_holder=who))
             self._serve()
 
-    def _is_too_early(self, waiter: _Waiter) -> bool:
-        unsure = bool(self._early) or self._names.doubts_items
-        return unsure and not isinstance(waiter.step, steps.Acquire)
-
     def _begin(self, waiter: _Waiter) -> None:
+        self._waiters[waiter.number] = waiter
+        for line in waiter.lines:
+            self._lines.setdefault(line, {})[waiter] = None
         self._try(waiter)
         if waiter.deadline <= self._cluster.now and waiter.number in self._waiters:
             self._answer(waiter, Outcome(done=False))
@@ -227,9 +220,8 @@ class Coordination:
         while self._changed:
             name, _ = self._changed.popitem()
             for kind in (steps.Acquire, steps.Read, steps.Take, steps.Append):
-                first = next(iter(self._lines.get((name, kind), ())), None)
-                if first is not None and first not in self._early:
-                    self._try(first)
+                if line := self._lines.get((name, kind)):
+                    self._try(next(iter(line)))
 
     def _try(self, waiter: _Waiter) -> None:
         try:
@@ -245,9 +237,9 @@ class Coordination:
         self._history.reply_when_durable(waiter.session, Answer(waiter.request, outcome))
 
     def _withdraw(self, number: int) -> None:
+        self._early.pop(number, None)
         if (waiter := self._waiters.pop(number, None)) is None:
             return
-        self._early.pop(waiter, None)
         for line in waiter.lines:
             del self._lines[line][waiter]
             if not self._lines[line]:
@@ -372,7 +364,7 @@ class Coordination:
         if not undo:
             for row in receipt.taken:
                 self._durable.commit(Shelf.ITEM, row, None)
-        elif receipt.added in shared.listed:
+        elif shared.is_listed(receipt.added):
             self._names.items_changed(shared.items[receipt.added].name)
             self._durable.commit(Shelf.ITEM, receipt.added, None)
         self._durable.commit(Shelf.RECEIPT, number, None)

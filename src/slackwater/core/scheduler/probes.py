@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from itertools import count
-from weakref import WeakValueDictionary
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.orders import Order
@@ -20,15 +19,11 @@ MOST_BYTES_EACH = MIB
 MOST_FOLLOWED = 20_000
 
 
-class _Answers(dict[Worker, list[tuple[float, int, str]]]):
-    """Unlike a plain dict, it can be weakly referred to, and so goes when its client does."""
-
-
 class Probes:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._numbers = count(1)
-        self._open = WeakValueDictionary[int, _Answers]()
+        self._open: dict[int, dict[Worker, list[tuple[float, int, str]]]] = {}
 
     def ask(self, question: questions.Probe, workers: list[Worker], asker: Session) -> Order:
         """Returns each worker's entries by its address. A stack's also has its task's name."""
@@ -36,12 +31,15 @@ class Probes:
         most = min(MOST_BYTES // max(len(workers), 1), MOST_BYTES_EACH)
         probe = Probe(number, question.what, most, self._groups(question, asker))
         probe.seconds_ago = question.seconds_ago
-        answers = self._open[number] = _Answers()
+        answers = self._open.setdefault(number, {})
         for worker in workers:
             cluster.tell(worker, probe)
         deadline = cluster.now + PATIENCE_SECONDS
-        while cluster.now < deadline and any(w.alive and w not in answers for w in workers):
-            yield
+        try:
+            while cluster.now < deadline and any(w.alive and w not in answers for w in workers):
+                yield
+        finally:  # also if its client has gone
+            del self._open[number]
         if question.what != "stacks":
             return {worker.address: entries for worker, entries in answers.items()}
         is_wanted, found = self._stacks_wanted(question), {}

@@ -24,19 +24,20 @@ class Shared:
         self.leases: dict[str, dict[int, StoredReceipt]] = {}  # by name, then by number
         self._holds = holds
         self._quota = quota
-        self.listed: set[int] = set()
         self._taken: set[int] = set()
 
     def receipt(self, number: int) -> StoredReceipt | None:
         return self.receipts.get(session_of(number), {}).get(number)
+
+    def is_listed(self, row: int) -> bool:
+        return row in self.items and row not in self._taken
 
     def apply_item(self, row: int, item: StoredItem | None) -> None:
         if item is not None and row in self.items:
             self.items[row] = item  # it has been found to be outdated
         elif item is not None:
             self.items[row], self.last_row = item, max(self.last_row, row)
-            if row not in self._taken:  # a row that was written again is read after its receipt
-                self._list(row)
+            self._list(row)
             self._holds.hold_for_row(Shelf.ITEM, row, item.keys)
             size = ROW_BYTES + len(item.name) + len(item.data)
             self._quota.charge(Shelf.ITEM, row, item.user, size)
@@ -64,24 +65,21 @@ class Shared:
             for name in receipt.leased:
                 self.leases.setdefault(name, {})[number] = receipt
             for row in receipt.taken:
-                self._taken.add(row)
                 self._unlist(row)
+                self._taken.add(row)
         read = receipt and receipt.read
         self._holds.hold_for_row(Shelf.RECEIPT, number, read.keys if read else ())
 
     def _list(self, row: int) -> None:
-        if item := self.items.get(row):
-            self.listed.add(row)
-            rows = self.lists.setdefault(item.name, deque())
+        if self.is_listed(row):  # a row that was written again is read after its receipt
+            rows = self.lists.setdefault(self.items[row].name, deque())
             if rows and row < rows[-1]:
                 insort(rows, row)
             else:
                 rows.append(row)
 
     def _unlist(self, row: int) -> None:
-        if row in self.listed:
-            self.listed.remove(row)
-            item = self.items[row]
-            self.lists[item.name].remove(row)
-            if not self.lists[item.name]:
-                del self.lists[item.name]
+        if self.is_listed(row):
+            self.lists[name := self.items[row].name].remove(row)
+            if not self.lists[name]:
+                del self.lists[name]
