@@ -27,8 +27,8 @@ from slackwater.system.pages import LEAST_HUGE
 from slackwater.task import draws, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
-from slackwater.task.inputs import Inputs
 from slackwater.task.link import Link
+from slackwater.task.live.kept import Kept
 from slackwater.task.outputs import write_all
 from slackwater.task.witness import traceback_text
 from slackwater.tile import Tile
@@ -41,8 +41,9 @@ class _CannotStay(Exception):
 
 
 class Execution:
-    def __init__(self, order: slots.Execute, link: Link, gate: Allowance, inputs: Inputs) -> None:
-        self._link, self._allowance, self._inputs = link, gate, inputs
+    def __init__(self, order: slots.Execute, link: Link, gate: Allowance, kept: Kept) -> None:
+        self._link, self._allowance, self._kept = link, gate, kept
+        self._arena, self._spill_file = kept.arena, kept.spill_file
         self._order = order
         self._placed = dict(enumerate(order.inputs or ()))
         self._is_stepwise = order.inputs is None  # each step asks for its own inputs
@@ -83,11 +84,11 @@ class Execution:
             self._tile = Tile(order.payload, order.key, order.members, order.keys)
         steps = program.load(order.payload) if self._tile is None else self._tile.next_steps()
         self._name, self._doing = steps[0].name, "an input can't be loaded on the worker"
-        if (seconds := self._inputs.kept.load_reused(inputs, steps[0], self._ask)) is None:
+        if (seconds := self._kept.load_reused(inputs, steps[0], self._ask)) is None:
             return None
         self._link.seconds_waited = seconds
         bundles = [each for each, (_, count) in zip(inputs, order.keys, strict=False) if count > 1]
-        self._inputs.prepare(inputs, bundles)
+        self._arena.prepare(inputs, bundles)
         self._may_lack = any(each.is_absent for each in inputs)
         if self._tile is None:
             result = self._run_chain(steps, is_last=True)
@@ -146,18 +147,18 @@ class Execution:
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
         """`is_last` says that no later step of the task takes an input."""
-        inputs, tile = self._inputs, self._tile
+        tile = self._tile
         self._doing = "an input can't be loaded on the worker"
         given: list[draws.Given] = []
 
         def load(position: int) -> Any:
-            return inputs.load(self._placed[position], step.only_reads, given)
+            return self._load(position, step.only_reads, given)
 
         def bundle(position: int) -> Any:
             if position not in self._bundles:
                 if is_last:  # each is then used once, and all of them may not fit beside the values
                     self._bundles.clear()
-                self._bundles[position] = inputs.load(self._placed[position], True, [])
+                self._bundles[position] = self._load(position, True, [])
             return self._bundles[position]
 
         values = {}
@@ -182,7 +183,7 @@ class Execution:
             worker.task.let_go = self._let_go
             self._let_go()
         self._allowance.page.stage = Stage.RUNNING
-        inputs.kept.doubt()
+        self._kept.doubt()
         with draws.Noting(given):
             result = step.run(self._carried, values)
         if given:
@@ -191,12 +192,24 @@ class Execution:
 
     def _let_go(self) -> None:
         """Lets the worker reuse the inputs' memory, unless something refers to it."""
-        arena, placed = self._inputs.arena, self._placed.values()
+        arena, placed = self._arena, self._placed.values()
         pinned = sum(each.size for each in placed if not (each.hot or each.is_absent))
         if pinned >= WORTH_FREEING and not arena.is_referred_to:
             arena.restore()
             self._link.send(slots.InputsCopied())
             self._placed = {}
+
+    def _load(self, position: int, only_read: bool, given: list[draws.Given]) -> Any:
+        """A value that no earlier task has changed. Adds its random generators to those `given`."""
+        placed = self._placed[position]
+        if placed.data is None and (placed.keep or placed.is_absent) and self._kept.has(placed):
+            return self._kept.lend(placed, given)
+        with draws.Noting(given, placed.key):
+            if placed.data is not None:
+                return deserialize(memoryview(placed.data), copy=True)
+            if placed.on_disk:
+                return self._spill_file.load(placed)
+            return self._arena.load(placed, only_read)
 
     def _turns(self, step: program.Step) -> list[tuple[list[int], Sequence[int]]]:
         """The inputs to ask for at a time, if any, each with the step's inputs to load then.
@@ -212,17 +225,16 @@ class Execution:
 
     def _lacks(self, position: int) -> bool:
         placed = self._placed[position]
-        return placed.is_absent and not self._inputs.kept.has(placed)
+        return placed.is_absent and not self._kept.has(placed)
 
     def _stage(self, positions: list[int]) -> None:
         """Swaps the inputs in place for those of the next step."""
-        inputs = self._inputs
         self._bundles.clear()
-        if not (inputs.arena.is_spoilt or inputs.let_go()):
+        if not (self._arena.is_spoilt or self._arena.let_go()):
             with contextlib.suppress(Exception):
                 self._carried = _private_copy(self._carried)
-            if not inputs.let_go():
-                inputs.arena.leave_to_task()
+            if not self._arena.let_go():
+                self._arena.leave_to_task()
         granted = self._ask(slots.NeedInputs(positions))
         self._placed = dict(zip(positions, granted.inputs, strict=True))
 
@@ -244,7 +256,7 @@ class Execution:
         return Failure(cause, text, packed, self._name, traceback_text(error), staying.iterators())
 
     def _store(self, result: Serialized) -> slots.Result:
-        report, arena = self._report, self._inputs.arena.descriptor
+        report, arena = self._report, self._arena.descriptor
         report.size, report.meaning = result.size, result.meaning
         if result.size <= INLINE_BYTES:
             report.checksum, report.data = result.checksum(), result.tobytes()
@@ -253,7 +265,7 @@ class Execution:
         if not self._allowance.claim_output() or result.size > self._order.output_size:
             place = self._ask(slots.NeedOutput(result.size))
         if place.to_disk:
-            self._inputs.spill_file.write(place.offset, result)
+            self._spill_file.write(place.offset, result)
             report.checksum = result.checksum()
         elif result.size >= LEAST_HUGE:
             report.checksum = fill(arena, place.offset, result)

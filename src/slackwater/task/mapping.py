@@ -8,15 +8,20 @@ entry again costs more than reading the page.
 from __future__ import annotations
 
 import ctypes
+import gc
 import mmap
 import os
 import resource
 import weakref
+from collections.abc import Collection
 from typing import Any
 
 from slackwater.config.limits import MIB
+from slackwater.protocol.slots import Placed
+from slackwater.serialization import deserialize, is_plain_data
 from slackwater.system import pages
 
+COSTLY_TO_CHECK = 4 * MIB  # looking for writes in this much takes as long as 10 page faults
 _PIECE_BYTES = 8 * MIB
 # The last byte of an entry in pagemap is 0x80 if present, 0x40 if swapped, and 0x20 if a file's.
 _NOT_COPIED = bytes(byte for byte in range(256) if byte & 0x20 or not byte & 0xC0)
@@ -34,7 +39,7 @@ class ArenaMap:
 
     @property
     def is_referred_to(self) -> bool:
-        """Whether anything that `lend` returned is still in use, or was left to a task."""
+        """Whether anything that was lent is still in use, or was left to a task."""
         return self.is_spoilt or (self._window is not None and self._window() is not None)
 
     def read(self, offset: int, size: int) -> memoryview:
@@ -43,17 +48,30 @@ class ArenaMap:
             return self._bytes[offset : offset + size]
         return self._copy(offset, size)
 
-    def lend(self, offset: int, size: int, only_read: bool) -> memoryview:
-        """The stored bytes, for the task to keep and change until `restore`."""
+    def prepare(self, inputs: Collection[Placed], bundles: list[Placed]) -> None:
+        """Spares a task with a large input the look for writes, if it has no other faults."""
+        if any(each.shared and each.size >= COSTLY_TO_CHECK for each in inputs):
+            for each in inputs:
+                is_read = each.size < COSTLY_TO_CHECK or (each in bundles and not each.on_disk)
+                if each.data is None and is_read:
+                    self.touch(each.offset, each.size)
+
+    def load(self, placed: Placed, only_read: bool) -> Any:
+        """A copy, or else lends the stored bytes for the task to change until `restore`."""
+        offset, size = placed.offset, placed.size
         if not self._is_intact(offset, size):
-            return self._copy(offset, size)
+            return deserialize(self._copy(offset, size))
+        stored = self._bytes[offset : offset + size]
+        only_read = only_read and is_plain_data(stored)
+        if not (placed.shared or only_read):
+            return deserialize(stored, copy=True)
         if not only_read:
             self._lent.setdefault((offset, size), _faults())
         window = None if self._window is None else self._window()
         if window is None:
             window = self._window_type.from_address(self._address)
             self._window = weakref.ref(window)
-        return memoryview(window).cast("B")[offset : offset + size]
+        return deserialize(memoryview(window).cast("B")[offset : offset + size])
 
     def touch(self, offset: int, size: int) -> None:
         """Takes the faults of reading a range now, so that they are not mistaken for writes."""
@@ -63,6 +81,16 @@ class ArenaMap:
         """For a range that is about to be mapped elsewhere too, since RSS would count both."""
         if self._is_intact(offset, size):
             pages.unmap_pages(self._address + offset, size)
+
+    def let_go(self) -> bool:
+        """False if something still refers to the arena, whose space is about to be reused."""
+        for generation in range(3):
+            if not self.is_referred_to:
+                break
+            gc.collect(generation)
+        if is_free := not self.is_referred_to:
+            self.restore()
+        return is_free
 
     def restore(self) -> None:
         """Undoes every write. Nothing that was lent may still be in use."""

@@ -21,8 +21,8 @@ from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
 from slackwater.task.execution import Execution
 from slackwater.task.imports import ImportClock, import_all
-from slackwater.task.inputs import Inputs
 from slackwater.task.link import Link
+from slackwater.task.live.kept import Kept
 from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
@@ -43,14 +43,13 @@ class Slot:
         self._link = Link(link)
         self._console = Console(self._link)
         self._witness = Witness(self._link)
-        self._inputs = Inputs(ArenaMap(arena, arena_bytes), SpillFile(spill_path))
-        self._kept = self._inputs.kept
+        self._kept = Kept(ArenaMap(arena, arena_bytes), SpillFile(spill_path))
         self._allowance = Allowance(gate)
         self._prefaulter = Prefaulter(self._allowance)
         self._imports = ImportClock(self._link)
 
     def serve(self) -> NoReturn:
-        forking.note_own_files(self._inputs.spill_file.path)
+        forking.note_own_files(self._kept.spill_file.path)
         self._shrink()
         gc.freeze()
         while True:
@@ -96,7 +95,7 @@ class Slot:
         self._setup.after_fork(in_child)
         if in_child:
             leave_stopping_to_the_worker()
-            forking.note_own_files(self._inputs.spill_file.path)
+            forking.note_own_files(self._kept.spill_file.path)
             self._kept.after_fork()
             self._prefaulter = Prefaulter(self._allowance)
             self._send_at_rest(Idle())
@@ -144,7 +143,7 @@ class Slot:
             self._kept.code = order.context.code
         worker.task = task = worker.Task(link, order.sets_up)
         self._witness.begin_task(order.logs, watch=not order.sets_up)
-        outcome = Execution(order, link, allowance, self._inputs).run()
+        outcome = Execution(order, link, allowance, self._kept).run()
         self._witness.end_task()
         task.end()
         self._prefaulter.in_task = False
@@ -156,9 +155,9 @@ class Slot:
         if notable := timed(*program.laps.slowest, imports.seconds):
             link.send(notable)
         # An exception from outside can leave any library half-way through a change.
-        tainted = not self._inputs.let_go() or (self._stopper.stopped and not staying.kept)
+        tainted = not self._kept.arena.let_go() or (self._stopper.stopped and not staying.kept)
         if tainted and staying.kept:  # so this process can't be ended
-            self._inputs.arena.leave_to_task()
+            self._kept.arena.leave_to_task()
         with link.lock:
             self._console.end_task()
             link.task = None

@@ -19,7 +19,6 @@ from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, When
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.slots import Slots
-from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol import slots as process
@@ -94,7 +93,7 @@ class Admission:
                 return first_in_line is not None and self._start_from_disk(task, first_in_line)
             if task.losses_when_staged != store.losses and not task.stepwise:
                 keep_free = 0 if first_in_line else self._keep_free()
-                short = stage(store, task, task.resident_inputs, keep_free)
+                short = task.stage(store, task.resident_inputs, keep_free)
                 if short is None:
                     self._tasks.end(task)
                     return True
@@ -104,7 +103,7 @@ class Admission:
                     if place <= slots.count and not self.holding_back:
                         self._make_way(short, slot)
                     return False
-            if slot is not None and (task.stepwise or have_arrived(store, task)):
+            if slot is not None and (task.stepwise or task.has_inputs(store)):
                 return self._start(task, slot, may_reclaim)
             if slot is not None and task.lost_inputs:
                 # A task that took the last free slot could push those inputs out once more.

@@ -17,28 +17,26 @@ class Departure:
     """
 
     def __init__(self, store: Store, timeout: float) -> None:
-        self.begun = False
+        self.deadline = inf  # until it has begun
         self._store = store
         self._timeout = timeout
-        self._deadline = inf
         self._released = False  # the scheduler will take no more
         self._unsaved: list[Copy] = []
         self._listed_at = -inf
 
     def begin(self, released: bool) -> None:
-        self.begun = True
         self._released |= released
-        self._deadline = min(self._deadline, self._store.now + self._timeout)
+        self.deadline = min(self.deadline, self._store.now + self._timeout)
         self._listed_at = -inf
 
     def advance(self, has_tasks: bool) -> bool:
         """True once the worker may exit."""
         store = self._store
-        if store.now >= self._deadline:
+        if store.now >= self.deadline:
             return True
         if not (self._released or store.connected or store.copies or has_tasks):
             return True  # with anything to hand over, it waits for the scheduler to come back
-        in_doubt = not store.connected or store.now > self._deadline - self._timeout / 2
+        in_doubt = not store.connected or store.now > self.deadline - self._timeout / 2
         return (self._released or in_doubt) and self._save() and self._released
 
     def _save(self) -> bool:

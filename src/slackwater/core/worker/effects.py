@@ -169,7 +169,7 @@ class End(Struct, gc=False):
 
 
 class Interrupt(Struct, gc=False):
-    """Raise an exception in the slot's task, so that it unwinds."""
+    """Raise an exception in the slot's task, so that it unwinds and ends as CANCELLED."""
 
     slot: int
 

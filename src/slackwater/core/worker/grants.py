@@ -11,7 +11,6 @@ from slackwater.core.worker.processes.tree import FRESH_FORK
 from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, When
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
-from slackwater.core.worker.staging import have_arrived, stage
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol import slots as process
@@ -97,7 +96,7 @@ class Grants:
             if slot.request is not None and slot in self._slots.parents:
                 self._pay_for_forks(slot, slot.request)
             staged = task is not None and task.losses_when_staged == store.losses
-            if task and staged and have_arrived(store, task):
+            if task and staged and task.has_inputs(store):
                 self._serve_inputs(slot, task)  # before anyone can push them out again
             if slot.request is None and (slot.need is None or staged):
                 slot.waiting_since = None
@@ -280,10 +279,10 @@ class Grants:
         Returns the bytes that are lacking.
         """
         inputs = slot.next_inputs
-        short = stage(self._store, task, [each for each in inputs if each.data is None])
+        short = task.stage(self._store, [each for each in inputs if each.data is None])
         if short is None:
             self._tasks.end(task)  # an input is out of date
-        elif not short and have_arrived(self._store, task):
+        elif not short and task.has_inputs(self._store):
             task.losses_when_staged = -1
             self._answer(slot, process.Granted(self._slots.pin(slot, task, inputs, crowded=True)))
         return short or 0

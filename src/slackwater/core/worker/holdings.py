@@ -71,7 +71,7 @@ class Holdings:
         elif copy.pins or copy.busy:
             return
         elif not self.has(copy):
-            self._release(copy)
+            self.release(copy)
         elif copy.key in self.uses:
             return
         elif not copy.number:
@@ -101,7 +101,7 @@ class Holdings:
             self.fetching -= 1
             copy.busy = Busy.NO
         if not copy.pins and not copy.busy:
-            self._release(copy)
+            self.release(copy)
 
     def delete_unclaimed(self, size: int, takes: Callable[[Copy], int]) -> bool:
         """Deletes the oldest, up to this much of what `takes` measures. False if it found none."""
@@ -143,7 +143,7 @@ class Holdings:
             self.disk.free(copy.disk, copy.size)
         copy.disk, copy.disk_damaged = -1, False
 
-    def _release(self, copy: Copy) -> None:
+    def release(self, copy: Copy) -> None:
         if copy.offset >= 0:
             self.ledger.arena.free(copy.offset, copy.size)
         self.free_disk(copy)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
+from math import inf
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -214,7 +215,7 @@ class WorkerMachine:
             self.admission.advance(pausing.queue_depth)
         self._vouching.advance()
         self._timesheet.update()
-        if self._departure.begun and self._departure.advance(bool(self.assigned)):
+        if self._departure.deadline < inf and self._departure.advance(bool(self.assigned)):
             self._effects.append(Exit())
         self.store.disk.end_run()  # a page on disk is written only once
         self.ledger.settle()

@@ -1,11 +1,14 @@
-"""One task on a worker, and what is known of the memory that it will need."""
+"""One task on a worker: its inputs, and what is known of the memory that it will need."""
 
 from __future__ import annotations
 
 from dataclasses import dataclass, field
 
-from slackwater.config.limits import ALWAYS_SHARED, KIB
+from slackwater.config.limits import ALWAYS_SHARED, KIB, PAGE
+from slackwater.core.worker.extents import footprint
+from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.restarts import Reason
+from slackwater.core.worker.store import Store
 from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.tasks import Input, Run
 
@@ -77,3 +80,35 @@ class Task:
         inputs = [] if self.stepwise else self.stored
         copied = sum(each.size for each in inputs if not self.shares(each, crowded))
         return max(copied + self.run.bulk + self.run.size_hint, self.scratch)
+
+    def stage(self, store: Store, inputs: list[Input], keep_free: int = 0) -> int | None:
+        """Starts reading or fetching the absent inputs, all of them or none.
+
+        Returns the bytes that are lacking for that (0 once they are on their way), or None if the
+        store has another generation of one of them.
+        """
+        absent, awaited, size = [], [], 0
+        for each in inputs:
+            copy = store.copies.get(each.key)
+            if copy is not None and copy.checksum != each.checksum:
+                return None
+            if copy is None or not copy.ready:
+                awaited.append(each)
+                if copy is None or copy.offset < 0:
+                    absent.append(each)
+                    size += footprint(each.size) + COPY_BOOKKEEPING
+        if absent:
+            self.lost_inputs |= self.losses_when_staged >= 0
+            if (short := size + PAGE + keep_free - store.ledger.available) > 0:
+                return short
+            for each in absent:
+                store.bring(each.key, each.size, each.checksum, each.hot)
+        self.awaited, self.losses_when_staged = awaited, store.losses
+        return 0
+
+    def has_inputs(self, store: Store) -> bool:
+        """Whether those that were last staged are all in memory."""
+        awaited, copies = self.awaited, store.copies
+        while awaited and copies[awaited[-1].key].ready:
+            awaited.pop()
+        return not awaited

@@ -33,13 +33,11 @@ class Seceding:
 
     def advance(self) -> None:
         """Lets only deeper tasks start while waiting ones hold much."""
-        slots, ledger = self._slots, self._store.ledger
+        slots, seceded = self._slots, self._slots.seceded
         slots.least_depth = 0
-        if not slots.seceded:
-            return
-        crowded = sum(each.held for each in slots.seceded) > ledger.usable // 4
+        crowded = seceded and sum(each.held for each in seceded) > self._store.ledger.usable // 4
         if crowded and self._store.now - max(each.started for each in slots.all) < PATIENCE_SECONDS:
-            slots.least_depth = 1 + max(map(_depth, slots.seceded))
+            slots.least_depth = 1 + max(map(_depth, seceded))
 
     def tick(self, stalled: bool) -> None:
         now = self._store.now
@@ -54,7 +52,7 @@ class Seceding:
     def _is_stuck(self, stalled: bool) -> bool:
         """Whether there is a lack of memory that only the end of waiting tasks could relieve."""
         slots, admission = self._slots, self._admission
-        waiting = slots.seceded or any(each.is_blocked for each in slots.all)
+        waiting = any(each.has_seceded or each.is_blocked for each in slots.all)
         if self._locked_out() is not None:
             return True
         if not waiting or slots.tree.ending or self._store.leaving:
@@ -91,7 +89,7 @@ class Seceding:
                 self._tasks.end(task)
         held_up = hungry or [task for task in queue if depths and task.run.depth > min(depths)]
         rivals = [each for each in slots.seceded if depths[_depth(each)] > 1]
-        rivals += [each for each in slots.all if each.is_blocked and each not in slots.seceded]
+        rivals += [each for each in slots.all if each.is_blocked and not each.has_seceded]
         if len(slots.seceded) > 1 or any(task.run.key == self._refused for task in held_up):
             rivals += filter(self._would_be_smaller, slots.seceded)
         rivals = [each for each in rivals if each.task and not each.task.run.once]

@@ -6,7 +6,7 @@ from collections import deque
 
 from slackwater.config.limits import TILE_SHARE
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker.effects import Copy, Interrupt
+from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.processes.pool import Pool
 from slackwater.core.worker.processes.process import Process, State
@@ -28,7 +28,6 @@ class Slots(Pool):
     def __init__(self, count: int, store: Store) -> None:
         super().__init__(count, store)
         self.queue: list[Task] = []  # that wait for one
-        self.least_depth = 0  # of the tasks that may start
         self._caching: deque[int] = deque(maxlen=64)  # sessions whose tasks have left much behind
 
     @property
@@ -68,22 +67,13 @@ class Slots(Pool):
     def working(self) -> list[Process]:
         """Those whose tasks may end by themselves: they wait neither for memory nor for others."""
         busy = (each for each in self.everyone if each.task and each.waiting_since is None)
-        return [each for each in busy if not (each.is_blocked or each in self.seceded)]
+        return [each for each in busy if not (each.is_blocked or each.has_seceded)]
 
     def least_beside(self, slot: Process) -> int:
         """What other processes would hold if this one alone had a task."""
         fresh = sorted(each.fresh_size for each in self.all if each is not slot)
         parents = {*slot.lineage(), self.setup.template, self.setup.base} - {slot}
         return sum(fresh[: max(self.least - 1, 0)]) + sum(each.held for each in parents if each)
-
-    def idle_for(self, task: Task) -> Process | None:
-        """A process that can start this task now. If it has none, a later task may still have."""
-        self.short = 0
-        if task.run.sets_up:
-            return self.setup.idle_base()
-        if self.setup.catch_up() or task.run.depth < self.least_depth:
-            return None
-        return self._process_for(task)
 
     def execute(self, slot: Process, task: Task, order: process.Execute) -> None:
         """Adds what depends on the process that is to run the task."""
@@ -110,21 +100,13 @@ class Slots(Pool):
             slot.has_imported = True
             self.setup.note_import(module)
 
-    def interrupt(self, slot: Process) -> None:
-        """Makes the running task unwind. It ends as CANCELLED, unless it has ended already."""
-        slot.interrupted = slot.task
-        self._store.effects.append(Interrupt(slot.index))
-
     def secede(self, slot: Process, message: process.Secede) -> None:
-        task, slot.is_blocked = slot.task, message.blocked
-        assert task is not None
-        if message.waits == (slot in self.seceded):
-            return
-        if not message.waits:
-            return self.seceded.remove(slot)
-        if self.seceded:
+        task, had_seceded = slot.task, slot.has_seceded
+        if message.waits and not had_seceded and self.seceded:
             self.setup.share(message.modules)
-        self.seceded.append(slot)
+        slot.has_seceded, slot.is_blocked = message.waits, message.blocked
+        if task is None or had_seceded or not message.waits:
+            return
         slot.expected, slot.has_imported = slot.held, True
         self.recount(slot, older_than=0)
         if not task.has_seceded:
@@ -150,12 +132,7 @@ class Slots(Pool):
         self.holders.tick(blocked or paused or self._store.leaving > 0)
         self._sweep()
         self._end_spares(blocked or paused)
-        for slot in self.all + self.parents:
-            if slot.interrupted is not None and slot.interrupted is slot.task:
-                self.interrupt(slot)
-            if not slot.is_idle:
-                continue
-            slot.interrupted = None
+        for slot in [each for each in self.everyone if each.is_idle]:
             keys, slot.kept = {c.key for c in slot.kept}, list(filter(self._store.has, slot.kept))
             if freed := keys - {copy.key for copy in slot.kept}:
                 self.tell(slot, process.Forget(list(freed)))
@@ -229,12 +206,11 @@ class Slots(Pool):
         slot.shrunk = True
 
     def vacate(self, slot: Process) -> None:
-        if slot in self.seceded:
-            self.seceded.remove(slot)
         self.unpin(slot)
         self.drop_output(slot)
         slot.move(State.IDLE)
-        task, slot.task, slot.shrunk, slot.is_blocked = slot.task, None, False, False
+        task, slot.task = slot.task, None
+        slot.shrunk = slot.is_blocked = slot.has_seceded = False
         slot.is_used, slot.claim = slot.is_used or task is not None, None
         if task and slot.held - slot.base > self._ledger.usable // 4:
             self._caching.append(session_of(task.run.key))
@@ -289,10 +265,6 @@ class Slots(Pool):
         return output
 
     def drop_output(self, slot: Process) -> None:
-        if (output := slot.output) is None:
-            return
-        slot.output = None
-        if output.offset >= 0:
-            self._ledger.arena.free(output.offset, output.size)
-        else:
-            self._store.disk.free(output.disk, output.size)
+        if slot.output is not None:
+            self._store.release(slot.output)
+            slot.output = None

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import deque
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.effects import Copy, Interrupt
 from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.pausing import Pausing
@@ -82,13 +82,15 @@ class Tasks:
                 self._slots.secede(slot, message)
 
     def tick(self) -> None:
-        """Ends cancelled tasks that are slow to unwind, and keeps up with what long ones hold."""
+        """Has cancelled tasks unwind, or else ends them, and keeps up with what long ones hold."""
         now = self._store.now
         for slot in self._slots.all + self._slots.parents:
             if (task := slot.task) is None:
                 continue
             if task.abandoned and now > task.stopped_at + UNWIND_SECONDS:
                 self.end(task)
+            elif task.abandoned:
+                self._store.effects.append(Interrupt(slot.index))
             elif now > slot.started + LONG_TASK_SECONDS and slot.waiting_since is None:
                 self._slots.recount(slot, older_than=LONG_TASK_SECONDS)
             if now > slot.started + LONGEST_TILE_SECONDS:
@@ -131,15 +133,15 @@ class Tasks:
 
     def recall(self, recall: link.Recall) -> None:
         for task in filter(None, map(self.assigned.get, recall.keys)):
-            if recall.stop and not task.abandoned:
+            if stops := recall.stop and not task.abandoned:
                 task.abandoned, task.stopped_at = True, self._store.now
             if task in self._slots.queue:
                 self.end(task)
             for slot in self._processes_of(task):
                 if not recall.stop:
                     self._halt(slot)
-                elif slot.interrupted is not task:
-                    self._slots.interrupt(slot)
+                elif stops:
+                    self._store.effects.append(Interrupt(slot.index))
 
     def input_gone(self, key: int) -> None:
         if key not in self._store.uses or key in self._store.copies:

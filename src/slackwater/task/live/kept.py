@@ -55,8 +55,8 @@ class _Value:
 class Kept:
     def __init__(self, arena: ArenaMap, spill_file: SpillFile) -> None:
         self.code: tuple[str, ...] = ()
-        self._arena = arena
-        self._spill_file = spill_file
+        self.arena = arena
+        self.spill_file = spill_file
         self._values: dict[Name, _Value] = {}
         self._spoilt: list[_Value] = []  # freeing these would copy all of their pages
         self._unmapped: set[int] = set()  # once each, as a cheap one is then read from that map
@@ -122,13 +122,13 @@ class Kept:
         generators: list[Given] = []
         with Noting(generators, placed.key):
             if placed.on_disk:
-                value = self._spill_file.load(placed, partial(load_if_costly, placed))
+                value = self.spill_file.load(placed, partial(load_if_costly, placed))
             else:
                 if placed.size >= LEAST_LAID_OUT and placed.key not in self._unmapped:
                     self._unmapped.add(placed.key)
-                    self._arena.unmap(placed.offset, placed.size)
-                stored = self._arena.read(placed.offset, placed.size)
-                value = load_if_costly(placed, self._arena.descriptor, stored)
+                    self.arena.unmap(placed.offset, placed.size)
+                stored = self.arena.read(placed.offset, placed.size)
+                value = load_if_costly(placed, self.arena.descriptor, stored)
         if value is CHEAP:
             return False
         kept = _Value(value, Watch(value), generators, placed.size >= LARGE_VALUE, time.monotonic())

@@ -11,7 +11,7 @@ import pickle
 import sys
 import types
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Container, Hashable
+from collections.abc import Container, Hashable
 from typing import Any
 
 from xxhash import xxh3_64
@@ -26,26 +26,13 @@ _BYTES_AND_BOUNDS = (bytearray, pickle.PickleBuffer, slice)
 
 def lasting_parts(objects: list[Any]) -> dict[Hashable, Any]:
     """By name. A part that two picklings both show is an object's own, and not a copy."""
-    first: dict[Hashable, Any] = {}
-    lasting: dict[Hashable, Any] = {}
-
-    def note(name: Hashable, part: Any) -> bool:
-        first[name] = part
-        return True
-
-    def confirm(name: Hashable, part: Any) -> bool:
-        if name in first:
-            lasting[name] = part
-        return name in first
-
-    _Digester(note).digest(objects)
-    _Digester(confirm).digest(objects)
-    return lasting
+    first = _Digester(objects, None)
+    return _Digester(objects, first.left_out).left_out
 
 
 def digest(objects: list[Any], watched: Container[Hashable]) -> int:
     """Changes if the objects do, unless the change is within a part that is `watched`."""
-    return _Digester(lambda name, _: name in watched).digest(objects) if objects else 0
+    return _Digester(objects, watched).digest if objects else 0
 
 
 def contents(part: Any) -> Any:
@@ -53,11 +40,7 @@ def contents(part: Any) -> Any:
     if not _is_dense_tensor(part):
         return part
     storage = part.untyped_storage()
-    data = (
-        sys.modules["numpy"].frombuffer(bytes_of_storage(storage), "B")
-        if storage.nbytes()
-        else None
-    )
+    data = storage.nbytes() and sys.modules["numpy"].frombuffer(bytes_of_storage(storage), "B")
     return data, vars(part), part.grad if part.is_leaf else None
 
 
@@ -72,25 +55,26 @@ def prime(objects: list[Any]) -> None:
 
 
 class _Digester(pickle.Pickler):
-    def __init__(self, leaves_out: Callable[[Hashable, Any], bool]) -> None:
+    def __init__(self, objects: list[Any], only: Container[Hashable] | None) -> None:
+        """Leaves out the parts that have a name, or `only` these."""
+        self.left_out: dict[Hashable, Any] = {}
         self._hash = hashed = xxh3_64()
-        self._leaves_out = leaves_out
+        self._only = only
         self._names: list[Hashable] = []
         output = types.SimpleNamespace(write=hashed.update)
         super().__init__(output, 5, buffer_callback=lambda buffer: hashed.update(buffer.raw()))
-
-    def digest(self, objects: list[Any]) -> int:
         for each in objects:
             self.dump(each)
         self.clear_memo()
-        return hash((self._hash.intdigest(), *self._names))
+        self.digest = hash((self._hash.intdigest(), *self._names))
 
     def persistent_id(self, part: Any) -> Any:
         if type(part) in SCALARS:
             return None
         if goes_by_name(part):
             return part.__qualname__
-        if (name := _name_of(part)) is not None and self._leaves_out(name, part):
+        if (name := _name_of(part)) is not None and (self._only is None or name in self._only):
+            self.left_out[name] = part
             self._names.append(name)
             return len(self._names)
         if not _may_pickle(part):

@@ -28,7 +28,7 @@ class Pool:
 
     def __init__(self, count: int, store: Store) -> None:
         self.count = count  # of slots
-        self.seceded: list[Process] = []  # whose tasks have given theirs up
+        self.least_depth = 0  # of the tasks that may start
         self.short = 0  # of memory, to start a process for the latest task that was asked about
         self.files = Files(store.effects.append)
         self.tree = tree = Tree(store.ledger)
@@ -47,18 +47,27 @@ class Pool:
 
     @property
     def free_slots(self) -> int:
-        free = self.count + len(self.seceded)
+        free = self.count
         for each in self.all:
-            free -= each.task is not None
+            free -= each.task is not None and not each.has_seceded
         return free
+
+    @property
+    def seceded(self) -> list[Process]:
+        return [each for each in self.all if each.has_seceded]
 
     def keeper_for(self, task: Task) -> Process | None:
         """The process that a task must run in, as an input's value can't be pickled."""
         stubs = {self._store.copies.get(each.key) for each in task.stored if each.stays}
         return next((p for p in self.all if not stubs.isdisjoint(p.kept)), None) if stubs else None
 
-    def _process_for(self, task: Task) -> Process | None:
+    def idle_for(self, task: Task) -> Process | None:
         """For a task that has a slot. If none can start it now, one may be started for it."""
+        self.short = 0
+        if task.run.sets_up:
+            return self.setup.idle_base()
+        if self.setup.catch_up() or task.run.depth < self.least_depth:
+            return None
         if task.stored and (keeper := self.keeper_for(task)):
             return keeper if keeper.is_idle else None
         values = self.sharing.values_of(task) if task.reused else None
@@ -103,8 +112,6 @@ class Pool:
         if process in self.all:
             for stub in filter(self._store.has, process.kept):
                 self._store.damaged(stub)  # its value is lost
-            if process in self.seceded:
-                self.seceded.remove(process)
             self.tree.end(process)
         elif holder := next((each for each in self.holders.all if each.process is process), None):
             self.holders.end(holder)
@@ -121,12 +128,12 @@ class Pool:
         self._sweep()
 
     def _end_spares(self, is_short: bool) -> None:
-        for each in self._idle() if len(self.all) > self.count else ():
+        most = self.count + len(self.seceded)
+        for each in self._idle() if len(self.all) > most else ():
             # The last fork of an image may have cached what its next task needs.
             is_last = not any(self._is_of(o, each.holder) for o in self.all if o is not each)
             is_stale = not is_last and self._store.now > each.started + SPARE_SECONDS
-            is_spare = len(self.all) > self.count + len(self.seceded)
-            if is_spare and (is_short or is_stale) and not each.values:
+            if len(self.all) > most and (is_short or is_stale) and not each.values:
                 self.end(each)
 
     def _sweep(self) -> None:

@@ -62,7 +62,7 @@ class Process(Account):
     taken: list[Value] = field(default_factory=list)  # the inputs that are kept loaded
     offered: list[Value] = field(default_factory=list)  # others wait until it says Loaded
     is_blocked: bool = False  # it keeps its slot, but waits for a lock or the like
-    interrupted: Task | None = None
+    has_seceded: bool = False  # it has given up its slot, for now
 
     @property
     def is_idle(self) -> bool:
