@@ -20,6 +20,7 @@ from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.exchange.declaring import declare
 
 Layer = dict[Hashable, Any]
+Parts = dict[str, list[list[Any]]]  # by a frame's name, the keys of each partition's files
 
 _SHUFFLES = ("SimpleShuffle", "TaskShuffle", "DiskShuffle")
 _REPARTITIONS = ("RepartitionToMore", "RepartitionSize")
@@ -59,6 +60,7 @@ def _shuffle(original: Any, *args: Any, **kwargs: Any) -> Any:
 def _graph(original: Any, top: Any) -> Any:
     if not is_on():
         return original(top)
+    from slackwater.dask_compat.exchanges.files import Files
     from slackwater.dask_compat.exchanges.indexes import with_unused_index
     from slackwater.dask_compat.exchanges.merges import Merges
 
@@ -70,14 +72,17 @@ def _graph(original: Any, top: Any) -> Any:
     )
     plain = {name for name in bare & shuffles.keys() if not _repeats_outputs(shuffles[name])}
     merges = Merges(exprs, plain)
+    files = Files(exprs, [shuffles[name] for name in bare & shuffles.keys()])
     graph: Layer = {}
     for expr in exprs:
         name, kind = expr._name, type(expr).__name__
-        if name in merges.sides:
-            graph.update(_unopened(expr))
+        if name in files.layers:
+            graph.update(files.layers[name])
+        elif name in merges.sides:
+            graph.update(_unopened(expr, files.parts))
         elif name in shuffles:
             is_direct = _is_direct(expr, name in bare)
-            graph.update(_direct(expr, name in bare) if is_direct else _staged(expr))
+            graph.update(_direct(expr, name in bare, files.parts) if is_direct else _staged(expr))
         elif kind in _REPARTITIONS:
             graph.update(_with_splits_exchanged(expr._layer()))
         elif bare and any(each._name in bare for each in expr.dependencies()):
@@ -91,11 +96,11 @@ def _repeats_outputs(shuffle: Any) -> bool:
     return len(set(shuffle._partitions)) < len(shuffle._partitions)
 
 
-def _unopened(shuffle: Any) -> Layer:
+def _unopened(shuffle: Any, files: Parts) -> Layer:
     from slackwater.dask_compat.exchanges.merges import SIDE
     from slackwater.exchange.slices import Side
 
-    layer = _direct(shuffle, is_bare=True)
+    layer = _direct(shuffle, True, files)
     for name, place in shuffle.__dask_keys__():
         _, *arguments = layer.pop((_NO_INDEX + name, place)).args
         layer[SIDE + name, place] = Task((SIDE + name, place), Side, *arguments)
@@ -158,12 +163,14 @@ def _is_direct(shuffle: Any, is_bare: bool) -> bool:
     return _stages(shuffle)[0] == 1 or not _depends_on_values(shuffle, is_bare)
 
 
-def _parts_of_sources(shuffle: Any, is_bare: bool) -> list[list[Any]]:
+def _parts_of_sources(shuffle: Any, is_bare: bool, files: Parts) -> list[list[Any]]:
     """Dask joins neighbours before a shuffle to fewer partitions, only to cut them up.
 
     They are cut as they come instead, so that they need neither be stored nor fit together.
     """
     frame = shuffle.frame
+    if frame._name in files:
+        return files[frame._name]
     if type(frame).__name__ != "RepartitionToFewer" or _depends_on_values(shuffle, is_bare):
         return [[key] for key in frame.__dask_keys__()]
     keys = frame.frame.__dask_keys__()
@@ -180,7 +187,7 @@ def _ignores_index(shuffle: Any) -> bool:
     return bool(shuffle.ignore_index) and type(shuffle).__name__ != "DiskShuffle"
 
 
-def _direct(shuffle: Any, is_bare: bool) -> Layer:
+def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
     from slackwater.exchange import frames, notes, surveys
 
     name = _NO_INDEX * is_bare + shuffle._name
@@ -195,9 +202,9 @@ def _direct(shuffle: Any, is_bare: bool) -> Layer:
     wanted = [int(each) for each in shuffle._partitions]
     only = wanted if len(set(wanted)) < count else None
     layer: Layer = {}
-    parts = _parts_of_sources(shuffle, is_bare)
+    parts = _parts_of_sources(shuffle, is_bare, files)
     bounds = list(accumulate(map(len, parts), initial=0))
-    is_one_step = stages == 1 and bounds[-1] == sources
+    is_one_step = stages == 1 and (bounds[-1] == sources or shuffle.frame._name in files)
     noted = None if is_one_step else route
     pieces = [(key, source // together) for source, keys in enumerate(parts) for key in keys]
     cuts = [

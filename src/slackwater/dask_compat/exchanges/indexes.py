@@ -57,19 +57,17 @@ def _use(expr: Any, name: str) -> _Use:
     if kind in (Projection, RenameFrame):
         return _Use.PASSES_ON
     if kind is BlockwiseMerge:
-        on_columns = _are_columns(expr.left_on, expr.left) and _are_columns(
-            expr.right_on, expr.right
-        )
+        on_columns = are_columns(expr.left_on, expr.left) and are_columns(expr.right_on, expr.right)
         replaces = on_columns and not (expr.left_index or expr.right_index)
     elif kind is SetIndexBlockwise:
-        replaces = _are_columns(expr.other, expr.frame) and not expr.append
+        replaces = are_columns(expr.other, expr.frame) and not expr.append
     elif kind is _SetIndexPost:
-        replaces = _are_columns(expr.set_name, expr.frame)
+        replaces = are_columns(expr.set_name, expr.frame)
     elif kind is ResetIndex:
         replaces = expr.operand("drop") is True
     elif kind is SortValuesBlockwise and expr.sort_function is M.sort_values:
         options = expr.sort_kwargs
-        if not _are_columns(options["by"], expr.frame) or options.get("key") is not None:
+        if not are_columns(options["by"], expr.frame) or options.get("key") is not None:
             return _Use.READS
         return _Use.REPLACES if options["ignore_index"] else _Use.PASSES_ON
     else:
@@ -77,6 +75,6 @@ def _use(expr: Any, name: str) -> _Use:
     return _Use.REPLACES if replaces else _Use.READS
 
 
-def _are_columns(labels: Any, frame: Any) -> bool:
+def are_columns(labels: Any, frame: Any) -> bool:
     names = labels if isinstance(labels, list | tuple) else [labels]
     return frame.ndim == 2 and all(isinstance(n, str | int) and n in frame.columns for n in names)

@@ -124,7 +124,7 @@ class Merges:
             expr = waiting.pop()
             if expr._name in found or not isinstance(expr, _expr.Blockwise):
                 continue
-            passed = {filters.get(e._name) for e in expr.dependencies() if not _is_constant(e)}
+            passed = {filters.get(e._name) for e in expr.dependencies() if not is_constant(e)}
             if len(passed) != 1 or (latest := passed.pop()) is None:
                 continue
             if isinstance(expr, _FILTERS):
@@ -150,7 +150,7 @@ class Merges:
         return dict(list(steps.items())[:count])
 
 
-def _is_constant(expr: Any) -> bool:
+def is_constant(expr: Any) -> bool:
     """A scalar, or the values that `isin` is given."""
     return type(expr) is _expr._DelayedExpr or (expr.npartitions == 1 and expr.ndim == 0)
 

@@ -1,0 +1,174 @@
+"""Finds the operations that can run on each Parquet file of a partition: see `reads`.
+
+When only some columns are read, Dask makes one partition of several files. A task would then hold
+all of them twice, and there may be too few tasks for the slots.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Hashable
+from typing import Any
+
+import pandas as pd
+from dask.dataframe.dask_expr import _expr
+from dask.dataframe.dask_expr._accessor import FunctionMap
+from dask.dataframe.dask_expr._shuffle import AssignPartitioningIndex
+from dask.dataframe.dask_expr.io.io import FusedIO
+from dask.task_spec import Task, TaskRef
+from fsspec.implementations.local import LocalFileSystem
+from pandas.api.types import is_scalar
+
+from slackwater.config.limits import MIB
+from slackwater.dask_compat.exchanges.indexes import are_columns, users_of
+from slackwater.dask_compat.exchanges.merges import is_constant
+from slackwater.dask_compat.private import List
+
+LEAST_APART = 2 * MIB  # about what is read of a file, for it to be worth its own steps
+MOST_APART = 512  # partitions; more keep any cluster busy as they are
+
+_COMPARISONS = _expr.EQ, _expr.NE, _expr.LT, _expr.LE, _expr.GT, _expr.GE
+_TESTS = _expr.And, _expr.Or, _expr.XOr, _expr.Invert, _expr.IsNa, _expr.NotNull, _expr.Between
+_TEXT_TESTS = "contains", "startswith", "endswith", "match", "fullmatch"
+
+Layer = dict[Hashable, Any]
+
+
+class Files:
+    """The `shuffles` are those that drop their index, and so can take each file as a source."""
+
+    def __init__(self, exprs: list[Any], shuffles: list[Any]) -> None:
+        self.layers: dict[str, Layer] = {}  # in place of these expressions' own
+        self.parts: dict[str, list[list[Any]]] = {}  # the keys of each partition's files
+        self._users = users_of(exprs)
+        bare = {each.frame._name for each in shuffles if len(self._users[each.frame._name]) == 1}
+        for read in exprs:
+            if type(read) is FusedIO and (files := _files(read)):
+                regions = self._regions(read)
+                shuffled = [each for each in regions if each[-1]._name in bare]
+                filtered = [each for each in regions if type(each[-1]) is _expr.Filter]
+                if shuffled and read.npartitions <= MOST_APART:
+                    self._read_apart(shuffled[0], files)
+                elif filtered:
+                    self._filter_each(filtered[0], files)
+
+    def _regions(self, read: Any) -> list[list[Any]]:
+        """The read and row-wise operations, of which only the last, a frame, is used elsewhere.
+
+        Rows pass one filter at most, and are never aligned with others.
+        """
+        filters, made_from = {read._name: ""}, {read._name: {read._name: read}}
+        waiting = list(self._users[read._name])
+        while waiting:
+            expr = waiting.pop()
+            if expr._name in filters or not _is_by_row(expr):
+                continue
+            inputs = [each._name for each in _varying(expr)]
+            passed = set(map(filters.get, inputs))
+            if passed == {""} or (len(passed - {None}) == len(passed) == 1 and _passes_on(expr)):
+                filters[expr._name] = (
+                    expr._name if type(expr) is _expr.Filter else passed.pop() or ""
+                )
+                before = {name: e for each in inputs for name, e in made_from[each].items()}
+                made_from[expr._name] = before | {expr._name: expr}
+                waiting += self._users[expr._name]
+        return [
+            list(region.values())
+            for last, region in made_from.items()
+            if region[last].ndim == 2
+            and all(u._name in region for name in region if name != last for u in self._users[name])
+        ]
+
+    def _filter_each(self, region: list[Any], files: list[list[Task]]) -> None:
+        from slackwater.dask_compat.reads import as_read, read_files
+
+        steps, layer, name = _steps(region), self._replace(region), region[-1]._name
+        for at, each in enumerate(files):
+            key = f"read_parquet-filtered-{name}", at
+            parts, outer = _parts(each), map(TaskRef, steps.outer)
+            layer[key] = Task(key, read_files, steps, files[0][0].func, parts, *outer)
+            layer[name, at] = Task((name, at), as_read, TaskRef(key))
+
+    def _read_apart(self, region: list[Any], files: list[list[Task]]) -> None:
+        from slackwater.dask_compat.reads import read_file
+
+        steps, layer, name = _steps(region), self._replace(region), region[-1]._name
+        reader, empty, self.parts[name] = files[0][0].func, region[-1]._meta.iloc[:0], []
+        for at, each in enumerate(files):
+            keys = [(f"read_parquet-file-{name}", at, file) for file in range(len(each))]
+            self.parts[name].append(keys)
+            for key in keys:
+                outer = map(TaskRef, steps.outer)
+                layer[key] = Task(
+                    key, read_file, steps, reader, _parts(each), key[2], empty, *outer
+                )
+
+    def _replace(self, region: list[Any]) -> Layer:
+        self.layers |= {each._name: {} for each in region}
+        return self.layers[region[-1]._name]
+
+
+def _files(read: Any) -> list[list[Task]]:
+    """The tasks that read each partition's files, whose readers are equal. Empty if not worth it.
+
+    Every task reads its neighbours' footers, which is cheap only if they are local.
+    """
+    meta, expr = read._meta, read.operand("_expr")
+    if type(expr).__name__ != "ReadParquetFSSpec" or not isinstance(meta, pd.DataFrame):
+        return []
+    if any(each.name in ("object", "category") for each in [*meta.dtypes, meta.index.dtype]):
+        return []
+    first = read._task(None, 0).args[0].args
+    fs, part = first[0].func.fs, first[0].args[0]
+    if meta.columns.empty or type(part) is not dict or not isinstance(fs, LocalFileSystem):
+        return []
+    if fs.size(part["piece"][0]) < LEAST_APART * len(first):
+        return []
+    files = [list(read._task(None, at).args[0].args) for at in range(read.npartitions)]
+    return files if all(type(file.args[0]) is dict for each in files for file in each) else []
+
+
+def _parts(files: list[Task]) -> Any:
+    return List(*(file.args[0] for file in files))
+
+
+def _steps(region: list[Any]) -> Any:
+    from slackwater.dask_compat.reads import Steps
+
+    read, *tasks = (expr._task((expr._name, 0), 0) for expr in region)
+    inner = {task.key for task in (read, *tasks)}
+    outer = {key for task in tasks for key in task.dependencies} - inner
+    return Steps(read.key, sorted(outer, key=str), tasks, read.func)
+
+
+def _passes_on(expr: Any) -> bool:
+    return type(expr) in (_expr.Projection, _expr.RenameFrame, AssignPartitioningIndex)
+
+
+def _is_by_row(expr: Any) -> bool:
+    """Whether its types follow from its inputs' types, and it never looks at the index.
+
+    Columns must also keep their order, so that joining leaves their blocks as they are.
+    """
+    kind = type(expr)
+    if kind is _expr.Projection:
+        chosen = list(expr.columns)
+        return expr.ndim == 1 or chosen == [each for each in expr.frame.columns if each in chosen]
+    if kind is _expr.RenameFrame:
+        return isinstance(expr.operand("columns"), dict)
+    if kind is _expr.Filter:
+        return getattr(expr.predicate, "ndim", 0) == 1
+    if kind is AssignPartitioningIndex:
+        return not expr.index_shuffle and are_columns(expr.partitioning_index, expr.frame)
+    if kind not in (*_COMPARISONS, *_TESTS, _expr.Isin, FunctionMap) or expr.ndim != 1:
+        return False
+    if any(each.ndim == 1 and each._meta.dtype == "f4" for each in _varying(expr)):
+        return False  # numexpr, which takes only long columns, compares them as doubles
+    if kind is FunctionMap:
+        return expr.accessor == "str" and expr.attr in _TEXT_TESTS
+    return kind is _expr.Isin or all(
+        isinstance(o, _expr.Expr) or is_scalar(o) for o in expr.operands
+    )
+
+
+def _varying(expr: Any) -> list[Any]:
+    return [each for each in expr.dependencies() if not is_constant(each)]

@@ -1,0 +1,114 @@
+"""Works on each Parquet file of a partition as it is read. Stored tasks name this module.
+
+Dask joins the files first, which can change their types: nulls in one make a column float in all.
+So the files are taken apart only if their footers show that they all have the same types.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+from dask.task_spec import Task
+
+
+@dataclass(frozen=True)
+class Steps:
+    """The first partition's tasks, which serve for the rows of any."""
+
+    rows: Hashable  # the key that stands for them
+    outer: list[Any]  # the keys of single values that were made elsewhere
+    tasks: list[Task]
+    join: Callable[[list[Any]], Any]
+
+    def run(self, rows: Any, outer: tuple[Any, ...]) -> Any:
+        values = {**dict(zip(self.outer, outer, strict=True)), self.rows: rows}
+        del rows
+        last_use = {key: task for task in self.tasks for key in task.dependencies}
+        for task in self.tasks:
+            values[task.key] = task(values)
+            for key in task.dependencies:
+                if last_use[key] is task:
+                    del values[key]
+        (result,) = values.values()
+        return result
+
+
+def read_files(steps: Steps, reader: Any, parts: list[Any], *outer: Any) -> Any:
+    """The rows that pass a filter. Only those are copied to be joined."""
+    if not _are_alike(reader, parts):
+        return steps.run(steps.join([reader(part) for part in parts]), outer)
+    indexes, places, pieces, count = [], [], [], 0
+    for part in parts:
+        rows = _read(reader, part)
+        indexes.append(rows.index)
+        rows.index = pd.RangeIndex(count, count := count + len(rows))
+        rows = steps.run(rows, outer)
+        places.append(rows.index.to_numpy())
+        pieces.append(rows.reset_index(drop=True))
+    whole, index = steps.join(pieces), indexes[0].append(indexes[1:])
+    whole.index = index if len(whole) == count else index.take(np.concatenate(places))
+    return whole
+
+
+def as_read(rows: Any) -> Any:
+    """Is fused with what follows in place of the reading, which so keeps its name in reports."""
+    return rows
+
+
+def read_file(steps: Steps, reader: Any, parts: list[Any], at: int, empty: Any, *outer: Any) -> Any:
+    """One file's rows, for a shuffle that drops their index. If unlike, the first has them all."""
+    if _are_alike(reader, parts):
+        return steps.run(_read(reader, parts[at]), outer)
+    return empty if at else steps.run(steps.join([reader(part) for part in parts]), outer)
+
+
+def _read(reader: Any, part: Any) -> Any:
+    """With the blocks that joining gives: only neighbours share one. Nothing is copied."""
+    frame = reader(part)
+    edges = [0, *(np.flatnonzero(np.diff(frame._mgr.blknos)) + 1).tolist(), frame.shape[1]]
+    if len(edges) - 1 <= frame._mgr.nblocks:
+        return frame
+    runs = [frame.iloc[:, start:stop].reset_index(drop=True) for start, stop in pairwise(edges)]
+    return pd.concat(runs, axis=1).set_axis(frame.index).set_axis(frame.columns, axis=1)
+
+
+def _are_alike(reader: Any, parts: list[Any]) -> bool:
+    if len(parts) == 1:
+        return False  # Dask joins nothing, so there is nothing to gain
+    names = {*reader.columns, *(reader.index or ())}
+    paths = dict.fromkeys(part["piece"][0] for part in parts)
+    first, *others = (_form(reader.fs, path, names) for path in paths)
+    return first is not None and all(each == first for each in others)
+
+
+def _form(fs: Any, path: str, names: set[str]) -> Any:
+    """All that decides the types of a file's frame. None if its values have a say."""
+    with fs.open(path, "rb") as file:
+        footer = pq.ParquetFile(file)
+        schema, metadata = footer.schema_arrow, footer.metadata
+    fields = [field for field in schema if field.name in names]
+    if not all(_is_plain(field.type) for field in fields):
+        return None
+    widened = {f.name for f in fields if pa.types.is_integer(f.type) or pa.types.is_boolean(f.type)}
+    places = [at for at in range(len(footer.schema)) if footer.schema.column(at).path in widened]
+    for group in map(metadata.row_group, range(metadata.num_row_groups)):
+        for statistics in (group.column(at).statistics for at in places if group.num_rows):
+            if statistics is None or not statistics.has_null_count or statistics.null_count:
+                return None
+    notes = schema.pandas_metadata or {}
+    levels = [each for each in notes.get("index_columns", ()) if isinstance(each, str)]
+    return fields, levels, {**notes, "index_columns": None}  # each file has a range of its own
+
+
+def _is_plain(kind: Any) -> bool:
+    types = pa.types
+    is_text = types.is_string(kind) or types.is_large_string(kind)
+    is_fixed = types.is_primitive(kind) or types.is_decimal(kind)
+    return bool(is_text or (is_fixed and not types.is_null(kind)))
