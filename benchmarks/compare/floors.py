@@ -52,10 +52,14 @@ class Divisible(Bounded):
         return self.parts / (cores * sum(rates) / processes)
 
 
-def _parts_a_second(job: Divisible, ready: Barrier, first: int) -> float:
-    # Freed memory is kept for the next part, or most of the time would go on page faults.
+def keep_freed_memory() -> None:
+    """For the next part, or most of the time would go on page faults."""
     ctypes.CDLL(None).mallopt(M_TRIM_THRESHOLD, GIB)
     ctypes.CDLL(None).mallopt(M_MMAP_MAX, 0)
+
+
+def _parts_a_second(job: Divisible, ready: Barrier, first: int) -> float:
+    keep_freed_memory()
     work = job.one_part()
     work(first % job.parts)
     ready.wait()

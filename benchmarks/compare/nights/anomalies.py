@@ -12,9 +12,9 @@ import xarray as xr
 from dask.delayed import delayed
 from numpy.typing import NDArray
 
-from benchmarks.compare.nights.night import Integers, Night, drawn_at, fit
+from benchmarks.compare.nights.night import Integers, Night, drawn_at, fit, pooled_total
 from slackwater.bench.kernels import Words
-from slackwater.bench.workload import Size, digest, total_over
+from slackwater.bench.workload import Size, digest
 from slackwater.config.limits import MIB
 
 Field = NDArray[np.int32]  # by day, row and column
@@ -24,7 +24,7 @@ DAYS = YEARS * MONTHS * MONTH_DAYS
 COLUMNS = 1024
 ROW_BYTES = 4 * COLUMNS  # of one day
 FITTED_DAYS = 4
-REFERENCE_ROWS = 8  # at a time
+REFERENCE_ROWS = 6  # at a time
 
 
 class Anomalies(Night):
@@ -82,8 +82,8 @@ class Anomalies(Night):
             return misses(anomalies(range(DAYS), strip), model).ravel()
 
         strips = math.ceil(self.rows / REFERENCE_ROWS)
-        model = fit(total_over(strips, spread))
-        return digest(total_over(strips, errors).tobytes())
+        model = fit(pooled_total(strips, spread))
+        return digest(pooled_total(strips, errors).tobytes())
 
     def one_part(self) -> Callable[[int], object]:
         """Reads a month's tile of about as many values, as the job does, and calls it a series."""

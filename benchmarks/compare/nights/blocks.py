@@ -9,9 +9,9 @@ import dask.array as da
 import numpy as np
 from dask.delayed import delayed
 
-from benchmarks.compare.nights.night import Night, fit
+from benchmarks.compare.nights.night import Night, fit, pooled_total
 from slackwater.bench.kernels import ROW_WORDS, SUMMARY_WORDS, Words, join, noise, smooth, summary
-from slackwater.bench.workload import Size, digest, total_over
+from slackwater.bench.workload import Size, digest
 from slackwater.bench.workloads.graphs import TABLE_BYTES
 from slackwater.config.limits import KIB, MIB
 
@@ -50,8 +50,8 @@ class Blocks(Night):
             edge = kept(part - 1)[-ROW_WORDS:] if part else META
             return score(np.concatenate([edge, kept(part)]), model)
 
-        model = fit(total_over(self.parts, lambda part: summary(kept(part))))
-        return digest(total_over(self.parts, scored).tobytes())
+        model = fit(pooled_total(self.parts, lambda part: summary(kept(part))))
+        return digest(pooled_total(self.parts, scored).tobytes())
 
     def one_part(self) -> Callable[[int], object]:
         table, model = noise(TABLE_BYTES, self.size.seed), fit(np.array([self.size.seed]))

@@ -12,9 +12,9 @@ import numpy as np
 import pandas as pd
 from dask.delayed import delayed
 
-from benchmarks.compare.nights.night import Integers, Night, drawn_at, fit
+from benchmarks.compare.nights.night import Integers, Night, drawn_at, fit, pooled_total
 from slackwater.bench.kernels import SUMMARY_WORDS, Words, total
-from slackwater.bench.workload import Size, digest, total_over
+from slackwater.bench.workload import Size, digest
 from slackwater.config.limits import MIB
 
 ITEMS = 4_000_000  # 92 MiB of catalogue
@@ -72,8 +72,8 @@ class Sessions(Night):
             features = _feature(spent, np.diff(times, prepend=0), site_lengths[site])
             return _summed(shelves[item].ravel(), features.ravel(), model)
 
-        model = fit(total_over(rows // RUN_ROWS, partial(totals, None)))
-        return digest(total_over(rows // RUN_ROWS, partial(totals, model)).tobytes())
+        model = fit(pooled_total(rows // RUN_ROWS, partial(totals, None)))
+        return digest(pooled_total(rows // RUN_ROWS, partial(totals, model)).tobytes())
 
     def one_part(self) -> Callable[[int], object]:
         """As many rows as a partition has, of whole visitors, in order of time."""
