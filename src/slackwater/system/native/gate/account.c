@@ -23,6 +23,7 @@
 #define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
 #define SURVEY_US 100000       /* at least, between two looks at what a fork still shares */
 #define HALF_LIFE_US 8000      /* of `surge`: two ticks */
+#define TOGETHER_US 200        /* within which threads share one measurement */
 
 struct page *page;
 cell credit, arriving, copying, reopened, trimmed, threads = 1;
@@ -31,6 +32,7 @@ PER_THREAD int inside;
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static struct member *me;
+static cell had_room_at;
 static int64_t page_size, resident, present, outside_heap, heap_end, issued, measured_at;
 static int64_t pending; /* allocated by malloc, and still untouched */
 static int64_t surge;   /* twice the latest growth that no allocation announced */
@@ -226,15 +228,13 @@ static int has_room(int64_t allocated, int64_t next) {
     if (is_over()) issued = LEAST_CREDIT;
     publish(next);
     credit = issued;
+    had_room_at = measured_at;
     return 1;
 }
 
-/* Waits until there is room for a block that was just `allocated`, or for one that is `coming`. */
-void settle(int64_t allocated, int64_t coming) {
-    if (!page || inside) return;
+/* Is called with the lock, and gives it up. */
+static void await_room(int64_t allocated, int64_t coming) {
     int saved = errno, may_trim = allocated > 0; /* a tick may have interrupted malloc */
-    inside = 1;
-    pthread_mutex_lock(&lock);
     while (join() && !has_room(allocated, MAX(allocated, coming))) {
         if (page->denied && may_trim) {
             pthread_mutex_unlock(&lock); /* a thread that holds malloc's lock may want ours */
@@ -246,8 +246,29 @@ void settle(int64_t allocated, int64_t coming) {
     if ((page->denied && is_sampled()) != huge_pages_off)
         prctl(PR_SET_THP_DISABLE, (long)(huge_pages_off ^= 1), 0L, 0L, 0L);
     pthread_mutex_unlock(&lock);
-    inside = 0;
     errno = saved;
+}
+
+/* Waits until there is room for a block that was just `allocated`, or for one that is `coming`. */
+void settle(int64_t allocated, int64_t coming) {
+    if (!page || inside) return;
+    inside = 1;
+    pthread_mutex_lock(&lock);
+    await_room(allocated, coming);
+    inside = 0;
+}
+
+/* All busy threads tick at once, and would sleep on the lock in turn. So one measures for all. */
+void on_tick(int number) {
+    if (!page || inside) return;
+    inside = 1;
+    for (int64_t began = now_us(); had_room_at < began - TOGETHER_US || is_over();) {
+        int is_late = now_us() > began + TOGETHER_US;
+        if (is_late ? pthread_mutex_lock(&lock) : pthread_mutex_trylock(&lock)) continue;
+        await_room(0, 0);
+        break;
+    }
+    inside = 0;
 }
 
 /* Gives up the room that the process does not use. A task's untouched blocks stay charged. */

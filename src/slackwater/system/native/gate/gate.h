@@ -109,6 +109,7 @@ extern PER_THREAD int inside;  /* this thread is in the gate already */
 extern PER_THREAD int resolving;
 
 void settle(int64_t allocated, int64_t coming);
+void on_tick(int number);
 int64_t now_us(void);
 EXPORT int64_t slackwater_total(struct page *tree, int denied);
 void ring_bell(struct page *tree);

@@ -24,8 +24,6 @@ static const char *const FORKABLE[] = {"libpython", "blas", "libgomp", "libomp",
 static PER_THREAD int timer;
 static pthread_key_t ending;
 
-static void on_tick(int number) { settle(0, 0); }
-
 static void end_thread(void *unused) {
     threads--;
     syscall(SYS_timer_delete, timer);
