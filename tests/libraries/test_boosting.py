@@ -13,6 +13,7 @@ import pytest
 import xgboost
 from sklearn.datasets import make_classification
 from xgboost import dask as dxgb
+from xgboost.collective import Config
 
 from slackwater import Client, ClusterError, LocalCluster, get_worker
 
@@ -85,6 +86,16 @@ def test_lightgbm_trains_on_workers_that_go_by_a_host_name():
         x, y = spread(client)
         model = lightgbm.DaskLGBMClassifier(n_estimators=10, verbose=-1).fit(x, y)
         assert accuracy(model.to_local().predict(X)) > 0.7
+
+
+def test_xgboost_meets_where_the_workers_are_reached_unless_told_otherwise(default):
+    def tracker_at(**chosen):
+        meeting = default.sync(dxgb._get_rabit_args, default, 1, coll_cfg=Config(**chosen))
+        return meeting["dmlc_tracker_uri"]
+
+    assert tracker_at() == "127.0.0.1"
+    assert tracker_at(tracker_host_ip="127.0.0.2") == "127.0.0.2"
+    assert not default.run_on_scheduler(lambda: "dask.dataframe" in __import__("sys").modules)
 
 
 def train_xgboost(client, x, y, objective):

@@ -8,19 +8,23 @@ from contextlib import suppress
 from contextvars import ContextVar
 from functools import partial
 from importlib import import_module
-from socket import gethostbyname
+from ipaddress import ip_address
+from operator import itemgetter
+from socket import SOCK_DGRAM, getaddrinfo, gethostbyname, socket
+from threading import Thread
 from typing import Any
+from urllib.parse import urlsplit
 
 import slackwater
 
-IMPORT_SECONDS = 2.0  # past the tracker's start, for which a busy worker's import is awaited
+IMPORT_SECONDS = 10.0  # past the tracker's start, for which a busy worker's import is awaited
 
 _imports: ContextVar[Sequence[Any]] = ContextVar("imports", default=())
 
 
 def change_xgboost(module: Any) -> None:
     submit_ranks, check_workers = module.map_worker_partitions, module._check_workers_are_alive
-    map_parts = module.DaskDMatrix._map_local_data
+    map_parts, meet = module.DaskDMatrix._map_local_data, module._get_rabit_args
 
     async def counting_ranks(*args: Any, workers: Sequence[str]) -> Any:
         from slackwater.client.gangs import xgboost_ranks as ranks
@@ -35,10 +39,14 @@ def change_xgboost(module: Any) -> None:
             ranks.reset(token)
 
     async def importing_early(workers: Sequence[str], client: Any) -> None:
-        """The tracker starts next, and its import takes as long as those of the ranks."""
+        """The tracker starts next, and its import takes about as long as those of the ranks."""
         await check_workers(workers, client)
         if isinstance(client, slackwater.Client):
             _imports.set([client.submit(_import_xgboost, workers=w, pure=False) for w in workers])
+
+    async def meeting(client: Any, *args: Any, **options: Any) -> Any:
+        is_ours = isinstance(client, slackwater.Client)
+        return await meet(_TrackingClient(client) if is_ours else client, *args, **options)
 
     async def mapping_evenly(matrix: Any, *, client: Any, **options: Any) -> Any:
         if not isinstance(client, slackwater.Client):
@@ -52,11 +60,53 @@ def change_xgboost(module: Any) -> None:
         return matrix
 
     module.map_worker_partitions, module._check_workers_are_alive = counting_ranks, importing_early
-    module.DaskDMatrix._map_local_data = mapping_evenly
+    module.DaskDMatrix._map_local_data, module._get_rabit_args = mapping_evenly, meeting
 
 
 def _import_xgboost() -> None:
     import_module("xgboost.dask")
+
+
+class _TrackingClient:
+    """A client that starts XGBoost's tracker by `_start_tracker`, when it is asked to start it."""
+
+    def __init__(self, client: Any) -> None:
+        self._client, self.scheduler = client, client.scheduler
+
+    async def run_on_scheduler(
+        self, _: Any, ranks: int, _host: Any, chosen: tuple[str, int] | None, timeout: int | None
+    ) -> Any:
+        hosts = list(dict.fromkeys(urlsplit(url).hostname for url in await self._client.nthreads()))
+        return await self._client.run_on_scheduler(_start_tracker, ranks, hosts, chosen, timeout)
+
+
+def _start_tracker(
+    ranks: int, workers: list[str], chosen: tuple[str, int] | None, timeout: int | None
+) -> Any:
+    """XGBoost's own would import all of Dask first, and guess which network the workers are on."""
+    xgboost = import_module("xgboost")
+    make = partial(xgboost.RabitTracker, ranks, sortby="task", timeout=timeout or 0)
+    tracker = None
+    with suppress(xgboost.core.XGBoostError):  # XGBoost also goes on if it can't listen there
+        tracker = chosen and make(*chosen)
+    tracker = tracker or make(_own_address_towards(workers))
+    tracker.start()
+    Thread(target=tracker.wait_for, daemon=True).start()
+    return tracker.worker_args()
+
+
+def _own_address_towards(hosts: list[str]) -> str | None:
+    """Loopback only if they are all on this machine. None if none of them is known here."""
+    own = None
+    for host in hosts:
+        with suppress(OSError):
+            found = getaddrinfo(host, 1, type=SOCK_DGRAM)
+            family, kind, *_, address = min(found, key=itemgetter(0))  # IPv4 first
+            with socket(family, kind) as probe:
+                probe.connect(address)  # which sends nothing
+                if not ip_address(own := probe.getsockname()[0]).is_loopback:
+                    break
+    return own
 
 
 def change_lightgbm(module: Any) -> None:
