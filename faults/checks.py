@@ -24,8 +24,10 @@ MAY_DIVERGE = ("seen_fit", "written", "use_original", "original")
 
 
 def check(record: Record) -> None:
-    for each in (_answers, _names, _memory, _executions, _logs, check_copies):
+    of_copies = list(check_copies(record))  # first, since it finds what may be made again
+    for each in (_answers, _names, _memory, _executions, _logs):
         record.violations += each(record)
+    record.violations += of_copies
     for link in record.links:
         if not link.of_client and link.said:
             record.violations += [*_pauses(record, link), *_eviction(record, link)]
@@ -84,15 +86,14 @@ def _memory(record: Record) -> Iterator[Violation]:
 
 def _executions(record: Record) -> Iterator[Violation]:
     record.exercised["tasks"] += len(record.executions)
-    profile = record.plan.profile
-    if profile == "sick" and all(fault.kind != "slow-disk" for fault in record.plan.faults):
-        profile = "calm"  # only what is stranded on a very slow disk may be made again
+    profile = "calm" if record.plan.profile == "sick" else record.plan.profile
     for task, events in record.executions.items():
         started = [place for event, place in events if event == "started"]
         finished = [place for event, place in events if event == "finished"]
         record.exercised["tasks redone"] += len(finished) > 1
         allowed = 1 + _announced(record, task)
         record.exercised["tasks started again for memory"] += allowed > 1
+        allowed += record.remade[record.keys.get(task, 0)]
         if len(finished) > allowed and profile in ONCE_ONLY:
             yield Violation("redone", f"{task} ran on {' and '.join(finished)}")
         elif len(started) > allowed and (profile == "calm" or "/rank-" in task):

@@ -10,6 +10,7 @@ from msgspec.msgpack import decode
 
 from faults.plan import FORGETTING
 from faults.record import Link, Record, Said, Violation
+from faults.stranded import Stranded
 from slackwater.config.limits import MOST_MEMBERS
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import session_of
@@ -177,18 +178,7 @@ def check_copies(record: Record) -> Iterator[Violation]:
     asked: dict[tuple[Link, int], float] = {}
     vouchers: defaultdict[int, list[tuple[Said, float]]] = defaultdict(list)
     used: dict[tuple[Said, int], float] = {}  # when each voucher first served for a key
-    on_disk: set[tuple[Link, int]] = set()
-
-    def is_stranded(key: int, holder: Link, order: Said) -> bool:
-        """The docs let a result be made again if its only copy is on a very slow disk."""
-        hosts = {node.name: node.host for node in record.plan.nodes}
-        slow = (each for each in record.injected if each.fault.kind == "slow-disk")
-        is_slow = any(
-            each.began < order.at and hosts[each.fault.victim] == hosts[holder.peer]
-            for each in slow
-        )
-        live = [each for each in copies[key] if each.ended > order.at]
-        return is_slow and (holder, key) in on_disk and live == [holder]
+    stranded = Stranded(record, needs.tasks)
 
     def describe(key: int, order: Said) -> str:
         return f"{needs.tasks[key].name} ({key}) on {order.link} at {record.when(order.at)}"
@@ -213,15 +203,13 @@ def check_copies(record: Record) -> Iterator[Violation]:
         link = said.link
         for result in _reported(message := said.message):
             copies[result.key][link] = result.copy, said
-            if isinstance(result, workers.Held) and result.on_disk:
-                on_disk.add((link, result.key))
+            stranded.stored(link, result)
+        stranded.hear(said)
         match message:
-            case workers.Spilled():
-                on_disk.update((link, key) for key in message.keys)
-                on_disk.difference_update((link, key) for key in message.loaded)
             case workers.Damaged(key, number) if copies[key].get(link, (0,))[0] == number:
                 record.exercised["damaged copies"] += 1
                 del copies[key][link]
+                stranded.gone(link, key)
             case workers.Vouch():
                 asked[link, message.round] = said.at
             case workers.Vouched():
@@ -231,6 +219,7 @@ def check_copies(record: Record) -> Iterator[Violation]:
                 for key, number in message.copies:
                     if copies[key].get(link, (0,))[0] == number:
                         _, report = copies[key].pop(link)
+                        stranded.gone(link, key)
                         if not needs.is_needed(key, said):
                             continue
                         if old_folders.may_free(key, report, said):
@@ -244,7 +233,8 @@ def check_copies(record: Record) -> Iterator[Violation]:
                     same = holder.scheduler == link.scheduler
                     if old_folders.cannot_trace(key, report, said):
                         continue
-                    if is_stranded(key, holder, said):
-                        record.exercised["results remade for a slow disk"] += 1
-                    elif same and connected and heard > CROSSING_SECONDS:
+                    is_only = [each for each in copies[key] if each.ended > said.at] == [holder]
+                    if is_only and stranded.may_run_again(key, holder, said):
+                        continue
+                    if same and connected and heard > CROSSING_SECONDS:
                         yield Violation("needless-run", f"{describe(key, said)}: {holder} has it")

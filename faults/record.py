@@ -125,6 +125,7 @@ class Record:
     executions: dict[str, list[tuple[str, str]]] = field(default_factory=dict)  # event and place
     keys: dict[str, int] = field(default_factory=dict)  # of the task that each is a step of
     warned: Counter[int] = field(default_factory=Counter)  # of second starts, by key
+    remade: Counter[int] = field(default_factory=Counter)  # runs allowed for a slow machine, by key
     peaks: list[tuple[str, int, int]] = field(default_factory=list)  # node, peak and cap
     passed_cap: dict[str, float] = field(default_factory=dict)  # by when
     excesses: dict[str, str] = field(default_factory=dict)  # in which processes

@@ -112,5 +112,12 @@ of 20 seeds, all with two slots; the true size left 1; and expecting the import 
 | Little CPU | Stopping and waking its processes; one core shared with programs that spin | The core. The guard, the audit and `freeze` all use `SIGSTOP`, and would have undone each other |
 
 With a slow disk, seed 3 broke `needless-run` in about one run of twelve. The scheduler had remade
-results that were stranded on that disk, as the docs say it may. The check now allows a second run only
-of a result whose one copy was reported as spilled, on a machine whose disk was made slow.
+results that were stranded on that disk, as the docs say it may. The first exception, for any spilled
+result on a machine whose disk had been made slow, was too wide: it had no thresholds and no end, and
+runs with a slow disk skipped `redone` altogether. It was also too narrow, as it left out exchanges.
+`faults/stranded.py` now follows both documented rules from the wire, and `redone` allows only what
+follows from them. In seed 8005005 that was 34 results, and 136 tasks in all.
+
+The scheduler was looser than the docs too. It remade a result's inputs from any slow machine, even from
+memory behind a slow link that held up no exchange. Limiting that changed no figure of the five
+scenarios of `benchmarks.placement` that have a slow disk or link.

@@ -1,12 +1,14 @@
 """Workers that end and start again. The results are random bytes, so none can be recomputed."""
 
 import os
+import shutil
 import signal
 import zlib
 
 import pytest
 
 from slackwater import Client, LocalCluster, wait
+from slackwater.runtime.catalogue import Catalogue
 from tests.cluster.rig import MIB, eventually
 
 SIZES = [50, 900, 3_000, 15_000, 100_000, 5 * MIB]
@@ -62,11 +64,19 @@ def test_restarting_every_worker_in_turn_recomputes_nothing(start, workers):
     check(client, *made)
 
 
-def test_a_killed_worker_offers_what_it_had_spilled(start):
+def test_a_killed_worker_offers_what_it_had_spilled(start, tmp_path):
+    def catalogued():
+        """`on_disk` counts a copy from before it is written. This reads only a snapshot."""
+        (path,) = tmp_path.rglob("catalogue-of-*")
+        catalogue = Catalogue(shutil.copy(path, tmp_path / "snapshot"))
+        copies = catalogue.load()
+        catalogue.close(keep=False)
+        return sum(copy.size >= 20 * MIB for copy in copies)
+
     cluster, client = start(1)
     made = make(client, [20 * MIB] * 3)
     assert client.submit(lambda: len(b"x" * (205 * MIB))).result()
-    eventually(lambda: client.ask("workers")[0]["on_disk"] >= 60 * MIB)
+    eventually(lambda: catalogued() == 3)
     restart(cluster, client, "0", signal.SIGKILL)
     check(client, *made)
 

@@ -253,7 +253,7 @@ def test_a_library_that_is_missing_is_tried_once():
         node.says((process := node.start()).index, Importing("pandas"))
         node.answer()
         node.end(process)
-    assert node.imports == 1 and len(node.slots.tree.by_index) <= 4 + 2
+    assert node.imports == 1 and len(node.slots.tree.by_index) == 1 + 2  # with two parents
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -287,7 +287,10 @@ def test_every_task_ends_and_only_what_is_shared_stays_charged(seed):
     assert charged == set(node.slots.tree.by_index.values()) and not node.slots.holders.all
     assert node.machine.ledger.allowances == sum(each.allowance for each in charged)
     assert node.slots.least <= len(node.slots.all) <= 4
-    assert all(node.start() for _ in range(4))
+    running = {node.start() for _ in range(4)}
+    node.wait(3)
+    node.answer()
+    assert len(running) == 4 and set(node.slots.all) == running
 
 
 def test_the_diagram_shows_the_table_of_states():

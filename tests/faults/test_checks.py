@@ -9,6 +9,7 @@ from faults.checks import check
 from faults.copies import check_copies
 from faults.plan import Fault, NodePlan, Plan
 from faults.record import Call, Injected, Link, Outcome, Record, Said
+from slackwater.config.limits import MIB
 from slackwater.protocol import clients, workers
 from slackwater.protocol.stamps import Stamps
 
@@ -129,22 +130,107 @@ def test_running_what_a_worker_holds():
     assert story.broken() == ["needless-run"]
 
 
+class Sick(Story):
+    """Worker `a` has a block of 40 MiB for an exchange. Its machine moves 3 MiB/s, for 20 s."""
+
+    def __init__(self, kind):
+        super().__init__("sick")
+        self.record.plan.nodes.extend(NodePlan(n, f"host-{n}", 1 << 28, 1, 0) for n in "ab")
+        self.fault = Injected(Fault(0, kind, "a", "recovering", 20, 3 * MIB), 0, 20)
+        self.record.injected.append(self.fault)
+        exchange = clients.TaskSpec(ANSWER + 1, "exchange", 0, [SOURCE], b"", sections=[0])
+        self.say(self.client, clients.Submit(2, 2, "job", 1, ["group"], [exchange], []))
+        self.say(self.a, workers.Done(SOURCE, 1, 40 * MIB, 77, 0, 0.1))
+
+    def measures(self, own, others=300):
+        self.say(self.b, workers.Health(disk_rate=others * MIB))
+        self.say(self.a, workers.Health(disk_rate=own * MIB))
+
+    def remakes(self, after=2):
+        self.now += after
+        self.tell(self.b, workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0))
+
+    def broken(self):
+        return [violation.check for violation in check_copies(self.record)]
+
+
 @pytest.mark.parametrize(
-    ("kind", "spilled", "expected"),
+    ("change", "is_allowed"),
     [
-        ("slow-disk", True, []),
-        ("slow-disk", False, ["needless-run"]),
-        ("slow-cpu", True, ["needless-run"]),
+        ({}, True),
+        ({"kind": "slow-cpu"}, False),
+        ({"kind": "slow-link"}, False),
+        ({"spilled": False}, False),
+        ({"others": 45}, False),  # 15 times as fast
+        ({"own": 9}, False),  # so it is read in 4.4 s
+        ({"at": 100}, True),  # it has recovered, but nothing shows that
+        ({"at": 150}, False),
     ],
 )
-def test_only_what_lies_on_a_slow_disk_may_be_run_again(kind, spilled, expected):
-    story = Story()
-    story.record.plan.nodes.append(NodePlan("a", "127.0.0.2", 1 << 28, 1, 0))
-    story.record.injected.append(Injected(Fault(0, kind, "a", "throughout", 0, 1), 0))
-    story.say(story.a, workers.Spilled([SOURCE] * spilled, []))
-    story.now += 2
-    story.tell(story.b, workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0))
-    assert story.broken() == expected
+def test_what_lies_on_a_very_slow_disk_may_be_run_again(change, is_allowed):
+    story = Sick(change.get("kind", "slow-disk"))
+    story.now += change.get("at", 0)
+    story.say(story.a, workers.Spilled([SOURCE] * change.get("spilled", True), []))
+    story.measures(change.get("own", 3), change.get("others", 300))
+    story.remakes()
+    assert story.broken() == ["needless-run"] * (not is_allowed)
+
+
+@pytest.mark.parametrize("since", ["recovered", "loaded", "copied", "made there", "remade"])
+def test_a_slow_disk_is_no_excuse_once_a_result_is_no_longer_stranded(since):
+    story = Sick("slow-disk")
+    story.say(story.a, workers.Spilled([SOURCE], []))
+    story.measures(3)
+    if since == "recovered":
+        story.now += 20
+        story.measures(300)
+    elif since == "loaded":
+        story.say(story.a, workers.Spilled([], [SOURCE]))
+    elif since == "copied":
+        story.say(story.b, workers.Fetched(SOURCE, 2, 77))
+    elif since == "made there":
+        story.tell(story.a, workers.Free([(SOURCE, 1)]))
+        story.say(story.a, workers.Done(SOURCE, 2, 40 * MIB, 77, 0, 0.1))
+    else:
+        story.remakes()
+        story.say(story.b, workers.Done(SOURCE, 2, 40 * MIB, 77, 0, 0.1))
+        story.say(story.b, workers.Damaged(SOURCE, 2))
+    story.remakes()
+    assert set(story.broken()) == {"needless-run"}
+
+
+@pytest.mark.parametrize(
+    ("change", "is_allowed"),
+    [
+        ({}, True),
+        ({"kind": "slow-disk"}, True),
+        ({"kind": "slow-cpu"}, False),
+        ({"awaited": "host-b:1"}, False),
+        ({"rate": 25}, False),
+        ({"at": 20}, False),  # it has recovered
+        ({"after": 11}, False),
+        ({"sections": []}, False),  # so it is no block
+    ],
+)
+def test_what_holds_up_an_exchange_may_be_run_again(change, is_allowed):
+    story = Sick(change.get("kind", "slow-link"))
+    story.fault.fault = replace(story.fault.fault, rate=change.get("rate", 3) * MIB)
+    story.client.said[-1].message.tasks[0].sections = change.get("sections", [0])
+    story.now += change.get("at", 0)
+    story.say(story.b, workers.Awaited([change.get("awaited", "host-a:1")], []))
+    story.remakes(change.get("after", 2))
+    assert story.broken() == ["needless-run"] * (not is_allowed)
+
+
+def test_a_result_that_is_rightly_run_again_excuses_one_more_run_of_itself_and_no_other():
+    story = Sick("slow-link")
+    story.say(story.b, workers.Awaited(["host-a:1"], []))
+    story.remakes(), story.remakes()  # the first was taken back
+    for task, key, runs in ("twice", SOURCE, 2), ("thrice", SOURCE, 3), ("answer", ANSWER, 2):
+        story.record.executions[task], story.record.keys[task] = [("finished", "b")] * runs, key
+    check(story.record)
+    found = [(each.check, each.text.split()[0]) for each in story.record.violations]
+    assert found == [("redone", "thrice"), ("redone", "answer")]
 
 
 @pytest.mark.parametrize(
@@ -339,15 +425,15 @@ def test_each_second_start_needs_a_warning_of_its_own(task, starts, warned, expe
     assert story.broken() == expected
 
 
-@pytest.mark.parametrize(("kind", "expected"), [("slow-link", ["redone"]), ("slow-disk", [])])
-def test_a_sick_machine_is_not_lost_and_excuses_no_error(kind, expected):
+@pytest.mark.parametrize("kind", ["slow-link", "slow-disk"])
+def test_a_sick_machine_is_not_lost_and_excuses_no_error(kind):
     story, fault = Story("sick"), Fault(0, kind, "a", "throughout", 0, 1)
-    story.record.plan.faults.append(fault)
+    story.record.plan.nodes.append(NodePlan("a", "127.0.0.2", 1 << 28, 1, 0))
     story.record.injected.append(Injected(fault, 0))
     story.record.outcomes.append(Outcome("c0j0", "ranks", 0, 1, 2, error="KilledWorker"))
     story.record.executions["source"] = [("finished", "a at 1"), ("finished", "b at 2")]
     story.record.logs["scheduler"] = "WARNING slackwater.runtime.scheduler: lost: 'a': silent"
-    assert story.broken() == ["error", *expected, "evicted"]
+    assert story.broken() == ["error", "redone", "evicted"]
 
 
 def test_logs_are_quiet_in_a_calm_run_of_large_tasks_too():

@@ -1,12 +1,15 @@
 """Dask's private names are used in one package, for the versions that are declared."""
 
 import re
+import subprocess
+import sys
 import tomllib
 from pathlib import Path
 
 import pytest
 
 from slackwater.dask_compat import version
+from tests.deploy.processes import free_port
 
 ROOT = Path(__file__).parents[2]
 
@@ -24,6 +27,16 @@ def test_the_declared_versions_are_the_checked_ones():
 
 
 @pytest.mark.parametrize("found", ["2025.12.0", "2099.1.0", "0+unknown.1"])
-def test_another_version_is_refused(found):
-    with pytest.raises(ValueError, match="pip install"):
-        version.check_version(found)
+@pytest.mark.parametrize("use", ["slackwater.Client({!r})", "sys.exit(main(['worker', {!r}]))"])
+def test_another_version_is_refused_by_name(tmp_path, found, use):
+    """Clients go by the module, and workers by what is installed."""
+    (tmp_path / f"dask-{found}.dist-info").mkdir()
+    script = f"import sys, dask; dask.__version__ = {found!r}; sys.path.insert(0, '.')\n"
+    script += "import slackwater; from slackwater.cli import main\n"
+    script += use.format(f"tcp://127.0.0.1:{free_port()}")
+    done = subprocess.run(
+        [sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True, timeout=60
+    )
+    refusal = done.stderr.splitlines()[-1]
+    assert done.returncode and f"can't work with dask {found} " in refusal, done.stderr
+    assert "pip install 'dask=={}.{}.*'".format(*version.NEWEST) in refusal

@@ -37,7 +37,7 @@ def straggling(ana, ben):
 
 
 def too_large_together(ana, ben):
-    return ana.map(work.hog, range(10), mib=300)
+    return ana.map(work.hog, range(8), mib=300)
 
 
 def growing_together(ana, ben):

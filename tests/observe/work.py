@@ -23,8 +23,9 @@ def block(seed, mib):
 
 
 def hog(seed, mib):
-    """It fills nothing, since fresh pages take from 0.03 to 1.5 s, as the machine has them."""
-    return len(nap(np.empty(mib << 17), 0.4))
+    """Fresh pages take from 0.03 to 1.5 s, so it waits for the rest of a fixed time."""
+    end, filled = time.monotonic() + 1.5, block(seed, mib)
+    return float(nap(filled, max(end - time.monotonic(), 0.4))[-1])
 
 
 def grow(seed, mib):

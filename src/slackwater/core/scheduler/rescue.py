@@ -65,7 +65,8 @@ def _sick_holder(cluster: Cluster, result: Result) -> Worker | None:
     if not result.ready or result.literal or len(result.holders or ()) != 1:
         return None
     holder = next(iter(result.holders or ()))
-    is_slow = holder.has_on_slow_disk(result) or (holder.slow and holder.slow.link > 1)
+    holds_up = holder.slow and holder.slow.link > 1 and cluster.speeds.waited_for(holder.host)
+    is_slow = holder.has_on_slow_disk(result) or holds_up
     return holder if is_slow and result.key not in cluster.steered else None
 
 
@@ -75,6 +76,7 @@ def _remake(
     """With what they were made from, if that takes less than `budget` seconds of plain tasks."""
     stranded, tasks = list(results), [each.task for each in results]
     seen = set(tasks)
+    hosts = {holder.host for each in results for holder in each.holders or ()}
     for task in tasks:  # grows as we go
         budget -= task.group.seconds
         is_plain = not (task.result.literal or task.reserves or tied_to(task))
@@ -84,7 +86,7 @@ def _remake(
             seen.add(dep.task)
             if not dep.ready:
                 tasks.append(dep.task)
-            elif not dep.hot and _sick_holder(cluster, dep):
+            elif not dep.hot and (holder := _sick_holder(cluster, dep)) and holder.host in hosts:
                 tasks.append(dep.task)
                 stranded.append(dep)
     for result in reversed(stranded):

@@ -1,0 +1,135 @@
+"""When a result that a worker holds may be made again, by the rules in docs/failures.md."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from statistics import median, median_high
+
+from faults.record import Injected, Link, Record, Said
+from slackwater.protocol import clients, workers
+
+SICK_DISK = 16  # times as slow as most, by the rates that workers report
+STRANDED_SECONDS = 5.0  # that it would take to get what is there
+LAPSE_SECONDS = 120.0  # for which a disk's rate stands if no later write shows otherwise
+QUEUED_SECONDS = 10.0  # from the decision until the task is sent
+MISMEASURED = 2  # times by which a machine may send less than its fault allows
+
+
+class Stranded:
+    """Follows the wire in order. Only a machine that was made slow ever has such a result."""
+
+    def __init__(self, record: Record, tasks: dict[int, clients.TaskSpec]) -> None:
+        self._record = record
+        self._hosts = {node.name: node.host for node in record.plan.nodes}
+        self._inputs = {key: task.deps for key, task in tasks.items()}
+        self._users = defaultdict[int, list[int]](list)
+        self._blocks: set[int] = set()
+        for key, task in tasks.items():
+            self._inputs |= dict.fromkeys(range(key + 1, key + len(task.sections)), task.deps)
+            self._blocks.update(task.deps if task.sections else ())
+            for dep in task.deps:
+                self._users[dep].append(key)
+        self._sizes: dict[int, int] = {}
+        self._held = defaultdict[Link, set[int]](set)
+        self._on_disk = defaultdict[Link, set[int]](set)
+        self._rates: dict[Link, float] = {}
+        # When each machine last met a rule: for a disk, for its link or disk in an exchange.
+        self._sick_disk = defaultdict[str, float](lambda: -math.inf)
+        self._held_up = defaultdict[str, float](lambda: -math.inf)
+        self._remaking: set[int] = set()
+        self._remade: set[tuple[str, int]] = set()  # by each scheduler
+
+    def stored(self, link: Link, result: workers.Held | workers.Done | workers.Fetched) -> None:
+        self._held[link].add(key := result.key)
+        self._on_disk[link].discard(key)
+        if isinstance(result, workers.Held) and result.on_disk:
+            self._on_disk[link].add(key)
+        if not isinstance(result, workers.Fetched):
+            self._sizes[key] = result.size
+        if isinstance(result, workers.Done) and key in self._remaking:
+            self._remaking.remove(key)
+            self._remade.add((link.scheduler, key))
+
+    def gone(self, link: Link, key: int) -> None:
+        self._held[link].discard(key)
+        self._on_disk[link].discard(key)
+
+    def hear(self, said: Said) -> None:
+        link = said.link
+        match message := said.message:
+            case workers.Spilled():
+                self._on_disk[link].update(message.keys)
+                self._on_disk[link].difference_update(message.loaded)
+                self._judge_disk(link, said.at)
+            case workers.Health():
+                self._rates[link] = message.disk_rate
+                self._judge_disk(link, said.at)
+            case workers.Awaited():
+                for host in {address.rpartition(":")[0] for address in message.senders}:
+                    self._judge_sender(host, said.at)
+
+    def may_run_again(self, key: int, holder: Link, order: Said) -> bool:
+        """Of a result with no other copy. Counts it, and what it was made from, in the record."""
+        host, lately = self._hosts.get(holder.peer, ""), order.at - QUEUED_SECONDS
+        has_slow_disk = any(self._faults(host, ["slow-disk"], order.at, LAPSE_SECONDS))
+        on_disk = self._on(host, self._on_disk, order.at) if has_slow_disk else set()
+        by_disk = self._sick_disk[host] > lately and key in on_disk
+        by_exchange = self._held_up[host] > lately and any(
+            each in self._blocks or each in on_disk for each in _reach(key, self._users)
+        )
+        if not (by_disk or by_exchange) or (order.link.scheduler, key) in self._remade:
+            return False
+        if key not in self._remaking:  # a task may be sent to one worker after another
+            self._remaking.add(key)
+            self._record.remade.update(_reach(key, self._inputs))
+            self._record.exercised["results remade for a slow machine"] += 1
+        return True
+
+    def _judge_disk(self, holder: Link, now: float) -> None:
+        host = self._hosts.get(holder.peer, "")
+        if not any(self._faults(host, ["slow-disk"], now, LAPSE_SECONDS)):
+            return
+        rates = defaultdict[str, list[float]](list)
+        for link, rate in self._rates.items():
+            if rate and link.ended > now:
+                rates[self._hosts[link.peer]].append(rate)
+        if own := self._rates.get(holder):
+            is_sick = SICK_DISK * median(rates[host] or [own]) <= median_high(
+                [median(each) for each in rates.values()] or [own]
+            )
+            if is_sick and self._bytes(self._on_disk[holder]) > STRANDED_SECONDS * own:
+                self._sick_disk[host] = now
+
+    def _judge_sender(self, host: str, now: float) -> None:
+        for each in self._faults(host, ["slow-disk", "slow-link"], now):
+            keys = self._on(host, self._held, now) & self._blocks
+            if each.fault.kind == "slow-disk":
+                keys |= self._on(host, self._on_disk, now)
+            if MISMEASURED * self._bytes(keys) > STRANDED_SECONDS * each.fault.rate:
+                self._held_up[host] = now
+
+    def _faults(
+        self, host: str, kinds: list[str], now: float, lapse: float = 0.0
+    ) -> Iterator[Injected]:
+        for each in self._record.injected:
+            is_there = each.fault.kind in kinds and self._hosts[each.fault.victim] == host
+            if is_there and each.began < now < each.ended + lapse:
+                yield each
+
+    def _on(self, host: str, keys: dict[Link, set[int]], now: float) -> set[int]:
+        links = [each for each in keys if each.ended > now and self._hosts[each.peer] == host]
+        return set[int]().union(*map(keys.__getitem__, links))
+
+    def _bytes(self, keys: set[int]) -> int:
+        return sum(self._sizes.get(key, 0) for key in keys)
+
+
+def _reach(key: int, edges: dict[int, list[int]]) -> set[int]:
+    reached, stack = {key}, [key]
+    while stack:
+        further = set(edges.get(stack.pop(), ())) - reached
+        reached |= further
+        stack += further
+    return reached
