@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from math import exp, log
 from random import Random
 
@@ -14,6 +15,7 @@ from simulator.work import LEAST_SIZE, Habits, Task
 from simulator.worker import OVERHEAD, WOBBLE
 from slackwater.config.limits import INLINE_BYTES, KIB, MIB
 from slackwater.config.settings import WorkerSettings
+from slackwater.graph.grids import Grid, Place
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause
 
@@ -161,32 +163,69 @@ class RandomUser:
             tasks += layer
             plain += layer
             want += [task for task in layer if random.random() < 0.05]
-        return tasks, want + layer
+        return sorted(tasks, key=lambda task: task.key), want + layer
 
     def _exchange(
         self, client: Client, layer: list[Task], width: int, tasks: list[Task]
     ) -> list[list[Task]]:
         """Adds blocks and their exchanges to `tasks`. Returns the inputs of the next layer."""
         random, sections = self._random, width + self._random.choice([0, 0, 3])
-        sides = []
+        sides: list[Sequence[Task]] = []
         for _ in range(random.choice([1, 1, 2])):  # two, as in a join
             some = random.sample(layer, min(len(layer), 24))
+            if random.random() < 0.3:
+                sides.append(self._two_hops(client, some, width, tasks))
+                continue
             blocks = self._layer(client, [[task] for task in some], sections)
-            sides.append(exchange(client, blocks, random.sample(range(sections), width)).parts)
-            tasks += [*blocks, sides[-1][0]]
-            if any(3 * sides[-1][0].size > each.memory_limit for each in self._workers):
-                for part in sides[-1]:
-                    part.excuse(Cause.MEMORY)
+            sides.append(self._meet(client, blocks, random.sample(range(sections), width), tasks))
         return [list(parts) for parts in zip(*sides, strict=True)]
 
-    def _layer(self, client: Client, inputs: list[list[Task]], sections: int = 0) -> list[Task]:
+    def _two_hops(
+        self, client: Client, inputs: list[Task], width: int, tasks: list[Task]
+    ) -> list[Task]:
+        """Returns the outputs. Some groups' sources take no input, and so wait for a site."""
+        random = self._random
+        teams = min(random.randint(1, 3), width)
+        grid, within = Grid(teams, random.randint(1, 3), random.randint(1, 2)), -(-width // teams)
+        regrouped: list[list[Task]] = [[] for _ in range(teams)]
+        for sources, place in grid.groups(len(inputs), self._groups):
+            is_placed = random.random() < 0.5
+            blocks = self._layer(client, [[inputs[at]] * is_placed for at in sources], teams, place)
+            for team, part in enumerate(self._meet(client, blocks, range(teams), tasks)):
+                where = Place((team, teams), place.source_group, regroups=True)
+                regrouped[team] += self._layer(client, [[part]], within, where)
+        outputs = [
+            self._meet(client, blocks, range(len(range(team, width, teams))), tasks)
+            for team, blocks in enumerate(regrouped)
+        ]
+        return [outputs[at % teams][at // teams] for at in range(width)]
+
+    def _meet(
+        self, client: Client, blocks: list[Task], sections: Sequence[int], tasks: list[Task]
+    ) -> Sequence[Task]:
+        parts = exchange(client, blocks, sections).parts
+        tasks += [*blocks, parts[0]]
+        if any(3 * parts[0].size > each.memory_limit for each in self._workers):
+            for part in parts:
+                part.excuse(Cause.MEMORY)
+        return parts
+
+    def _layer(
+        self,
+        client: Client,
+        inputs: list[list[Task]],
+        sections: int = 0,
+        place: Place | None = None,
+    ) -> list[Task]:
         random, habits, options = self._random, self._habits(), self._options()
         habits, least = replace(habits, sections=sections or 1), (INLINE_BYTES + 1) * bool(sections)
         self._groups += 1
         size, seconds = self._size(), between(random, 0.001, 0.5)
-        literal = not inputs[0] and random.random() < 0.1
+        literal = not (inputs[0] or sections) and random.random() < 0.1
         if not literal and len(inputs) <= len(self._workers) and random.random() < 0.1:
             options = link.Options(gang=(random.getrandbits(62), len(inputs)))
+        if place is not None:
+            options = replace(options or link.Options(), **place._asdict())
         spread, layer = random.choice([1, 1.2, 8]), []
         for deps in inputs:
             task = client.task(
