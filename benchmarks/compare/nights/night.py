@@ -6,6 +6,7 @@ any part of the data in the order that suits it, and needs no shuffle.
 
 from __future__ import annotations
 
+import math
 import multiprocessing
 from abc import abstractmethod
 from collections.abc import Callable
@@ -25,6 +26,8 @@ from slackwater.bench.workloads.graphs import MODEL_BYTES
 from slackwater.deploy import machine
 
 Integers = NDArray[np.int64]
+
+LEAST_A_PROCESS = 32  # of the sums in a reference, as starting one takes seconds
 
 
 class Night(Divisible):
@@ -49,7 +52,7 @@ def drawn_at(positions: NDArray[Any], seed: int) -> Integers:
 
 def pooled_total(count: int, summarise: Callable[[int], NDArray[Any]]) -> NDArray[Any]:
     """Adds up `summarise(i)` for each i below `count`. Threads would queue for the GIL."""
-    processes = min(count, machine.cores())
+    processes = min(math.ceil(count / LEAST_A_PROCESS), machine.cores())
     stripes = [range(first, count, processes) for first in range(processes)]
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
         pickled = [cloudpickle.dumps(summarise)] * processes
