@@ -99,8 +99,9 @@ def compare(
 def bounds(name: str, size: Size, conditions: Conditions) -> Run:
     """The answer and the floor."""
     expected, floor = expected_answer(name, size, conditions), run_floor(name, size, conditions)
-    figures, error = expected.figures | floor.figures, expected.error or floor.error
-    return Run(name, "no cluster", size, figures, error, expected.answer)
+    return Run(
+        name, "no cluster", size, floor.figures, expected.error or floor.error, expected.answer
+    )
 
 
 def checked_run(name: str, size: Size, system: str, conditions: Conditions) -> Run:

@@ -86,7 +86,7 @@ def carry_out(order: Order) -> Result:
             return measure(workload, order)
         if order.cores and isinstance(workload, Bounded):
             return Result(figures={"floor seconds": workload.floor(order.cores)})
-        return Result(workload.reference(), workload.reference_figures())
+        return Result(workload.reference())
     except Exception as error:
         traceback.print_exc()
         return Result(error=f"{type(error).__name__}: {error}")

@@ -10,7 +10,7 @@ import pytest
 from benchmarks.compare import answers, report
 from benchmarks.compare import command as compare
 from benchmarks.compare.driver import Result
-from benchmarks.compare.trial import CHECKOUT, Conditions
+from benchmarks.compare.trial import CHECKOUT, Conditions, run_floor
 from slackwater.bench import demo
 from slackwater.bench.audit import process_tree
 from slackwater.bench.workload import Size
@@ -123,6 +123,12 @@ def test_bench_uses_a_cluster_that_is_running_already(cluster, tmp_path, monkeyp
     assert run["figures"]["sent MiB"] >= 32  # the table
     assert run["figures"]["tasks recomputed"] == 0
     assert run["figures"]["floor seconds"] > 0
+
+
+@pytest.mark.parametrize("name", ["cumsum", "blocks", "lookup"])
+def test_each_kind_of_floor_is_measured(name):
+    size = Size(nodes=1, keep_mib=8, scale=0.1)
+    assert run_floor(name, size, Conditions()).figures[report.FLOOR] > 0
 
 
 def test_a_reference_is_worked_out_once_for_each_size(tmp_path, monkeypatch):

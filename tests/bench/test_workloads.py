@@ -106,7 +106,6 @@ def test_realistic_jobs_match_the_synchronous_scheduler(name, cluster):
     job = workload_class(name)(Size(nodes=2, scale=0.1))
     with Client(cluster) as client:
         assert job.run(client) == job.reference()
-    assert job.reference_figures()["compute seconds"] > 0
 
 
 @pytest.mark.parametrize("name", EXCHANGES | NIGHTS | HOT)

@@ -7,12 +7,12 @@ from abc import abstractmethod
 
 import dask
 
+from benchmarks.compare.floors import Bounded, keep_freed_memory
 from slackwater.bench import kernels
-from slackwater.bench.workload import Client, Connect, Figures, Workload, digest
-from slackwater.deploy import machine
+from slackwater.bench.workload import Client, Connect, digest
 
 
-class CollectionJob(Workload):
+class CollectionJob(Bounded):
     caps_dask = False
 
     @abstractmethod
@@ -30,14 +30,14 @@ class CollectionJob(Workload):
             return digest(self.compute())
 
     def reference(self) -> str:
-        kernels.import_all(self.imports)
-        started = time.perf_counter()
         # The local default shuffles through files, which is no part of the tasks' own work.
         with dask.config.set({"scheduler": "sync", "dataframe.shuffle.method": "tasks"}):
-            answer = digest(self.compute())
-        self.sync_seconds = time.perf_counter() - started
-        return answer
+            return digest(self.compute())
 
-    def reference_figures(self) -> Figures:
-        usable_slots = min(self.size.nodes * self.slots, machine.cores())
-        return {"compute seconds": self.sync_seconds / usable_slots}
+    def floor(self, cores: int) -> float:
+        """The whole program's time on one core, shared evenly."""
+        kernels.import_all(self.imports)
+        keep_freed_memory()
+        started = time.perf_counter()
+        self.reference()
+        return (time.perf_counter() - started) / min(cores, self.size.nodes * self.slots)

@@ -88,10 +88,6 @@ class Workload(ABC):
         """Ends what `prepare` began, and returns this workload's own figures of the run."""
         return {}
 
-    def reference_figures(self) -> Figures:
-        """What `reference` found out, to be shown beside every run."""
-        return {}
-
 
 def digest(*pieces: bytes) -> str:
     return hashlib.blake2b(b"".join(pieces), digest_size=8).hexdigest()
