@@ -11,7 +11,7 @@ from slackwater.bench.audit import read_counters
 from slackwater.config.limits import GIB, MIB, PAGE
 from slackwater.serialization import serialize
 from slackwater.system import pages
-from slackwater.system.linux import memfd_create
+from slackwater.system.linux import is_in_heap, memfd_create
 from slackwater.task import filling
 from slackwater.task.filling import fill
 from slackwater.task.mapping import ArenaMap
@@ -20,7 +20,11 @@ WORDS = 8 * MIB + 3
 
 
 def words(seed=0):
-    return np.random.SFC64(seed).random_raw(WORDS)
+    """Outside the heap, in which earlier tests may have left room for it."""
+    in_heap = []
+    while is_in_heap((array := np.random.SFC64(seed).random_raw(WORDS)).ctypes.data):
+        in_heap.append(array)
+    return array
 
 
 @pytest.fixture(scope="module")

@@ -22,6 +22,11 @@ def session_of(key: int) -> int:
     return key >> COUNTER_BITS
 
 
+def sendable(text: str) -> str:
+    """Without lone surrogates, which no message can carry."""
+    return text.encode(errors="backslashreplace").decode()
+
+
 def as_checksum(digest: int) -> int:
     """Folds an xxh3-64 digest into a checksum, which is never 0: that means "unknown"."""
     return digest & KEY_MASK or 1

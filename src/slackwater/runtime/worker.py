@@ -291,10 +291,6 @@ class Worker:
                     (spill if effect.on_disk else arena).punch(effect.offset, effect.size)
                 case effects.Check():
                     self._when_done(spill.check(effect), partial(_checked, effect.copy))
-                case effects.Warm():
-                    outputs = (slot.output for slot in self._machine.slots.all)
-                    if not any(each and each.offset == effect.offset for each in outputs):
-                        arena.warm(effect.offset, effect.size)  # while it waits for a source
                 case effects.Fill(source, offset, size):
                     data = arena.view(source, size) if isinstance(source, int) else source
                     arena.view(offset, size)[:] = data

@@ -16,6 +16,7 @@ from types import TracebackType
 from typing import Any
 
 from slackwater.config.limits import KIB, MIB
+from slackwater.protocol.base import sendable
 from slackwater.serialization.canonical import Call
 from slackwater.serialization.fields import fields_of, restore
 from slackwater.serialization.values import deserialize, fingerprint, serialize
@@ -93,8 +94,7 @@ def _message(error: BaseException) -> str:
         text = str(error)
     except Exception:
         return "<unprintable>"
-    text = text if len(text) <= MAX_MESSAGE_CHARS else text[:MAX_MESSAGE_CHARS] + "..."
-    return text.encode(errors="backslashreplace").decode()
+    return sendable(text if len(text) <= MAX_MESSAGE_CHARS else text[:MAX_MESSAGE_CHARS] + "...")
 
 
 def _pack_alone(error: BaseException, limit: int) -> bytes:

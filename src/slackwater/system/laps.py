@@ -5,6 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable
 from time import perf_counter
 
+from slackwater.protocol.base import sendable
+
 
 class Laps:
     """A step's time runs until the next begins. The first also has what came before it."""
@@ -22,11 +24,11 @@ class Laps:
     @property
     def slowest(self) -> tuple[str, float]:
         """Of the steps that have ended: its name and its seconds."""
-        return _sendable(self._slowest[0]), self._slowest[1]
+        return sendable(self._slowest[0]), self._slowest[1]
 
     @property
     def current(self) -> tuple[str, float]:
-        return _sendable(self._step), perf_counter() - self._waited() - self._began
+        return sendable(self._step), perf_counter() - self._waited() - self._began
 
     def begin(self, step: str) -> None:
         if self._step:
@@ -43,7 +45,3 @@ class Laps:
         self._began += seconds
         if seconds > self._slowest[1]:
             self._slowest = self._step, seconds
-
-
-def _sendable(name: str) -> str:
-    return name.encode(errors="backslashreplace").decode()

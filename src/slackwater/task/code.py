@@ -7,7 +7,6 @@ import importlib.util
 import os
 import shutil
 import sys
-from collections.abc import Iterator
 from types import ModuleType
 
 from slackwater import program
@@ -74,11 +73,13 @@ class Code:
         self._link_files()
         program.forget_functions()
 
-    @contextlib.contextmanager
-    def put_aside(self) -> Iterator[None]:
+    def import_installed(self, modules: list[str]) -> None:
+        """With no upload in sight, as every user's tasks will have these."""
         files = self._files
         self.use(())
-        yield
+        for module in modules:
+            with contextlib.suppress(Exception):  # a task that needs it will say what is wrong
+                importlib.import_module(module)
         self.use(files)
 
     def after_fork(self) -> None:

@@ -14,6 +14,7 @@ from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.protocol import slots
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.memory import Stage
+from slackwater.protocol.observing import PLUMBING
 from slackwater.protocol.tasks import Cut
 from slackwater.serialization import (
     Serialized,
@@ -245,11 +246,11 @@ class Execution:
             text = f"{self._doing}: {text}"
             notes = [*getattr(error, "__notes__", ()), self._doing.capitalize()]
             BaseException.__setattr__(error, "__notes__", notes)
-        traceback = error.__traceback__
-        while traceback and traceback.tb_next and traceback.tb_frame.f_globals is globals():
-            traceback = traceback.tb_next
+        frames = error.__traceback__  # is to begin at the user's first frame
+        while frames and frames.tb_next and PLUMBING.search(frames.tb_frame.f_code.co_filename):
+            frames = frames.tb_next
         try:
-            packed = pack_exception(error.with_traceback(traceback))
+            packed = pack_exception(error.with_traceback(frames))
         except Exception:
             packed = b""
         cause = Cause.MEMORY if refused else Cause.RAISED

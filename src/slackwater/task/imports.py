@@ -2,12 +2,10 @@
 
 from __future__ import annotations
 
-import contextlib
-import importlib
 import sys
 import time
 
-from slackwater.protocol.libraries import LIBRARIES, Import, Importing
+from slackwater.protocol.libraries import LIBRARIES, Importing
 from slackwater.task.link import Link
 
 LONGEST_MODULE = 0.1  # a longer gap between two imports is the task's own work
@@ -36,9 +34,3 @@ class ImportClock:
 
 def _is_import() -> bool:
     return sys._getframe(3).f_code.co_name == "_find_and_load_unlocked"
-
-
-def import_all(order: Import) -> None:
-    for module in order.modules:
-        with contextlib.suppress(Exception):  # a task that needs it will say what is wrong
-            importlib.import_module(module)

@@ -2,12 +2,9 @@
 
 from __future__ import annotations
 
-import asyncio
-import inspect
 import pickle
 import socket
 import sys
-from typing import Any
 
 import cloudpickle
 from msgspec import msgpack
@@ -15,16 +12,14 @@ from msgspec import msgpack
 from slackwater.config.limits import MAX_SIDECAR_BYTES
 from slackwater.serialization import pack_exception
 from slackwater.system.kinship import die_with_parent
+from slackwater.task.setup import call
 
 
 def _call(pickled: bytes) -> bytes:
     """Answers with a pickle of (the result, or None; the packed exception, or None)."""
     try:
         function, args, kwargs = pickle.loads(pickled)
-        result: Any = function(*args, **kwargs)
-        answer: bytes = cloudpickle.dumps(
-            (asyncio.run(result) if inspect.iscoroutine(result) else result, None)
-        )
+        answer: bytes = cloudpickle.dumps((call(function, False, *args, **kwargs), None))
         if len(answer) > MAX_SIDECAR_BYTES:
             raise ValueError(f"its result takes {len(answer):,} bytes, past {MAX_SIDECAR_BYTES:,}")
     except Exception as error:
@@ -37,8 +32,8 @@ def main() -> None:
     link = socket.socket(fileno=int(sys.argv[1]))
     with link.makefile("rb") as frames:
         while header := frames.read(4):
-            call = msgpack.decode(frames.read(int.from_bytes(header, "little")))
-            answer = msgpack.encode(_call(call))
+            pickled = msgpack.decode(frames.read(int.from_bytes(header, "little")))
+            answer = msgpack.encode(_call(pickled))
             link.sendall(len(answer).to_bytes(4, "little") + answer)
 
 

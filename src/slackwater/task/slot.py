@@ -20,7 +20,7 @@ from slackwater.task import forking, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
 from slackwater.task.execution import Execution
-from slackwater.task.imports import ImportClock, import_all
+from slackwater.task.imports import ImportClock
 from slackwater.task.link import Link
 from slackwater.task.live.kept import Kept
 from slackwater.task.mapping import ArenaMap
@@ -63,8 +63,7 @@ class Slot:
             elif isinstance(order, Fork):
                 self._fork(order)
             elif isinstance(order, Import):
-                with self._setup.code.put_aside():  # every user's tasks will have these
-                    import_all(order)
+                self._setup.code.import_installed(order.modules)
                 self._shrink()
             elif isinstance(order, Forget):
                 for key in order.keys:

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from slackwater.serialization import Serialized, describe_exception, serialize
+from slackwater.serialization.canonical import Call
 from slackwater.task import worker
 
 REASON_CHARACTERS = 150  # so that a stub is tiny
@@ -18,19 +19,11 @@ REASON_CHARACTERS = 150  # so that a stub is tiny
 kept: dict[int, tuple[bytes, Any]] = {}  # by key, until the worker says Forget
 
 
-class _Stub:
-    def __init__(self, *arguments: object) -> None:
-        self._arguments = arguments
-
-    def __reduce__(self) -> Any:
-        return _find, self._arguments
-
-
 def keep(key: int, value: Any, error: Exception) -> Serialized:
     """No two stubs are equal, as nothing can show that a value was made again the same."""
     mark = os.urandom(8)
     kept[key] = mark, value
-    return serialize(_Stub(key, mark, describe_exception(error)[:REASON_CHARACTERS]))
+    return serialize(Call(_find, (key, mark, describe_exception(error)[:REASON_CHARACTERS])))
 
 
 def keep_referents(key: int) -> None:

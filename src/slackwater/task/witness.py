@@ -19,15 +19,8 @@ import msgspec
 
 from slackwater import program
 from slackwater.config.limits import KIB
-from slackwater.protocol.base import Output
-from slackwater.protocol.observing import (
-    PLUMBING,
-    STACK_WANTED,
-    STACKS_FILE,
-    STACKS_SIGNAL,
-    WORKER_LOGGER,
-    Sampled,
-)
+from slackwater.protocol import observing
+from slackwater.protocol.base import Output, sendable
 from slackwater.system.linux import memfd_create
 from slackwater.task.link import Link
 
@@ -54,7 +47,7 @@ class Witness:
         self._asleep = True
         self._seconds: dict[str, float] = defaultdict(float)
         self._forwarders: list[_Forwarder] = []
-        self._worker_log = _Forwarder(link, WORKER_LOGGER, logging.INFO, "worker-log")
+        self._worker_log = _Forwarder(link, observing.WORKER_LOGGER, logging.INFO, "worker-log")
 
     def begin_task(self, logs: dict[str, int] | None, watch: bool) -> None:
         """Frames from its caller's outwards are left out of samples."""
@@ -82,9 +75,9 @@ class Witness:
     def _start(self) -> None:
         """A signal's handler in C answers even while a task keeps the interpreter's lock."""
         inherited, self._pid = self._stacks, os.getpid()
-        self._stacks = memfd_create(STACKS_FILE)
+        self._stacks = memfd_create(observing.STACKS_FILE)
         fcntl.fcntl(self._stacks, fcntl.F_SETFL, os.O_APPEND)
-        faulthandler.register(STACKS_SIGNAL, self._stacks, all_threads=True)
+        faulthandler.register(observing.STACKS_SIGNAL, self._stacks, all_threads=True)
         if inherited >= 0:
             os.close(inherited)
         self._thread = _thread.get_ident()
@@ -108,7 +101,7 @@ class Witness:
                 now = monotonic()
                 if self._base is not None:
                     self._seconds[stack := self._stack()] += now - looked
-                    if os.fstat(self._stacks).st_size == len(STACK_WANTED):
+                    if os.fstat(self._stacks).st_size == len(observing.STACK_WANTED):
                         os.write(self._stacks, stack.encode())
                     interval = min(interval * SLOWING, LAST_INTERVAL)
                     if now - max(sent, self._began) > SEND_SECONDS or interval < EAGER_INTERVAL:
@@ -134,11 +127,11 @@ class Witness:
                 lines.append(f"{code.co_name}\t{code.co_filename}\t{frame.f_lineno or 0}")
             frame = frame.f_back
         del lines[DEEPEST // 2 : -DEEPEST // 2]
-        return _sendable("\n".join(reversed(lines)))
+        return sendable("\n".join(reversed(lines)))
 
     def _send(self) -> None:
         if self._seconds:
-            self._link.send(Sampled(self._seconds, *program.laps.current))
+            self._link.send(observing.Sampled(self._seconds, *program.laps.current))
             self._seconds.clear()
 
 
@@ -171,8 +164,8 @@ class _Forwarder(logging.Handler):
             return self.handleError(record)
         fields = {name: each for name, each in vars(record).items() if type(each) in _PLAIN}
         fields |= {"msg": fields.pop("message"), "args": None}
-        sendable = {n: _sendable(each) if type(each) is str else each for n, each in fields.items()}
-        text = msgspec.json.encode(sendable).decode()
+        plain = {n: sendable(each) if type(each) is str else each for n, each in fields.items()}
+        text = msgspec.json.encode(plain).decode()
         self.sent += len(text)
         with self._link.lock:
             if (task := self._link.task) is None:
@@ -185,17 +178,10 @@ class _Forwarder(logging.Handler):
 
 
 def traceback_text(error: BaseException) -> str:
-    """For people who can't open the exception itself. It begins at the user's first frame."""
-    frames = error.__traceback__
-    while frames and frames.tb_next and PLUMBING.search(frames.tb_frame.f_code.co_filename):
-        frames = frames.tb_next
+    """For people who can't open the exception itself."""
     try:
-        text = _sendable("".join(traceback.format_exception(type(error), error, frames)))
+        text = sendable("".join(traceback.format_exception(error)))
     except Exception:
         return ""
     half = LONGEST_TRACEBACK // 2
     return text if len(text) <= LONGEST_TRACEBACK else f"{text[:half]}\n...\n{text[-half:]}"
-
-
-def _sendable(text: str) -> str:
-    return text.encode(errors="backslashreplace").decode()

@@ -25,7 +25,7 @@ from slackwater.protocol import slots as process
 from slackwater.protocol.tasks import Describe
 
 LEAST_GRANT = 2 * MIB  # enough to receive a task and begin it
-LEAST_LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early; four a slot if more
+LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early
 OUSTED_BEFORE_ALONE = 2  # a task that has been ousted this often is expected to need everything
 HELD_BACK_SECONDS = 2.0  # after which a task starts if it may fit, though it is not expected to
 SETTLED_SECONDS = 10.0  # a task that has run this long is then taken to need what it holds
@@ -53,7 +53,6 @@ class Admission:
         self._slots = slots
         self._tasks = tasks
         self._reserve_share = reserve_share
-        self._lookahead = max(LEAST_LOOKAHEAD, 4 * len(slots.all))
 
     def advance(self, count: int | None = None) -> None:
         """Answers running tasks, then works on the first `count` queued ones (default: all)."""
@@ -67,7 +66,7 @@ class Admission:
         may_reclaim = not self.blocked
         beyond = 0 if count is None else max(len(self._slots.queue) - count, 0)
         while (left := len(self._slots.queue) - beyond) > 0:
-            if not self._pass_over_queue(min(left, self._lookahead), may_reclaim):
+            if not self._pass_over_queue(min(left, LOOKAHEAD), may_reclaim):
                 return
 
     def _pass_over_queue(self, count: int, may_reclaim: bool) -> bool:

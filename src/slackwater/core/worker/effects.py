@@ -40,7 +40,6 @@ class Copy(Struct, gc=False, eq=False):
     hot: bool = False
     elsewhere: bool = False  # another worker may hold it too
     asked_for: bool = False  # by the scheduler, not by a task
-    reprieves: int = 0  # times that eviction will pass it over
     next_use: int = 0
     touched: float = 0.0
     assembled: bool = False  # from an exchange's blocks; never recorded, served or spilled
@@ -57,13 +56,6 @@ class Punch(Struct, gc=False):
     offset: int
     size: int
     on_disk: bool = False
-
-
-class Warm(Struct, gc=False):
-    """A large range of the arena is about to be filled."""
-
-    offset: int
-    size: int
 
 
 class Fill(Struct, gc=False):
@@ -187,5 +179,5 @@ class Uninstall(Struct, gc=False):
 
 
 SlotEffect = Tell | Start | End | Interrupt | Install | Uninstall
-CopyEffect = Punch | Warm | Fill | Write | Read | Check | Fetch | Gather | Send
+CopyEffect = Punch | Fill | Write | Read | Check | Fetch | Gather | Send
 Effect = StopGathering | CopyEffect | Catalogue | Uncatalogue | SlotEffect | MeasureSections | Exit

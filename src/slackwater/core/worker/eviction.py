@@ -19,8 +19,7 @@ from slackwater.protocol.base import COUNTER_BITS, KEY_MASK
 # A result that no task is known to want, and that has lain unused for this long, is taken to be
 # abandoned. That is longer than the pause between the rounds of an iterative job.
 ABANDONED_SECONDS = 30.0
-MOST_REPRIEVES = 3  # of a hot result that came back after an eviction; more would starve others
-REMEMBERED = 1_024  # evicted hot keys, and sessions that keep nothing here
+REMEMBERED = 1_024  # sessions that keep nothing here
 
 
 def _distance(copy: Copy) -> int:
@@ -74,7 +73,6 @@ class Eviction:
     def __init__(self) -> None:
         self._shares: dict[int, _Share] = {}
         self._owners: dict[int, tuple[int, float]] = {}  # each session's user, and their weight
-        self._evictions: dict[int, int] = {}  # of each hot key
         self._now = 0.0
 
     def __iter__(self) -> Iterator[Copy]:
@@ -89,16 +87,6 @@ class Eviction:
 
     def forget_owners(self) -> None:
         self._owners.clear()
-
-    def evicted(self, copy: Copy) -> None:
-        if copy.hot:
-            self._evictions[copy.key] = self._evictions.pop(copy.key, 0) + 1
-            if len(self._evictions) > REMEMBERED:
-                del self._evictions[next(iter(self._evictions))]
-
-    def reprieve(self, copy: Copy) -> None:
-        """A hot result is passed over once for each time that it has had to come back."""
-        copy.reprieves = min(self._evictions.get(copy.key, 0), MOST_REPRIEVES)
 
     def add(self, copy: Copy) -> None:
         if (share := self._shares.get(owner := copy.key >> COUNTER_BITS)) is None:
@@ -130,9 +118,7 @@ class Eviction:
         if (share := self._largest_share()) is None:
             return None
         copies = share.copies
-        while (victim := next(iter(copies.values()))).reprieves:
-            victim.reprieves -= 1
-            copies.move_to_end(victim.key)
+        victim = next(iter(copies.values()))
         if victim.hot or victim.touched < share.horizon:  # others have been used twice since
             return victim
         if share.written:

@@ -127,7 +127,6 @@ class Holdings:
         copy.offset, copy.ready = -1, False
         self.losses += copy.key in self.uses
         self._moved[copy.key] = None
-        self.eviction.evicted(copy)
 
     def report_moves(self) -> None:
         """In one message for the scheduler, which gives each moved copy's latest place."""

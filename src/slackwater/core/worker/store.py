@@ -4,8 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 
-from slackwater.config.limits import MIB
-from slackwater.core.worker.effects import Busy, Copy, Fetch, Fill, Read, Warm
+from slackwater.core.worker.effects import Busy, Copy, Fetch, Fill, Read
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.spilling import Spilling
 from slackwater.protocol import workers as link
@@ -13,7 +12,6 @@ from slackwater.protocol.tasks import Input
 
 HEAP_SHARE = 16  # the heap can't be spilled, so past this fraction of the cap it takes no results
 LEAST_MOVED = 128  # a smaller result would need more bookkeeping in the arena than it frees
-LEAST_WARMED = 256 * MIB  # from this size, making a copy's pages while it waits for a source pays
 
 
 class Store(Spilling):
@@ -78,8 +76,6 @@ class Store(Spilling):
             return
         del self.uses[key]
         if (copy := self.copies.get(key)) is not None:
-            if copy.hot:
-                self.eviction.reprieve(copy)
             self.rest(copy)
 
     def unpin(self, copy: Copy, used: bool = True) -> None:
@@ -98,8 +94,6 @@ class Store(Spilling):
             copy.busy = Busy.LOCATING
             self.fetching += 1
             self.outbox.append(link.Locate(key, checksum))
-            if size >= LEAST_WARMED:
-                self.effects.append(Warm(offset, size))
         else:
             copy.offset, copy.busy = offset, Busy.READING
             self.effects.append(Read(copy))
@@ -236,7 +230,6 @@ class Store(Spilling):
             copy.number = 0
             if copy.busy is Busy.OFFERED:
                 self.end_offer(copy)
-                self.eviction.evicted(copy)
             if copy.recorded_by:
                 self.eviction.discard(copy)
                 self.unclaimed.add(copy, self.now)

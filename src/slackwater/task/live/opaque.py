@@ -5,7 +5,6 @@ Their large parts are left out to be watched, and so is any member of another ty
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
 import pickle
 import sys
@@ -42,16 +41,6 @@ def contents(part: Any) -> Any:
     storage = part.untyped_storage()
     data = storage.nbytes() and sys.modules["numpy"].frombuffer(bytes_of_storage(storage), "B")
     return data, vars(part), part.grad if part.is_leaf else None
-
-
-def prime(objects: list[Any]) -> None:
-    """Builds the hash tables that pandas makes on a first look-up, or else each fork would."""
-    pandas: Any = sys.modules.get("pandas")
-    for each in objects if pandas else ():
-        index = each.index if isinstance(each, pandas.Series | pandas.DataFrame) else each
-        if isinstance(index, pandas.Index):
-            with contextlib.suppress(Exception):  # a task that looks something up will see it too
-                index.get_indexer_for(index[-1:])
 
 
 class _Digester(pickle.Pickler):

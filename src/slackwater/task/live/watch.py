@@ -7,6 +7,7 @@ objects are pickled again. kinds.py lists both, and no other object is believed 
 from __future__ import annotations
 
 import builtins
+import contextlib
 import ctypes
 import functools
 import sys
@@ -34,6 +35,7 @@ class Watch:
         self._native = native = library()
         self._watch: int = native.watch_new()
         weakref.finalize(self, native.watch_free, self._watch)
+        self._mark = functools.partial(native.watch_mark, self._watch)  # a layer, start and size
         self._kinds = functools.cache(classify)
         self._members: list[Any] = []
         self._leaves: list[Any] = []
@@ -57,7 +59,13 @@ class Watch:
         self._dict_changes = native.watch_dict_changes()
 
     def prime(self) -> None:
-        opaque.prime(self._opaque)
+        """Builds the hash tables that pandas makes on a first look-up, or else each fork would."""
+        pandas: Any = sys.modules.get("pandas")
+        for each in self._opaque if pandas else ():
+            index = each.index if isinstance(each, pandas.Series | pandas.DataFrame) else each
+            if isinstance(index, pandas.Index):
+                with contextlib.suppress(Exception):  # a task that looks one up will see it too
+                    index.get_indexer_for(index[-1:])
 
     def restore_classes(self) -> None:
         """As a new load would. All pickles of a class by value set the attributes of one class."""
@@ -173,9 +181,6 @@ class Watch:
             self._walk(array.tolist())
         elif array.dtype.names:  # which can be renamed in place
             self._walk(array.dtype)
-
-    def _mark(self, layer: int, start: int, size: int) -> None:
-        self._native.watch_mark(self._watch, layer, start, size)
 
     def _add_parts(self, objects: list[Any]) -> None:
         for name, part in opaque.lasting_parts(objects).items():
