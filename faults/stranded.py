@@ -65,7 +65,9 @@ class Stranded:
                 self._judge_disk(link, said.at)
             case workers.Health():
                 self._rates[link] = message.disk_rate
-                self._judge_disk(link, said.at)
+                for each in self._rates:  # it may be another's rate that shows one to be slow
+                    if each.ended > said.at:
+                        self._judge_disk(each, said.at)
             case workers.Awaited():
                 for host in {address.rpartition(":")[0] for address in message.senders}:
                     self._judge_sender(host, said.at)

@@ -116,7 +116,8 @@ results that were stranded on that disk, as the docs say it may. The first excep
 result on a machine whose disk had been made slow, was too wide: it had no thresholds and no end, and
 runs with a slow disk skipped `redone` altogether. It was also too narrow, as it left out exchanges.
 `faults/stranded.py` now follows both documented rules from the wire, and `redone` allows only what
-follows from them. In seed 8005005 that was 34 results, and 136 tasks in all.
+follows from them. In seed 8005005 that was 34 results, and 136 tasks in all. With the scheduler's
+thresholds lowered to 2 times and 0.01 s, three of four seeds with a slow disk fail both checks.
 
 The scheduler was looser than the docs too. It remade a result's inputs from any slow machine, even from
 memory behind a slow link that held up no exchange. Limiting that changed no figure of the five

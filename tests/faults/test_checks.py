@@ -143,8 +143,8 @@ class Sick(Story):
         self.say(self.a, workers.Done(SOURCE, 1, 40 * MIB, 77, 0, 0.1))
 
     def measures(self, own, others=300):
-        self.say(self.b, workers.Health(disk_rate=others * MIB))
         self.say(self.a, workers.Health(disk_rate=own * MIB))
+        self.say(self.b, workers.Health(disk_rate=others * MIB))
 
     def remakes(self, after=2):
         self.now += after
