@@ -71,6 +71,8 @@ class MeasuredWorker(Worker):
             self._ticked = now
             # A whole step of its own, as it may end the process that now speaks.
             super().perform(self.report, (events.Signal.TICK,))
+            if not self.alive:  # it has retired
+                return
         super().perform(action, arguments)
         self._slots_by_state = self._classify_slots()
         if not self._timed and (machine.admission.blocked or machine.health.paused):
