@@ -19,7 +19,6 @@ from slackwater.serialization import (
     tables,
     unpack_exception,
 )
-from slackwater.task.live import native
 
 RECORD = np.dtype([("flag", "u1"), ("value", "f8")], align=True)
 NESTED = np.dtype([("a", "u1"), ("pair", RECORD, (2,)), ("long", "G")], align=True)
@@ -170,10 +169,8 @@ def test_a_tensor_is_stored_out_of_band_and_comes_back_resizable():
     assert len(loaded[0].resize_(5000)) == 5000
 
 
-@pytest.mark.parametrize("fill", [tables.insert, native.library().table_insert])
 @pytest.mark.parametrize("entries", [10_000, 100_001])
-def test_a_long_table_comes_back_in_order(monkeypatch, fill, entries):
-    monkeypatch.setattr(tables, "insert", fill)
+def test_a_long_table_comes_back_in_order(entries):
     names = "ann", "bob"
     by_text = {f"k{i * 7919 % entries}": names[i % 2] for i in range(entries)}
     by_number = {i * 1024 or None: i / 2 for i in range(entries)}
@@ -181,3 +178,31 @@ def test_a_long_table_comes_back_in_order(monkeypatch, fill, entries):
         loaded = deserialize(memoryview(serialize(table).tobytes()))
         assert type(loaded) is dict and list(loaded.items()) == list(table.items())
     assert len(set(map(id, deserialize(memoryview(serialize(by_text).tobytes())).values()))) == 2
+
+
+EDGES = [s * (2**bits + step) for s in (1, -1) for bits in range(63) for step in (-1, 0, 1)]
+NUMBERS = [*EDGES, -(2**63), 2**63, 2**64 - 1, None, True, False, 0.1, -0.0, float("nan")]
+
+
+@pytest.mark.parametrize("entries", [10_000, 10_001, 30_499])
+@pytest.mark.parametrize(
+    "last",
+    [{}, {"a": 2**64}, {"a": -(2**63) - 1}, {"\ud800": 1}, {"é" * 128: 1}, {b"a": 1}],
+    ids=ascii,
+)
+def test_a_long_table_of_numbers_has_the_bytes_that_pickle_gives(entries, last):
+    """Or a result that an earlier version stored would seem to differ when it is made again."""
+    table = dict.fromkeys(NUMBERS, 0)
+    texts = (f"{i}{'é' * (i % 120)}" for i in range(entries - len(table)))
+    table |= {text: NUMBERS[i % len(NUMBERS)] for i, text in enumerate(texts)} | last
+    expected = []
+    tables._dump(table, expected.append, is_shared=False)
+    assert b"".join(tables.pickled(table)) == b"".join(expected)
+    assert repr(deserialize(memoryview(serialize(table).tobytes()))) == repr(table)
+
+
+def test_a_long_table_that_ends_in_another_type_keeps_it():
+    for last in {"a": np.float64(1)}, {("a",): 1}, {"a": [1]}:
+        table = dict.fromkeys(range(10_000), 1) | last
+        assert tables.pickled(table) is None
+        assert repr(deserialize(memoryview(serialize(table).tobytes()))) == repr(table)

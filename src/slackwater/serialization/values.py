@@ -14,7 +14,7 @@ import pickle
 import struct
 import sys
 from collections.abc import Callable
-from types import FunctionType, NoneType
+from types import FunctionType
 from typing import Any
 
 from xxhash import xxh3_64
@@ -35,7 +35,6 @@ _IN_BAND_BYTES = 256  # a smaller array isn't worth its padding
 _LONG_TEXT = 1024 * KIB
 _LONG_TABLE = 10_000
 _WRITABLE = bytearray()
-_SCALARS = frozenset({NoneType, bool, int, float, str, bytes})
 
 
 class Serialized:
@@ -74,7 +73,7 @@ class Packed(Serialized):
 
 def serialize(value: Any) -> Serialized:
     kind: Any = type(value)
-    is_scalar = kind in _SCALARS and (kind not in (str, bytes) or len(value) < KIB)
+    is_scalar = kind in tables.SCALARS and (kind not in (str, bytes) or len(value) < KIB)
     if is_scalar or goes_by_name(value):
         stream = pickle.dumps(value, 5)
         whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
@@ -90,13 +89,9 @@ def serialize(value: Any) -> Serialized:
         if code is not None:
             head = _array_head(kind, code, value.shape)
             return Serialized([head, _bytes_of(value)], len(head) + value.nbytes)
+    if kind is dict and len(value) >= _LONG_TABLE and (pieces := tables.pickled(value)):
+        return _assemble(0, pieces, [])
     chunks: list[Any] = []
-    if kind is dict and len(value) >= _LONG_TABLE and (kinds := _scalar_kinds(value)):
-        pickler = pickle.Pickler(_Output(chunks.append, False), 5)
-        # Numbers are not shared, and noting each key takes 3/4 of the time.
-        pickler.fast = kinds.isdisjoint((str, bytes))
-        pickler.dump(tables.stand_in(value))
-        return _assemble(0, chunks, [])
     output = _dump(value, chunks.append, chunks.clear)
     if sort := sets.may_be_in(chunks):
         chunks.clear()
@@ -217,14 +212,6 @@ def _pickled_in_place(text: str) -> list[Any]:
     characters.owner = text
     head = pickle.PROTO + b"\5" + pickle.BINUNICODE8 + struct.pack("<Q", len(text))
     return [head, memoryview(characters).toreadonly(), pickle.STOP]
-
-
-def _scalar_kinds(table: dict[Any, Any]) -> set[type] | None:
-    """The types of its values, if those and its keys are all scalars."""
-    if type(next(iter(table.values()))) not in _SCALARS:
-        return None
-    kinds = set(map(type, table.values()))
-    return kinds if kinds <= _SCALARS and _SCALARS.issuperset(map(type, table)) else None
 
 
 def _is_array(kind: type) -> bool:

@@ -10,7 +10,7 @@ from typing import Any
 from slackwater.config.limits import MIB
 from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE
 from slackwater.protocol.slots import Placed
-from slackwater.serialization import deserialize, is_plain_data, pickle_bytes, tables
+from slackwater.serialization import deserialize, is_plain_data, pickle_bytes
 from slackwater.system import pages
 from slackwater.system.linux import checked, libc
 from slackwater.task.live import native
@@ -35,7 +35,6 @@ def load_if_costly(placed: Placed, file: int, stored: memoryview) -> Any:
         return value if is_costly or is_lookup_table(value, placed) else CHEAP
     # Only loading shows which buffers a value copies, as a forest does, and which it points at.
     mapping = _Mapping(file, placed)
-    tables.insert = native.library().table_insert
     with native.laid_out_for_forks():
         value = deserialize(mapping.bytes, copy=mapping.lend)
     copied = placed.size - sum(map(len, mapping.lent.values()))

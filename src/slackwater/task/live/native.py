@@ -31,7 +31,6 @@ def library() -> ctypes.PyDLL:
     native.watch_is_intact.argtypes = [address, ctypes.c_int]
     native.watch_walk.argtypes = [address, *[anything] * 4, address, number]
     native.watch_immortalise.argtypes = [anything, number]
-    native.table_insert.argtypes = [anything, anything]
     native.heap_share_numbers.argtypes = [ctypes.c_int, address, number, address]
     return native
 

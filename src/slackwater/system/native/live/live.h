@@ -8,11 +8,11 @@
  * To load one:
  *   heap.c     lays its objects out so that forks copy few of them
  *   slabs.c    provides the pages
- *   tables.c   fills a large dict
  *
  * One build serves every Python, so it uses no Python header.
  */
 #define _GNU_SOURCE
+#include <pthread.h>
 #include <stddef.h>
 #include <stdint.h>
 
@@ -66,7 +66,10 @@ uint64_t mix(uint64_t word, uint64_t place);
 
 #define CHUNK ((uintptr_t)2 << 20)
 
-struct slab { char *next, *end; int count; }; /* of slabs, in this load */
+#define MOST_HELPERS 7
+
+struct touching { char *_Atomic next, *end; int count; pthread_t helpers[MOST_HELPERS]; };
+struct slab { char *next, *end; int count; /* of slabs, in this load */ struct touching ahead; };
 
 extern int load_threads; /* that the load may use, or 0 between loads */
 

@@ -1,7 +1,9 @@
 /* Fills a large dict. Each insertion misses the cache four times, one after the other. So the
  * probes of a group of keys are first followed side by side, only to fetch what they will read.
  */
-#include "live.h"
+#include "tables.h"
+
+#include <stddef.h>
 
 #define GROUP 32
 #define PROBES 4
@@ -16,7 +18,8 @@ typedef struct {
 typedef struct { Object head; intptr_t used, version; Keys *keys; } Dict;
 
 extern intptr_t PyObject_Hash(Object *);
-extern int PyDict_SetItem(Dict *, Object *, Object *);
+extern int PyDict_SetItem(Dict *, Object *, Object *), PyDict_Update(Dict *, Dict *);
+extern Dict *PyDict_New(void);
 
 static void fetch(Keys *keys, const uintptr_t *hashes, int count) {
     uintptr_t mask = ((uintptr_t)1 << keys->log_size) - 1, at[GROUP];
@@ -37,8 +40,7 @@ static void fetch(Keys *keys, const uintptr_t *hashes, int count) {
     }
 }
 
-/* `pairs` has keys and values in turn. */
-EXPORT int table_insert(Dict *dict, List *pairs) {
+static int insert(Dict *dict, List *pairs) {
     uintptr_t hashes[GROUP];
     Object **end = pairs->items + pairs->length;
     for (Object **first = pairs->items; first < end; first += 2 * GROUP) {
@@ -50,4 +52,22 @@ EXPORT int table_insert(Dict *dict, List *pairs) {
             if (PyDict_SetItem(dict, first[2 * i], first[2 * i + 1])) return -1;
     }
     return 0;
+}
+
+/* Python has no call for this. But an update makes room for all that the other dict claims. */
+static int make_room(Dict *dict, List *pairs) {
+    Dict *first = PyDict_New();
+    if (!first) return -1;
+    int failed = PyDict_SetItem(first, pairs->items[0], pairs->items[1]);
+    if (!failed) first->used = pairs->length / 2, failed = PyDict_Update(dict, first), first->used = 1;
+    Py_DecRef(first);
+    return failed;
+}
+
+/* `pairs` has keys and values in turn. */
+EXPORT Dict *table_build(List *pairs) {
+    Dict *dict = PyDict_New();
+    if (!dict || pairs->length < 2 || !(make_room(dict, pairs) || insert(dict, pairs))) return dict;
+    Py_DecRef(dict);
+    return NULL;
 }
