@@ -56,7 +56,7 @@ class Run:
 
     def _step(self):
         self.machine.handle(Tick(), 0.0)
-        self.machine.history.urgent = True
+        self.machine.cluster.history.urgent = True
         ready = self.machine.ready(0.0)
         for name, mail in ready.mail:
             encode(mail)

@@ -6,7 +6,6 @@ from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.history import History
 from slackwater.core.state.records import STATE_NAMES, Batch, Session
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure, basis_of
@@ -17,8 +16,8 @@ class Rig:
     """After each call the engine has settled, and its invariants have been checked."""
 
     def __init__(self, *names, health=None):
-        self.cluster, self.history = Cluster(SchedulerSettings(), now=0.0), History()
-        self.engine = Engine(self.cluster, self.history, [])
+        self.cluster = Cluster(SchedulerSettings(), now=0.0)
+        self.engine, self.history = Engine(self.cluster, []), self.cluster.history
         self.numbers, self.health = count(1), health or workers.Health(room=GIB)
         self.silent = set()
         self.session = self.client("ann")

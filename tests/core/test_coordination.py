@@ -322,7 +322,7 @@ def test_each_item_is_got_once_and_a_lock_is_held_once_whenever_the_scheduler_di
                 settling[number, message.request] = False
                 settle(clients[number], message.request, undo=False)
         assert len(holders) <= 1
-        if desk.syncing and not desk.machine.history.pending:
+        if desk.syncing and not desk.machine.cluster.history.pending:
             assert state(desk.standby) == state(desk.machine)
         if chance.random() < 0.1:
             desk = FollowedDesk(desk.journal, desk.now + 1)

@@ -99,7 +99,7 @@ def exchange_of_two_blocks(rig):
     parts = rig.submit(*blocks, sections=[0, 1, 2]).task.results
     rig.release(*blocks)
     assert state(parts[0]) == "running"  # it is being measured, in no slot
-    rig.engine.finish_exchange(parts[0].task, [MIB, 2 * MIB, 3 * MIB])
+    rig.engine.generations.finish_exchange(parts[0].task, [MIB, 2 * MIB, 3 * MIB])
     rig.settle()
     return blocks, parts
 

@@ -187,7 +187,7 @@ def test_a_failed_job_and_one_that_holds_a_result_outlast_thousands_of_others():
         client.batch(spec := client.spec(), job=job)
         if job == 2:
             failure = Failure(Cause.RAISED, "KeyError: 'x'")
-            desk.machine.engine.fail(desk.cluster.tasks.get(spec.key), failure)
+            desk.machine.engine.failures.fail(desk.cluster.tasks.get(spec.key), failure)
         client.change(clients.Release, [spec.key])
     desk.wait(1)
     assert len(desk.cluster.jobs) == 1002 and {"1-1", "1-2"} <= desk.cluster.jobs.keys()

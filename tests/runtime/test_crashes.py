@@ -35,7 +35,7 @@ def run_until_it_lasts(folder, story):
 
 
 def test_a_change_is_refused_and_the_next_goes_through(tmp_path, monkeypatch):
-    break_method(monkeypatch, Intake, "_commit", lambda _, change, __: change.seq == 1)
+    break_method(monkeypatch, Intake, "_commit", lambda _, change: change.seq == 1)
 
     def story(desk, ann):
         return ann.change(clients.Release, []), ann.change(clients.Release, [])

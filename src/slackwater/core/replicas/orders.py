@@ -16,7 +16,7 @@ from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.tuning import ORDER_SECONDS, ORDERED_AT_ONCE, PAUSE_SECONDS
 from slackwater.core.state import facts
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.history import Fact, History
+from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import Result, Worker
 from slackwater.core.state.users import User
 from slackwater.protocol.workers import Stop
@@ -77,16 +77,9 @@ class _Targets:
 class Orders:
     """Every order ends: with its answer, or with OrderFailed once it has stopped progressing."""
 
-    def __init__(
-        self,
-        cluster: Cluster,
-        history: History,
-        arbiter: Arbiter,
-        membership: Membership,
-    ) -> None:
+    def __init__(self, cluster: Cluster, arbiter: Arbiter, membership: Membership) -> None:
         self._membership = membership
         self._cluster = cluster
-        self._history = history
         self._arbiter = arbiter
         self._short: dict[int, Result] = {}  # results with fewer copies than a user asked for
         self._stopped: set[Worker] = set()
@@ -123,7 +116,7 @@ class Orders:
             if (count := cluster.requested_copies.get(result.key, 0)) < asked or (
                 own and count > asked
             ):
-                self._history.fact(result, Fact.COPIES, asked)
+                cluster.history.fact(result, Fact.COPIES, asked)
                 facts.apply(cluster, result, Fact.COPIES, asked)
         with self._arbiter.gathering(results):
             yield from self._gather(results, asked, names)

@@ -6,7 +6,6 @@ from collections.abc import Callable
 
 from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.history import History
 from slackwater.core.state.records import Job, Session
 from slackwater.protocol.base import Cause, Failure
 
@@ -18,9 +17,8 @@ class BadNews:
     scheduler of it. Only a job's first failure waits, and none waits for a disk that is failing.
     """
 
-    def __init__(self, cluster: Cluster, history: History) -> None:
+    def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._history = history
         self._postponed: dict[Job, tuple[float, list[Callable[[], object]]]] = {}  # since when
 
     def is_early(self, session: Session, job: Job, failure: Failure) -> bool:
@@ -39,15 +37,15 @@ class BadNews:
     def advance(self) -> None:
         for job, (since, attempts) in list(self._postponed.items()):
             if job.error_write and self._cluster.now - since > LONGEST_WAIT_SECONDS:
-                job.error_write = min(job.error_write, self._history.written)
+                job.error_write = min(job.error_write, self._cluster.history.written)
             if not self._is_unstored(job):
                 del self._postponed[job]
                 for attempt in attempts:
                     attempt()
             if job in self._postponed and not job.error_write:
                 self._cluster.turned[job] = None
-                self._history.urgent = True
+                self._cluster.history.urgent = True
 
     def _is_unstored(self, job: Job) -> bool:
-        is_stored = 0 < job.error_write <= self._history.written
-        return job.error is not None and not (is_stored or self._history.is_failing)
+        is_stored = 0 < job.error_write <= self._cluster.history.written
+        return job.error is not None and not (is_stored or self._cluster.history.error)

@@ -1,8 +1,10 @@
-"""Judges the copies and running tasks that workers report without having been asked."""
+"""Acts on what workers report of their copies, and of tasks that they were not known to have."""
 
 from __future__ import annotations
 
+from slackwater.config.limits import LEAST_TIMED_BYTES
 from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.scheduler.accounts import charged_for_copy
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
@@ -15,6 +17,7 @@ from slackwater.core.state.records import (
     QUEUED,
     RESERVING,
     WAITING,
+    Result,
     Task,
     Worker,
 )
@@ -67,8 +70,61 @@ class Claims:
         self._running[worker] = [key for key in self._running[worker] if key not in ended]
         self._seceded.update(each.key for each in messages if isinstance(each, link.Seceded))
 
-    def damaged(self, worker: Worker, key: int) -> None:
+    def made(self, worker: Worker, done: link.Done) -> None:
+        """Its worker was thought lost, or the task was recalled. The result may still be of use."""
+        if (earlier := worker.held.get(done.key)) and earlier.checksum != done.checksum:
+            self.lose(earlier, worker, "its copy was replaced by a later run")
+        held = link.Held(
+            done.key, done.copy, done.size, done.checksum, done.basis, False, done.stays
+        )
+        self.holds(worker, held)
+
+    def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
+        cluster, key = self._cluster, fetched.key
+        result, size = cluster.result(key), fetched.size
+        if result is not None and key in worker.incoming:
+            cluster.totals.bytes_copied += size
+            charged_for_copy(result).report.bytes_copied += size
+            if size >= LEAST_TIMED_BYTES and (sender := worker.incoming[key]):
+                worker.fetched_far |= sender.host != worker.host
+            if key in worker.dropped:
+                cluster.totals.bytes_refetched += size
+            if key not in worker.asked:
+                cluster.note("add", result, worker, "a task there takes it")
+        self.holds(worker, link.Held(key, fetched.copy, size, fetched.checksum, -1, False))
+
+    def spilled(self, worker: Worker, spilled: link.Spilled) -> None:
+        cluster = self._cluster
+        for result in filter(None, map(cluster.result, spilled.written)):
+            result.group.report.bytes_spilled += result.size
+        for result in filter(None, map(worker.held.get, spilled.keys)):
+            cluster.spilled(result, worker, True)
+            cluster.note("spill", result, worker, "memory was short, and it was needed least soon")
+        for result in filter(None, map(worker.held.get, spilled.loaded)):
+            cluster.spilled(result, worker, False)
+
+    def damaged(self, worker: Worker, damaged: link.Damaged) -> None:
+        key = damaged.key
         self._postponed = [(w, h) for w, h in self._postponed if w is not worker or h.key != key]
+        result = worker.held.get(key)
+        if result is not None and result.holders and result.holders[worker] == damaged.copy:
+            self.lose(result, worker, "its copy on disk was damaged")
+
+    def lose(self, result: Result, worker: Worker, reason: str) -> bool:
+        """One copy is gone. True if it was the last, and then the result is made again."""
+        cluster = self._cluster
+        self._transfers.lost(result, worker)
+        cluster.strike(result, worker)
+        if result.hot or result.key in cluster.requested_copies:
+            cluster.weakened[result.key] = result
+        if result.holders is not None or result.data is not None or result.literal:
+            return False
+        if result.ready:
+            self._states.idle(result.task)
+        if result.refs:
+            cluster.note("recompute", result, worker, reason)
+            self._lifecycle.activate(result)
+        return True
 
     def postponed(self) -> list[link.Made]:
         return [(h.key, h.checksum, h.basis) for worker, h in self._postponed if worker.alive]

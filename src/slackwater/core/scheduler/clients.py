@@ -10,10 +10,8 @@ from slackwater.core.scheduler.coordination import Coordination
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.intake import Intake, NoRoom
-from slackwater.core.scheduler.questions import Asker, Questions
-from slackwater.core.scheduler.quota import Quota
+from slackwater.core.scheduler.questions import Questions
 from slackwater.core.state.facts import Fact
-from slackwater.core.state.history import History
 from slackwater.core.state.records import Session
 from slackwater.core.state.stored import Shelf, StoredSession
 from slackwater.protocol import clients as link
@@ -36,10 +34,6 @@ class _Connection:
     unsent: set[int] = field(default_factory=set)  # those whose Submit is yet to come again
     held_for: float = 0.0  # seconds since one of its changes last found room, if one has not
 
-    @property
-    def operator(self) -> bool:
-        return not self.ticket
-
 
 class Clients:
     """Takes each client's messages in order. One that finds no room holds back those behind it."""
@@ -47,21 +41,17 @@ class Clients:
     def __init__(
         self,
         engine: Engine,
-        history: History,
         durable: Durable,
         intake: Intake,
         questions: Questions,
         coordination: Coordination,
-        quota: Quota,
     ) -> None:
         self._cluster = engine.cluster
         self._engine = engine
-        self._history = history
         self._durable = durable
         self._intake = intake
         self._questions = questions
         self._coordination = coordination
-        self._quota = quota
         self._connections: dict[Session, _Connection] = {}
         self._in_tasks: dict[Session, Process] = {}
         self._failing_for = 0.0
@@ -95,6 +85,7 @@ class Clients:
         if session.connected:
             self.leave(session)
         session.connected, session.absent, session.joined = True, 0.0, self._cluster.now
+        session.operator = not ticket
         session.outbox.clear()
         self._connections[session] = _Connection(ticket, parent)
         if parent and hello.process:
@@ -106,7 +97,7 @@ class Clients:
         for refusal in stored.refusals:
             self._cluster.reply(session, refusal)
         self._engine.delivery.connected(session)
-        self._history.acknowledge(session)
+        self._cluster.history.acknowledge(session)
         return session
 
     def leave(self, session: Session) -> None:
@@ -138,8 +129,9 @@ class Clients:
                 connection.inbox.extend(link.FROM_CLIENT.decode(frame))
         if not held_back:
             self._read(session, connection)
-        if self._history.awaited and messages and isinstance(messages[-1], link.Ask | Ping):
-            self._history.urgent = True  # the client now waits, so there is nothing to gather
+        history = self._cluster.history
+        if history.awaited and messages and isinstance(messages[-1], link.Ask | Ping):
+            history.urgent = True  # the client now waits, so there is nothing to gather
 
     def suspects(self) -> list[Process]:
         """Processes that may have ended, if that would free a lock or a task, or end a wait."""
@@ -169,7 +161,7 @@ class Clients:
             if connection.inbox:
                 connection.held_for += elapsed
                 self._read(session, connection)
-        self._failing_for = self._failing_for + elapsed if self._quota.error else 0.0
+        self._failing_for = self._failing_for + elapsed if self._cluster.history.error else 0.0
         if self._failing_for > PATIENCE_SECONDS:
             self._failing_for = PATIENCE_SECONDS - 1
             self._report_stall()
@@ -214,14 +206,14 @@ class Clients:
             case link.Change():
                 if isinstance(message, link.Cancel) and connection.finished:
                     self._spare_finished(session, connection, message)
-                self._intake.take(session, message, connection.operator)
+                self._intake.take(session, message)
                 if isinstance(message, link.Submit) and connection.unsent:
                     keys = connection.unsent.intersection([*message.want, *message.hold])
                     self._count_finished(connection, sorted(keys))
                 if isinstance(message, link.Settle):  # which does no harm a second time
                     self._coordination.settle(message.receipt, message.undo)
             case Coordinate():
-                self._coordination.ask(session, connection.operator, message)
+                self._coordination.ask(session, message)
             case link.Collect():
                 self._engine.delivery.collect(session, message)
             case link.Delivered():
@@ -232,14 +224,14 @@ class Clients:
                 connection.finished += self._not_made(message.keys)
                 self._count_finished(connection, message.keys)
             case link.Ask():
-                self._questions.ask(Asker(session, connection.operator), message)
+                self._questions.ask(session, message)
             case link.Confirmed():
                 self._intake.confirmed(session, message.seq)
             case link.Goodbye():
                 self.end(session, for_good=True)
 
     def _count_finished(self, connection: _Connection, keys: list[int]) -> None:
-        known = list(filter(None, map(self._cluster.result, keys)))
+        known = self._cluster.results(keys)
         connection.unsent.update(keys)
         connection.unsent.difference_update(result.key for result in known)
         self._engine.generations.count_finished(known)
@@ -252,12 +244,8 @@ class Clients:
         self, session: Session, connection: _Connection, cancel: link.Cancel
     ) -> None:
         connection.finished = self._not_made(connection.finished)
-        finished, cancelled = (
-            list(filter(None, map(self._cluster.result, keys)))
-            for keys in (connection.finished, cancel.keys)
-        )
-        own = [each for each in cancelled if each.group.session is session]
-        self._engine.generations.spare(finished, own)
+        own = [each for each in self._cluster.results(cancel.keys) if each.group.session is session]
+        self._engine.generations.spare(self._cluster.results(connection.finished), own)
 
     def _refuse_culprit(self, session: Session, message: link.FromClient) -> bool:
         if not isinstance(message, culprits.Request):
@@ -278,10 +266,10 @@ class Clients:
 
     def _report_stall(self) -> None:
         requests = defaultdict[Session, set[int]](set)
-        for session, message in self._history.withheld():
+        for session, message in self._cluster.history.withheld():
             waiting = requests[session]
             if isinstance(message, link.Collected | link.Answer):
                 waiting.add(message.request)
-        reason = f"the scheduler {self._quota.error}"
+        reason = f"the scheduler {self._cluster.history.error}"
         for session, waiting in requests.items():
             self._cluster.reply(session, link.Stalled(reason, sorted(waiting)))

@@ -20,7 +20,6 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.quota import Quota
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.history import History
 from slackwater.core.state.records import Session
 from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
 from slackwater.protocol import coordination as steps
@@ -42,7 +41,6 @@ class _Refusal(Exception):
 @dataclass(slots=True, eq=False)
 class _Waiter:
     session: Session
-    operator: bool
     request: int
     step: steps.Step
     deadline: float
@@ -71,13 +69,11 @@ class Coordination:
     def __init__(
         self,
         cluster: Cluster,
-        history: History,
         durable: Durable,
         quota: Quota,
         names: Names,
     ) -> None:
         self._cluster = cluster
-        self._history = history
         self._durable = durable
         self._shared = durable.shared
         self._quota = quota
@@ -89,9 +85,9 @@ class Coordination:
         self._silence: dict[int, float] = {}  # in seconds, of sessions that have leases
         self._heirs: dict[int, int] = {}  # for each session that was lost, its client's present one
 
-    def ask(self, session: Session, operator: bool, message: steps.Coordinate) -> None:
+    def ask(self, session: Session, message: steps.Coordinate) -> None:
         deadline = inf if message.seconds is None else self._cluster.now + message.seconds
-        waiter = _Waiter(session, operator, message.request, message.step, deadline)
+        waiter = _Waiter(session, message.request, message.step, deadline)
         self._withdraw(waiter.number)
         if (receipt := self._shared.receipt(waiter.number)) is not None:
             return self._answer(waiter, self._outcome_of(receipt))
@@ -112,7 +108,7 @@ class Coordination:
 
     def disconnected(self, session: Session) -> None:
         """A client asks again when it reconnects, so an earlier answer must not reach it."""
-        self._history.drop_answers(session)
+        self._cluster.history.drop_answers(session)
         for number in [*self._waiters, *self._early]:
             if session_of(number) == session.number:
                 self._withdraw(number)
@@ -230,11 +226,11 @@ class Coordination:
         except _Refusal as refusal:
             self._withdraw(waiter.number)
             answer = Answer(waiter.request, error=str(refusal))
-            self._history.reply_when_durable(waiter.session, answer)
+            self._cluster.history.reply_when_durable(waiter.session, answer)
 
     def _answer(self, waiter: _Waiter, outcome: Outcome) -> None:
         self._withdraw(waiter.number)
-        self._history.reply_when_durable(waiter.session, Answer(waiter.request, outcome))
+        self._cluster.history.reply_when_durable(waiter.session, Answer(waiter.request, outcome))
 
     def _withdraw(self, number: int) -> None:
         self._early.pop(number, None)
@@ -321,7 +317,7 @@ class Coordination:
             )
         if objection := self._quota.objection(waiter.session.principal, size):
             raise _Refusal(objection)
-        self._history.reserve(size)
+        self._cluster.history.reserve(size)
 
     def _add(self, name: str, user: str, item: Item, owned: bool = False) -> int:
         row = self._shared.last_row + 1
@@ -335,7 +331,7 @@ class Coordination:
         rows, leases = list(shared.lists.get(name, ())), dict(shared.leases.get(name, {}))
         owners = {shared.items[row].user for row in rows if shared.items[row].owned}
         others = (owners | {lease.user for lease in leases.values()}) - {user}
-        if others and not waiter.operator:
+        if others and not waiter.session.operator:
             raise _Refusal(f"the {name} is {min(others)}'s, and you are {user}")
         for row in rows:
             self._durable.commit(Shelf.ITEM, row, None)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -12,46 +13,12 @@ from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
-from slackwater.core.state.history import History
 from slackwater.core.state.records import FAILED, Job, Result, Session
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, basis_of
 
 VALUES_AT_ONCE = 10_000
 _RELEASED = Failure(Cause.LOST, "it or an input was released, or belongs to another cluster")
-
-
-@dataclass(slots=True, eq=False)
-class _Reporter:
-    """Sends one connection its Finished and Failed messages, with many keys in each."""
-
-    cluster: Cluster
-    session: Session
-    unsettled: set[Result]
-    postponed: list[tuple[Session, Result]]
-    bad_news: BadNews
-
-    def ended(self, result: Result) -> None:
-        outbox, error = self.session.outbox, result.error
-        latest = outbox[-1] if outbox else None
-        if error is not None:
-            if self.bad_news.is_early(self.session, result.group.job, error):
-                self.bad_news.postpone(result.group.job, partial(self._try_again, result))
-            elif isinstance(latest, link.Failed) and latest.failure is error:
-                latest.keys.append(result.key)
-            else:
-                self.cluster.reply(self.session, link.Failed([result.key], error))
-        elif result in self.unsettled:
-            self.postponed.append((self.session, result))
-        elif isinstance(latest, link.Finished):
-            latest.keys.append(result.key)
-        else:
-            self.cluster.reply(self.session, link.Finished([result.key]))
-
-    def _try_again(self, result: Result) -> None:
-        """One that has been revived since is reported for that reason."""
-        if result.key in self.session.wanted and result.error is not None:
-            self.ended(result)
 
 
 @dataclass(slots=True, eq=False)
@@ -78,31 +45,26 @@ class Delivery:
     def __init__(
         self,
         cluster: Cluster,
-        history: History,
         facts: Facts,
         lifecycle: Lifecycle,
         failures: Failures,
         generations: Generations,
     ) -> None:
         self._cluster = cluster
-        self._history = history
         self._facts = facts
         self._lifecycle = lifecycle
         self._revived = failures.revived
         failures.report_job = self.report_job
-        self._bad_news = BadNews(cluster, history)
+        self._bad_news = BadNews(cluster)
         self._unsettled = generations.unsettled
-        self._reporters: dict[Session, _Reporter] = {}
+        self._reporters: dict[Session, Callable[[Result], None]] = {}
         self._open: dict[Session, dict[int, _Collection]] = {}
         self._due: list[_Collection] = []
-        # Both wait for what was made from an older generation to be redone.
-        self._postponed_ends: list[tuple[Session, Result]] = []
-        self._postponed_collections: list[_Collection] = []
+        # These wait for what was made from an older generation to be redone.
+        self._postponed: list[Callable[[], None]] = []
 
     def connected(self, session: Session) -> None:
-        self._reporters[session] = _Reporter(
-            self._cluster, session, self._unsettled, self._postponed_ends, self._bad_news
-        )
+        self._reporters[session] = partial(self._tell, session)
         self._open[session] = {}
         self._lifecycle.chores.start(self._report_wanted(session))
 
@@ -118,7 +80,7 @@ class Delivery:
 
     def collect(self, session: Session, collect: link.Collect) -> None:
         self._open[session].pop(collect.request, None)
-        results = list(filter(None, map(self._cluster.result, collect.keys)))
+        results = self._cluster.results(collect.keys)
         if len(results) < len(collect.keys):
             self._cluster.reply(session, link.Collected(collect.request, [], failure=_RELEASED))
         elif results:
@@ -130,13 +92,8 @@ class Delivery:
         if self._revived:
             self._report_revived()
         self._bad_news.advance()
-        if not self._unsettled:
-            while self._postponed_ends:
-                session, result = self._postponed_ends.pop()
-                if result.key in session.wanted:
-                    self.report_end(session, result)
-            self._due += self._postponed_collections
-            self._postponed_collections.clear()
+        while self._postponed and not self._unsettled:
+            self._postponed.pop()()
         while self._due:
             collection = self._due.pop()
             if self._open.get(collection.session, {}).get(collection.request) is collection:
@@ -149,6 +106,33 @@ class Delivery:
             self._bad_news.postpone(job, partial(self.report_job, job, failure))
         else:
             self._cluster.reply(job.session, link.JobFailed(job.number, failure))
+
+    def _tell(self, session: Session, result: Result) -> None:
+        """Adds its end to the session's latest Finished or Failed, or else sends a new one."""
+        job, error = result.group.job, result.error
+        latest = session.outbox[-1] if session.outbox else None
+        if error is not None:
+            if self._bad_news.is_early(session, job, error):
+                self._bad_news.postpone(job, partial(self._tell_error, session, result))
+            elif isinstance(latest, link.Failed) and latest.failure is error:
+                latest.keys.append(result.key)
+            else:
+                self._cluster.reply(session, link.Failed([result.key], error))
+        elif result in self._unsettled:
+            self._postponed.append(partial(self._report_if_wanted, session, result))
+        elif isinstance(latest, link.Finished):
+            latest.keys.append(result.key)
+        else:
+            self._cluster.reply(session, link.Finished([result.key]))
+
+    def _tell_error(self, session: Session, result: Result) -> None:
+        """One that has been revived since is reported for that reason."""
+        if result.key in session.wanted and result.error is not None:
+            self._tell(session, result)
+
+    def _report_if_wanted(self, session: Session, result: Result) -> None:
+        if result.key in session.wanted:
+            self.report_end(session, result)
 
     def _report_revived(self) -> None:
         watched = [result for result in self._revived if result.watched]
@@ -178,17 +162,17 @@ class Delivery:
                 del self._open[session][request]
                 self._cluster.reply(session, link.Collected(request, [], failure=failure))
         elif unfinished:
-            collection.unfinished = len(unfinished)
+            collection.unfinished, watcher = len(unfinished), collection.ended
             for result in unfinished:
-                self._lifecycle.watch(result, collection)
+                self._lifecycle.watch(result, watcher)
         elif self._unsettled and not self._unsettled.isdisjoint(results):
-            self._postponed_collections.append(collection)
+            self._postponed.append(partial(self._due.append, collection))
         else:
             del self._open[session][request]
             self._answer(collection)
 
     def _answer(self, collection: _Collection) -> None:
-        session, results = collection.session, collection.results
+        cluster, session, results = self._cluster, collection.session, collection.results
         inline = all(result.data is not None for result in results)
         final = inline or collection.fetched == basis_of(result.checksum for result in results)
         for result in results if final else ():
@@ -197,7 +181,7 @@ class Delivery:
         # matters only if it holds other keys, which may share those ancestors.
         holds_others = len(session.held) > len(results)
         needs_durable_reply = final and holds_others and any(map(self._may_change, results))
-        reply = self._history.reply_when_durable if needs_durable_reply else self._cluster.reply
+        reply = cluster.history.reply_when_durable if needs_durable_reply else cluster.reply
         for start in range(0, len(results), VALUES_AT_ONCE):
             values = [_value(result) for result in results[start : start + VALUES_AT_ONCE]]
             more = start + VALUES_AT_ONCE < len(results)
@@ -205,7 +189,7 @@ class Delivery:
 
     def _may_change(self, result: Result) -> bool:
         """Whether a restart could take another generation of one of its inputs."""
-        written = self._history.written
+        written = self._cluster.history.written
         return not all(dep.literal or 0 < dep.delivered <= written for dep in result.task.deps)
 
 

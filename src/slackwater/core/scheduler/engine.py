@@ -29,6 +29,7 @@ from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.outcomes import Outcomes
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.probes import Probes
+from slackwater.core.scheduler.quota import Quota
 from slackwater.core.scheduler.reachability import Reachability
 from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.scheduler.rescue import remake_awaited
@@ -38,11 +39,10 @@ from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
-from slackwater.core.state.history import History
 from slackwater.core.state.notes import note_seen, note_timed
-from slackwater.core.state.records import Task, Worker
+from slackwater.core.state.records import Worker
 from slackwater.protocol import workers
-from slackwater.protocol.base import Failure, Output
+from slackwater.protocol.base import Output
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 
@@ -58,31 +58,28 @@ class Engine:
     """
 
     def __init__(
-        self,
-        cluster: Cluster,
-        history: History,
-        policies: list[Policy],
-        guard: Guard = operator.call,
+        self, cluster: Cluster, policies: list[Policy], guard: Guard = operator.call
     ) -> None:
         self.cluster = cluster
         self.copies_settled = False  # an order may have been waiting for this; the owner resets it
         self._rested = 0.0
         self._saturated = False  # workers were left waiting for their turn to be given work
+        self.quota = Quota(cluster)
         self.transfers = transfers = Transfers(cluster)
         self.arbiter = arbiter = Arbiter(cluster, transfers)
         self.manager = manager = Manager(cluster, arbiter, policies, guard)
         self.placement = placement = Placement(cluster, by_memory=bool(policies))
-        self.facts = facts = Facts(cluster, history)
+        self.facts = facts = Facts(cluster)
         self.reservations = reservations = Reservations(cluster, placement)
         self.states = states = Transitions(cluster, placement, reservations, transfers.gone)
         self.failures = failures = Failures(cluster, facts, states)
-        forgetting = Forgetting(cluster, history, facts, states)
+        forgetting = Forgetting(cluster, facts, states)
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
         self.gangs = gangs = Gangs(cluster, states, lifecycle, reservations)
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)
-        self.exchanges = states.exchanges = Exchanges(cluster, self)
-        self.saving = saving = Saving(cluster, history, facts, lifecycle, generations)
-        self.delivery = Delivery(cluster, history, facts, lifecycle, failures, generations)
+        self.exchanges = states.exchanges = Exchanges(cluster, generations, failures)
+        self.saving = saving = Saving(cluster, facts, lifecycle, generations)
+        self.delivery = Delivery(cluster, facts, lifecycle, failures, generations)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.tiles = tiles = Tiles(cluster, facts, states, lifecycle, self.batches)
         failures.opens_tiles = tiles.spares
@@ -94,28 +91,24 @@ class Engine:
         )
         self.membership = members = Membership(
             cluster,
-            history,
             lifecycle,
             failures,
             claims,
             placement,
-            transfers,
             [arbiter.left, transfers.left, self.exchanges.left],
         )
         self.accounts = Accounts(
-            cluster, history, capacity.held_back, placement.paced_slots, members.silence
+            cluster, self.quota, capacity.held_back, placement.pacing.idle_slots, members.silence
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
-        self.orders = Orders(cluster, history, arbiter, members)
+        self.orders = Orders(cluster, arbiter, members)
         self.outcomes = outcomes = Outcomes(
             cluster,
-            history,
             states,
             lifecycle,
             generations,
             claims,
             capacity,
-            transfers,
             arbiter,
             manager,
             gangs,
@@ -129,9 +122,9 @@ class Engine:
             workers.Returned: outcomes.returned,
             workers.Seceded: outcomes.seceded,
             workers.Describe: outcomes.describe,
-            workers.Spilled: outcomes.spilled,
-            workers.Damaged: outcomes.damaged,
-            workers.Declined: outcomes.fetch_ended,
+            workers.Spilled: claims.spilled,
+            workers.Damaged: claims.damaged,
+            workers.Declined: self._fetch_ended,
             workers.Fetched: self._fetched,
             workers.Locate: self._locate,
             workers.Offer: manager.offered,
@@ -171,18 +164,17 @@ class Engine:
                 handler(worker, message)
 
     def _fetched(self, worker: Worker, fetched: workers.Fetched) -> None:
-        self.outcomes.fetched(worker, fetched)
+        self.claims.fetched(worker, fetched)
+        self._fetch_ended(worker, fetched)
         self.copies_settled |= not self.arbiter.coming
+
+    def _fetch_ended(self, worker: Worker, end: workers.Fetched | workers.Declined) -> None:
+        self.transfers.end(worker, end.key)
+        self.arbiter.answered(worker, end.key)
 
     def _locate(self, worker: Worker, locate: workers.Locate) -> None:
         if not self.exchanges.locate(worker, locate):
             self.reachability.locate(worker, locate)
-
-    def finish_exchange(self, task: Task, sizes: list[int]) -> None:
-        self.generations.finish_exchange(task, sizes)
-
-    def fail(self, task: Task, failure: Failure) -> None:
-        self.failures.fail(task, failure)
 
     def advance(self, behind: bool = False) -> None:
         """`behind` means that the driver has further reports waiting."""
@@ -247,5 +239,6 @@ class Engine:
         if measured := [rate for worker in sample if (rate := worker.health.network_rate)]:
             cluster.network_rate = median(measured)
         if self.manager.policies:
-            cluster.room = self.membership.room + cluster.idle_replica_bytes()
+            room = sum(worker.health.room for worker in cluster.workers.values())
+            cluster.room = room + cluster.idle_replica_bytes()
         self.manager.cycle()

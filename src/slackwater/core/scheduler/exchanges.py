@@ -9,9 +9,10 @@ from __future__ import annotations
 from dataclasses import dataclass, field
 from itertools import count
 from statistics import median
-from typing import Protocol
 
 from slackwater.config.limits import MIB
+from slackwater.core.scheduler.failures import Failures
+from slackwater.core.scheduler.generations import Generations
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import WAITING, Result, Task, Worker
 from slackwater.exchange.blocks import GATHERED_HEAD, Sizes
@@ -31,12 +32,6 @@ SKEWED = 3  # times the median output
 FILLED, MARGIN = 0.4, 1.5
 
 
-class Finisher(Protocol):
-    def finish_exchange(self, task: Task, sizes: list[int]) -> None: ...
-
-    def fail(self, task: Task, failure: Failure) -> None: ...
-
-
 @dataclass(slots=True, eq=False)
 class _Open:
     """An exchange whose blocks all exist."""
@@ -52,9 +47,10 @@ class _Open:
 class Exchanges:
     """Between `start` and `end`, every block of an exchange has a holder on record."""
 
-    def __init__(self, cluster: Cluster, lifecycle: Finisher) -> None:
+    def __init__(self, cluster: Cluster, generations: Generations, failures: Failures) -> None:
         self._cluster = cluster
-        self._lifecycle = lifecycle
+        self._generations = generations
+        self._failures = failures
         self._open: dict[int, _Open] = {}
         self._to_measure_again: dict[int, _Open] = {}
         self._rounds = count(1)
@@ -134,7 +130,7 @@ class Exchanges:
                 f"is an exchange of about {size * len(task.deps) // len(made) // MIB:,} MiB, and "
             )
             text += f"the workers' memory and disks hold {cluster.capacity // MIB:,} MiB"
-            self._lifecycle.fail(task, Failure(Cause.NO_ROOM, text))
+            self._failures.fail(task, Failure(Cause.NO_ROOM, text))
 
     def _measure(self, exchange: _Open) -> None:
         holders = _by_holder(exchange.task)
@@ -147,16 +143,16 @@ class Exchanges:
         task, by_section = exchange.task, exchange.sizes.by_section()
         exchange.sizes = Sizes()
         if max(task.sections) >= len(by_section):
-            self._lifecycle.fail(task, Failure(Cause.REFUSED, "names a section that no block has"))
+            self._failures.fail(task, Failure(Cause.REFUSED, "names a section that no block has"))
             return
         sizes = [GATHERED_HEAD + by_section[section] for section in task.sections]
         cap = max(worker.memory_limit for worker in self._cluster.workers.values())
         if max(sizes) > LARGEST_OUTPUT * cap:
             output = _describe(max(sizes), by_section)
             text = f"{output}, and fits no worker's cap of {cap // MIB:,} MiB"
-            self._lifecycle.fail(task, Failure(Cause.MEMORY, text))
+            self._failures.fail(task, Failure(Cause.MEMORY, text))
         else:
-            self._lifecycle.finish_exchange(task, sizes)
+            self._generations.finish_exchange(task, sizes)
 
 
 def with_skew_named(task: Task, failure: Failure) -> Failure:

@@ -55,12 +55,7 @@ class Failures:
         self._absent: dict[int, _Absence] = {}  # by key
         self._after_restart = 0.0  # seconds for which any result may still be with an absent worker
         self._missing: dict[Task, tuple[Failure, bool]] = {}  # with whether it is the task's own
-        self._cleared: list[Task] = []
         self.revived: list[Result] = []  # no longer failed; `Delivery` tells their clients
-
-    @property
-    def busy(self) -> bool:
-        return bool(self.spreading or self._cleared)
 
     def fail(self, task: Task, failure: Failure) -> None:
         """A task fails in its own right, which is remembered across restarts."""
@@ -156,7 +151,7 @@ class Failures:
     def _revive(self, task: Task) -> None:
         if task.state == FAILED:
             self._states.idle(task)
-        self._cleared.append(task)
+        self._states.wanted.append(task)
         self.revived += task.results
 
     def _clear_dependents(self, task: Task, failure: Failure) -> None:
@@ -169,11 +164,6 @@ class Failures:
                     stack.append(each)
                 elif each.state == MISSING and self._missing[each][0] is failure:
                     self._states.wait_again(each)
-
-    def take_cleared(self) -> list[Task]:
-        """Idle tasks whose failure was taken back, which must run if they are needed."""
-        cleared, self._cleared = self._cleared, []
-        return cleared[::-1]
 
     def await_return(self, worker: Worker, keys: list[int]) -> None:
         """These last copies have left with a worker that may be back."""

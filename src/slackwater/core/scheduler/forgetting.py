@@ -9,7 +9,6 @@ from slackwater.core.scheduler.chores import Chore, consume, some_of
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
-from slackwater.core.state.history import History
 from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Task
 
 
@@ -20,11 +19,8 @@ class Forgetting:
     finished, and may have kept what it wrote, its inputs count as delivered.
     """
 
-    def __init__(
-        self, cluster: Cluster, history: History, facts: Facts, states: Transitions
-    ) -> None:
+    def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
         self._cluster = cluster
-        self._history = history
         self._facts = facts
         self._states = states
         self.candidates: deque[Task] = deque()  # that may have lost their last reference
@@ -98,12 +94,12 @@ class Forgetting:
         self.cut(task)
         self._remove(task)
         if not task.batch.live:
-            self._history.emptied(task.batch)
+            self._cluster.history.emptied(task.batch)
 
     def _remove(self, task: Task) -> None:
         self._states.forget(task)
         if task.result.literal:
-            self._history.dead_literals.append(task.key)
+            self._cluster.history.dead_literals.append(task.key)
         if self._may_have_run:
             self._may_have_run.discard(task)
         for result in task.results:

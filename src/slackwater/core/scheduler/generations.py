@@ -162,7 +162,7 @@ class Generations:
             if self._replaced.pop(result):
                 self._lifecycle.let_go(result)
 
-    def ended(self, result: Result) -> None:
+    def _ended(self, result: Result) -> None:
         """An owed task has run again, or never will."""
         self._owed.remove(result)
         self._lifecycle.let_go(result)
@@ -214,5 +214,5 @@ class Generations:
             return False
         self._owed.add(result)
         self._lifecycle.hold(result)
-        self._lifecycle.watch(result, self)
+        self._lifecycle.watch(result, self._ended)
         return True

@@ -9,9 +9,8 @@ from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.durable import Durable, uploaded_literals
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.names import Names
-from slackwater.core.scheduler.quota import Quota
 from slackwater.core.state.facts import Fact
-from slackwater.core.state.history import History, encode
+from slackwater.core.state.history import encode
 from slackwater.core.state.records import Result, Session
 from slackwater.core.state.stored import Shelf, StoredSession
 from slackwater.protocol import clients as link
@@ -29,25 +28,22 @@ class _Refusal(Exception):
 class Intake:
     """A change is committed whole or refused whole, and either way only once."""
 
-    def __init__(
-        self, engine: Engine, history: History, durable: Durable, names: Names, quota: Quota
-    ) -> None:
+    def __init__(self, engine: Engine, durable: Durable, names: Names) -> None:
         self._cluster = engine.cluster
         self._lifecycle = engine.lifecycle
         self._failures = engine.failures
         self._saving = engine.saving
-        self._history = history
         self._durable = durable
         self._holds = durable.holds
         self._names = names
-        self._quota = quota
+        self._quota = engine.quota
 
-    def take(self, session: Session, change: link.Change, operator: bool) -> None:
+    def take(self, session: Session, change: link.Change) -> None:
         """Commits or refuses a change, unless it has been seen before. May raise NoRoom."""
         if change.seq <= session.seq:
             return
         try:
-            self._commit(session, change, operator)
+            self._commit(session, change)
         except _Refusal as refusal:
             self.refuse(session, change, Failure(Cause.REFUSED, str(refusal)))
         else:
@@ -55,7 +51,7 @@ class Intake:
 
     def refuse(self, session: Session, change: link.Change, failure: Failure) -> None:
         if isinstance(change, link.Submit):
-            self._history.dead_literals += [
+            self._cluster.history.dead_literals += [
                 key
                 for key, _ in uploaded_literals(change)
                 if session_of(key) == session.number and not self._cluster.result(key)
@@ -81,44 +77,41 @@ class Intake:
             self._cluster.reply(session, refusal)
         stored = StoredSession(session.user, seq, refusals)
         self._durable.commit(Shelf.SESSION, session.number, stored)
-        self._history.acknowledge(session)
+        self._cluster.history.acknowledge(session)
 
-    def _commit(self, session: Session, change: link.Change, operator: bool) -> None:
+    def _commit(self, session: Session, change: link.Change) -> None:
         match change:
             case link.Submit():
                 self._submit(session, change)
             case link.Release():
                 self._release(session, change.keys)
             case link.Want():
-                for result in self._known(change.keys):
+                for result in self._cluster.results(change.keys):
                     self._holds.commit(result, Fact.WANTED, session.number)
                 if gone := [key for key in change.keys if key not in session.held]:
                     failure = Failure(Cause.LOST, "was released")
                     self._advance(session, change.seq, link.Refused(change.seq, failure, gone))
             case link.Cancel():
-                for result in self._known(change.keys):
+                for result in self._cluster.results(change.keys):
                     if result.group.session is session:
                         failure = Failure(Cause.CANCELLED, "was cancelled")
                         self._lifecycle.cancel(result, failure)
             case link.Retry():
-                self._retry(session, [r for r in self._known(change.keys) if r.key in session.held])
+                self._retry(list(filter(None, map(session.held.get, change.keys))))
             case link.Reset():
                 self._reset(session)
             case link.Detach():
-                for result in self._known(change.keys):
-                    if (
-                        not (result.ready or result.error)
-                        and result.key not in self._holds.detached
-                    ):
+                for result in self._cluster.results(change.keys):
+                    if not (result.ready or result.error or result.key in self._holds.detached):
                         self._holds.commit(result, Fact.DETACHED, 1)
             case link.Publish():
                 if not change.override and change.name in self._durable.datasets:
                     raise _Refusal(link.name_taken(change.name))
-                self._check_owner(session, change.name, operator)
+                self._check_owner(session, change.name)
                 self._check_room(session, len(change.description))
                 self._names.publish(session, change)
             case link.Unpublish():
-                self._check_owner(session, change.name, operator)
+                self._check_owner(session, change.name)
                 self._names.unpublish(change.name)
             case link.UploadFile():
                 _check_file(change)
@@ -127,10 +120,7 @@ class Intake:
             case link.Unreadable():
                 raise _Refusal(change.reason)
 
-    def _known(self, keys: list[int]) -> list[Result]:
-        return list(filter(None, map(self._cluster.result, keys)))
-
-    def _retry(self, session: Session, results: list[Result]) -> None:
+    def _retry(self, results: list[Result]) -> None:
         self._failures.retry(results)
         # The client has forgotten how these ended, so it is told again even if that stands.
         self._failures.revived += [r for r in results if r.error or r.ready]
@@ -185,15 +175,15 @@ class Intake:
             if spec.options and (team := spec.options.team) and not 0 <= team[0] < team[1]:
                 raise _Refusal(f"the task {spec.name} is in team {team[0]} of {team[1]}")
 
-    def _check_owner(self, session: Session, name: str, operator: bool) -> None:
+    def _check_owner(self, session: Session, name: str) -> None:
         found = self._durable.datasets.get(name)
-        if found and not operator and (owner := found[1].user) not in ("", session.user):
+        if found and not session.operator and (owner := found[1].user) not in ("", session.user):
             raise _Refusal(f"the dataset {name!r} is {owner}'s, and you are {session.user}")
 
     def _check_room(self, session: Session, size: int) -> None:
         if objection := self._quota.objection(session.principal, size):
             raise NoRoom(objection)
-        self._history.reserve(size)
+        self._cluster.history.reserve(size)
 
     def _release(self, session: Session, keys: list[int]) -> None:
         for key in keys:

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import sys
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import some_of
@@ -25,8 +25,6 @@ from slackwater.core.state.records import (
     WAITING,
     Result,
     Task,
-    Watcher,
-    Worker,
 )
 from slackwater.protocol.base import Cause, Failure
 
@@ -46,7 +44,6 @@ class Lifecycle:
         self._states = states
         self._failures = failures
         self._forgetting = forgetting
-        self._ancestors: list[Task] = []  # needed, and still idle
         self._ancestors_left = chores.INPUTS_AT_ONCE  # to activate before the next advance
         self._running_on: dict[Task, None] = {}  # started, and then no longer needed
         self.chores = states.chores
@@ -54,9 +51,9 @@ class Lifecycle:
     @property
     def busy(self) -> bool:
         states = self._states
-        if states.unchecked or states.crowd or states.doomed or states.unneeded or self._ancestors:
+        if states.unchecked or states.crowd or states.doomed or states.unneeded or states.wanted:
             return True
-        return self._failures.busy or bool(self._forgetting.candidates or self.chores.pending)
+        return bool(self._failures.spreading or self._forgetting.candidates or self.chores.pending)
 
     @property
     def is_letting_go(self) -> bool:
@@ -65,16 +62,15 @@ class Lifecycle:
     @property
     def activating(self) -> bool:
         """Whether some idle tasks may yet turn out to be needed."""
-        return bool(self._ancestors) or self._failures.busy
+        return bool(self._states.wanted or self._failures.spreading)
 
     def advance(self) -> None:
         states = self._states
         self._ancestors_left = chores.INPUTS_AT_ONCE
         if not self.busy:
             return
-        self._ancestors += self._failures.take_cleared()
-        if self._ancestors:
-            self._activate_all(self._ancestors)  # first, or inputs that are still here would go
+        if states.wanted:
+            self._activate_all(states.wanted)  # first, or inputs that are still here would go
         elif states.unneeded:
             self._release_some()
         if self._failures.spreading:
@@ -114,10 +110,10 @@ class Lifecycle:
         if not result.refs and not self._cluster.recovering:
             self._states.unneeded.append(result)
 
-    def watch(self, result: Result, watcher: Watcher) -> None:
+    def watch(self, result: Result, watcher: Callable[[Result], None]) -> None:
         """Tells the watcher once, when the result is ready or never will be. That may be now."""
         if result.ready or result.error is not None:
-            watcher.ended(result)
+            watcher(result)
         elif result.watchers is None:
             result.watchers = [watcher]
         elif watcher not in result.watchers:
@@ -157,7 +153,7 @@ class Lifecycle:
         self._states.wait(task, stack)
         if stack:
             self._activate_all(stack)
-            self._ancestors += stack
+            self._states.wanted += stack
 
     def restore(self, marked: list[Task]) -> None:
         """Sets the states that follow from the facts read back after a restart."""
@@ -192,21 +188,6 @@ class Lifecycle:
         else:
             self._states.idle(task)
             self._states.unneeded.append(task.result)
-
-    def lose(self, result: Result, worker: Worker, reason: str) -> bool:
-        """One copy is gone. True if it was the last, and then the result is made again."""
-        cluster = self._cluster
-        cluster.strike(result, worker)
-        if result.hot or result.key in cluster.requested_copies:
-            cluster.weakened[result.key] = result
-        if result.holders is not None or result.data is not None or result.literal:
-            return False
-        if result.ready:
-            self._states.idle(result.task)
-        if result.refs:
-            cluster.note("recompute", result, worker, reason)
-            self.activate(result)
-        return True
 
     def remake(self, result: Result) -> None:
         """Makes a ready result a second time. Its copies stay on record, and are what counts if

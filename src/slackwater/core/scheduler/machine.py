@@ -20,11 +20,9 @@ from slackwater.core.scheduler.intake import Intake
 from slackwater.core.scheduler.links import Links
 from slackwater.core.scheduler.names import Names
 from slackwater.core.scheduler.questions import Questions
-from slackwater.core.scheduler.quota import Quota
 from slackwater.core.scheduler.reports import Reports
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact
-from slackwater.core.state.history import History
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.protocol.base import Cause, Failure, session_of
 from slackwater.protocol.coordination import Process
@@ -55,16 +53,14 @@ class SchedulerMachine:
         standby: bool = False,
     ) -> None:
         self.cluster = cluster = Cluster(settings, now)
-        self.history = history = History()
-        self.engine = engine = Engine(cluster, history, policies, guard)
-        self.quota = quota = Quota(history, cluster.users)
-        self.durable = durable = Durable(engine, history, quota)
-        self.names = names = Names(cluster, history, durable)
-        self.reports = reports = Reports(engine, durable, quota)
-        self.questions = questions = Questions(engine, history, durable, names, reports)
-        intake = Intake(engine, history, durable, names, quota)
-        self.coordination = coordination = Coordination(cluster, history, durable, quota, names)
-        self.clients = Clients(engine, history, durable, intake, questions, coordination, quota)
+        self.engine = engine = Engine(cluster, policies, guard)
+        self.durable = durable = Durable(engine)
+        self.names = names = Names(cluster, durable)
+        self.reports = reports = Reports(engine, durable)
+        self.questions = questions = Questions(engine, durable, names, reports)
+        intake = Intake(engine, durable, names)
+        self.coordination = coordination = Coordination(cluster, durable, engine.quota, names)
+        self.clients = Clients(engine, durable, intake, questions, coordination)
         self.links = links = Links(engine, durable, names, self.clients)
         self._handlers: dict[type, Callable[[Any], Any]] = {
             events.WorkerSpoke: links.worker_spoke,
@@ -99,11 +95,11 @@ class SchedulerMachine:
 
     def ready(self, now: float, behind: bool = False) -> Ready:
         """Decides what it can in one short turn. `behind`: the driver has further reports."""
-        engine, history = self.engine, self.history
+        engine, history = self.engine, self.cluster.history
         self.cluster.now = now
         engine.advance(behind)
         self.questions.advance()
-        ready = Ready(listening=history.written >= self._first_write or bool(self.quota.error))
+        ready = Ready(listening=history.written >= self._first_write or bool(history.error))
         if history.recent:
             ready.recent = list(history.recent)
             history.recent.clear()
@@ -111,13 +107,13 @@ class SchedulerMachine:
         ready.write = self._next_write(now)
         ready.job_news = engine.accounts.take_news()
         ready.to_save = engine.saving.take_due()
-        ready.refused_bytes, self.quota.refused = self.quota.refused, 0
+        ready.refused_bytes, engine.quota.refused = engine.quota.refused, 0
         if self._dead_literals:
             ready.dead_literals, self._dead_literals = self._dead_literals, []
         if self._warnings:
             ready.warnings, self._warnings = self._warnings, []
         if engine.busy:
-            ready.again_in, ready.backlog = 0.0, engine.placement.longest_wait(now)
+            ready.again_in, ready.backlog = 0.0, engine.placement.turns.longest_wait(now)
         elif self._write_at < inf:
             ready.again_in = self._write_at - now
         return ready
@@ -141,7 +137,7 @@ class SchedulerMachine:
 
     def literals(self) -> dict[int, int]:
         """The checksum of each literal that has a file in the state folder, by its key."""
-        results = filter(None, map(self.cluster.result, self.quota.literals()))
+        results = self.cluster.results(self.engine.quota.literals())
         return {result.key: result.checksum for result in results}
 
     def suspects(self) -> dict[Process, list[str]]:
@@ -165,7 +161,7 @@ class SchedulerMachine:
         return len(self.cluster.tasks)
 
     def _next_write(self, now: float) -> Write | None:
-        history = self.history
+        history = self.cluster.history
         if history.awaited and self._write_at == inf:
             self._write_at = now + ACK_SECONDS
         overdue = now - self._wrote >= RECORD_SECONDS and history.pending
@@ -181,8 +177,8 @@ class SchedulerMachine:
         self.durable.replay(event.rows)
         # What applying them would journal in its turn is already among the leader's rows.
         self.durable.settle()
-        self.history.take()
-        self.history.confirm(self.history.taken)
+        self.cluster.history.take()
+        self.cluster.history.confirm(self.cluster.history.taken)
 
     def _lead(self, event: Lead) -> None:
         cluster, recovery = self.cluster, self.engine.recovery
@@ -190,26 +186,25 @@ class SchedulerMachine:
         self.durable.end_replay()
         self.names.lead(event.instance)
         self.clients.refuse(event.refused)
-        self.history.urgent, self._first_write = True, self.history.taken + 1
+        self.cluster.history.urgent, self._first_write = True, self.cluster.history.taken + 1
         self.links.identity, self.questions.replicated = event, event.replicated
         recovery.await_workers(self.durable.roster)
         recovery.hints = event.hints if cluster.tasks else []
         cluster.recovering = bool(cluster.tasks or cluster.sessions)
 
     def _written(self, event: events.Written) -> None:
-        for session, message in self.history.confirm(event.number):
+        for session, message in self.cluster.history.confirm(event.number):
             self.questions.release(session, message)
 
     def _disk_state(self, event: events.DiskState) -> None:
-        self.quota.free, self.quota.error = event.free, event.error
-        self.history.is_failing = bool(event.error)
-        self.engine.accounts.settle(self.quota.spare())
+        self.engine.quota.free, self.cluster.history.error = event.free, event.error
+        self.engine.accounts.settle()
 
     def _tick(self, event: events.Tick) -> None:
         cluster = self.cluster
         cluster.longest_cycle = max(cluster.longest_cycle, event.last_took)
         cluster.longest_stall = max(cluster.longest_stall, event.late)
-        waited = max(event.late, self.engine.placement.longest_wait(cluster.now))
+        waited = max(event.late, self.engine.placement.turns.longest_wait(cluster.now))
         cluster.lag = 0.8 * cluster.lag + 0.2 * min(waited, 1)
         self.links.excuse_silence(event.heard)
         self.engine.membership.is_deaf = event.is_deaf

@@ -6,7 +6,6 @@ from collections import deque
 from collections.abc import Callable, Iterable
 
 from slackwater.config.limits import HEARTBEAT_SECONDS
-from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
@@ -17,8 +16,8 @@ from slackwater.core.scheduler.tuning import (
     SHUN_SECONDS,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.history import History, Shelf
 from slackwater.core.state.records import Worker
+from slackwater.core.state.stored import Shelf
 from slackwater.protocol import workers as link
 from slackwater.protocol.pauses import FULL_OF_TASKS
 from slackwater.protocol.views import LostWorker
@@ -37,24 +36,19 @@ class Membership:
     def __init__(
         self,
         cluster: Cluster,
-        history: History,
         lifecycle: Lifecycle,
         failures: Failures,
         claims: Claims,
         placement: Placement,
-        transfers: Transfers,
         on_leaving: list[Callable[[Worker], None]],
     ) -> None:
         """Each of `on_leaving` is told of a worker once its tasks and copies are written off."""
         self._cluster = cluster
-        self._history = history
         self._lifecycle = lifecycle
         self._failures = failures
         self._claims = claims
         self._placement = placement
-        self._transfers = transfers
         self._on_leaving = on_leaving
-        self.room = 0  # for results in memory, on all workers
         self.listening = 0.0  # that clock
         self.is_deaf = False  # to some links, which stops it too
         self._heard_any = False
@@ -112,10 +106,9 @@ class Membership:
         if worker.name in cluster.drained or worker.address in cluster.drained:
             cluster.drained.pop(worker.name, None)
             cluster.drained.pop(worker.address, None)
-            self._history.replace(Shelf.WORKERS, DRAINED, list(cluster.drained))
+            self._cluster.history.replace(Shelf.WORKERS, DRAINED, list(cluster.drained))
         cluster.hosts[host] += 1
         cluster.slots += worker.slots
-        self.room += worker.health.room
         if cluster.hosts[host] == 1 and len(cluster.hosts) == 2:
             cluster.weaken_replicated()
         self._roster_changed = True
@@ -146,7 +139,6 @@ class Membership:
         if stall != (worker.health.stalled and worker.health.paused):
             action = "busy" if stall == FULL_OF_TASKS else "pause" if stall else "resume"
             cluster.note(action, None, worker, health.paused or "it has room again")
-        self.room += health.room - worker.health.room
         worker.health = health
         self._set_capacity(worker, health.room + health.on_disk + health.disk_room)
         if health.draining and not worker.retiring:
@@ -168,7 +160,7 @@ class Membership:
         drained[worker.name] = drained[worker.address] = None
         while len(drained) > REMEMBERED_PROCESSES:
             del drained[next(iter(drained))]
-        self._history.replace(Shelf.WORKERS, DRAINED, list(drained))
+        self._cluster.history.replace(Shelf.WORKERS, DRAINED, list(drained))
 
     def reinstate(self, worker: Worker) -> None:
         if worker.process in self._told_to_retire:
@@ -258,7 +250,7 @@ class Membership:
             self.leave(worker, f"silent for {timeout:g} s")
         if self._roster_changed and not cluster.recovering:
             self._roster_changed = False
-            self._history.replace(Shelf.WORKERS, PRESENT, list(cluster.workers))
+            self._cluster.history.replace(Shelf.WORKERS, PRESENT, list(cluster.workers))
 
     def _end_incarnation(self, worker: Worker) -> None:
         """Ends an incarnation: from here on it neither counts nor vouches."""
@@ -269,7 +261,6 @@ class Membership:
         if not cluster.hosts[worker.host]:
             del cluster.hosts[worker.host]
         cluster.slots -= worker.slots
-        self.room -= worker.health.room
         self._set_capacity(worker, 0)
         cluster.retiring.pop(worker, None)
         cluster.worker_mail[worker] = None
@@ -284,11 +275,8 @@ class Membership:
         """Moves its tasks elsewhere and strikes its copies. Returns the keys of the last ones."""
         for task in [*worker.assigned.values(), *worker.seceded.values()]:
             self._lifecycle.requeue(task)
-        last_copies = []
-        for result in list(worker.held.values()):
-            self._transfers.lost(result, worker)
-            if self._lifecycle.lose(result, worker, reason):
-                last_copies.append(result.key)
+        held = list(worker.held.values())
+        last_copies = [each.key for each in held if self._claims.lose(each, worker, reason)]
         for tell in self._on_leaving:
             tell(worker)
         return last_copies

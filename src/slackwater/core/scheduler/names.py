@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.history import History
 from slackwater.core.state.records import Session, Worker
 from slackwater.core.state.stored import Shelf, StoredDataset, StoredFile, StoredFolder, StoredUser
 from slackwater.core.state.users import User, number_of
@@ -32,10 +31,9 @@ _OUTDATED_MODULE = f"raise ImportError(__name__ + ' must be uploaded again: {OLD
 
 
 class Names:
-    def __init__(self, cluster: Cluster, history: History, durable: Durable) -> None:
+    def __init__(self, cluster: Cluster, durable: Durable) -> None:
         self.last_write = 0  # the number of the write that has the latest change
         self._cluster = cluster
-        self._history = history
         self._durable = durable
         self._on_disk = Stamps()  # workers must hear of nothing that a crash could undo
         self._instance = 0
@@ -157,8 +155,8 @@ class Names:
         stamps = Stamps(dict(known.latest), known.forgotten)
         stamps.merge(news)
         self._durable.commit(Shelf.FOLDER, 0, StoredFolder(instances, stamps))
-        self.last_write = self._history.taken + 1
-        self._history.after_disk(partial(self._announce, news, stamps, witnesses))
+        self.last_write = self._cluster.history.taken + 1
+        self._cluster.history.after_disk(partial(self._announce, news, stamps, witnesses))
 
     def _announce(self, news: Stamps, stamps: Stamps, witnesses: int | None) -> None:
         self._on_disk = stamps

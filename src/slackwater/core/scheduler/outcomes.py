@@ -2,11 +2,9 @@
 
 from __future__ import annotations
 
-from slackwater.config.limits import LEAST_TIMED_BYTES, MOST_CRASHES
+from slackwater.config.limits import MOST_CRASHES
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
-from slackwater.core.replicas.transfers import Transfers
-from slackwater.core.scheduler.accounts import charged_for_copy
 from slackwater.core.scheduler.capacity import Capacity
 from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.draws import Draws
@@ -22,8 +20,7 @@ from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.history import History
-from slackwater.core.state.records import QUEUED, Result, Task, Worker
+from slackwater.core.state.records import QUEUED, Task, Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure, Output
 
@@ -34,13 +31,11 @@ class Outcomes:
     def __init__(
         self,
         cluster: Cluster,
-        history: History,
         states: Transitions,
         lifecycle: Lifecycle,
         generations: Generations,
         claims: Claims,
         capacity: Capacity,
-        transfers: Transfers,
         arbiter: Arbiter,
         manager: Manager,
         gangs: Gangs,
@@ -48,13 +43,11 @@ class Outcomes:
         tiles: Tiles,
     ) -> None:
         self._cluster = cluster
-        self._history = history
         self._states = states
         self._lifecycle = lifecycle
         self._generations = generations
         self._claims = claims
         self._capacity = capacity
-        self._transfers = transfers
         self._arbiter = arbiter
         self._manager = manager
         self._gangs = gangs
@@ -101,7 +94,7 @@ class Outcomes:
         cluster, key = self._cluster, done.key
         if (task := worker.assigned.get(key)) is None:
             if (task := worker.seceded.get(key)) is None:
-                return self._done_unasked(worker, done)
+                return self._claims.made(worker, done)
             done.seconds = min(done.seconds, task.group.seconds)  # most of it took no slot
         if not made_from_current_inputs(task, done.basis):
             if self._tiles.learn_cut(task, done.basis):
@@ -123,7 +116,7 @@ class Outcomes:
             cluster.mark_staying(result, done.stays)
         cluster.record(result, worker, done.copy)
         self._states.finish(task)
-        self._history.recent.append((key, done.checksum, done.basis))
+        cluster.history.recent.append((key, done.checksum, done.basis))
         self._manager.changed.append(result)
         if cluster.steered and key in cluster.steered:
             drop_stranded(self._arbiter, result)
@@ -175,50 +168,6 @@ class Outcomes:
         if task := worker.task(output.key):
             self._cluster.reply(task.group.session, output)
 
-    def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
-        cluster, key = self._cluster, fetched.key
-        result, size = cluster.result(key), fetched.size
-        if result is not None and key in worker.incoming:
-            cluster.totals.bytes_copied += size
-            charged_for_copy(result).report.bytes_copied += size
-            if size >= LEAST_TIMED_BYTES and (sender := worker.incoming[key]):
-                worker.fetched_far |= sender.host != worker.host
-            if key in worker.dropped:
-                cluster.totals.bytes_refetched += size
-            if key not in worker.asked:
-                cluster.note("add", result, worker, "a task there takes it")
-        self._claims.holds(worker, link.Held(key, fetched.copy, size, fetched.checksum, -1, False))
-        self.fetch_ended(worker, fetched)
-
-    def fetch_ended(self, worker: Worker, end: link.Fetched | link.Declined) -> None:
-        self._transfers.end(worker, end.key)
-        self._arbiter.answered(worker, end.key)
-
-    def spilled(self, worker: Worker, spilled: link.Spilled) -> None:
-        cluster = self._cluster
-        for result in filter(None, map(cluster.result, spilled.written)):
-            result.group.report.bytes_spilled += result.size
-        for result in filter(None, map(worker.held.get, spilled.keys)):
-            cluster.spilled(result, worker, True)
-            cluster.note("spill", result, worker, "memory was short, and it was needed least soon")
-        for result in filter(None, map(worker.held.get, spilled.loaded)):
-            cluster.spilled(result, worker, False)
-
-    def damaged(self, worker: Worker, damaged: link.Damaged) -> None:
-        self._claims.damaged(worker, damaged.key)
-        result = worker.held.get(damaged.key)
-        if result is not None and result.holders and result.holders[worker] == damaged.copy:
-            self._lose(result, worker, "its copy on disk was damaged")
-
-    def _done_unasked(self, worker: Worker, done: link.Done) -> None:
-        """Its worker was thought lost, or the task was recalled. The result may still be of use."""
-        if (earlier := worker.held.get(done.key)) and earlier.checksum != done.checksum:
-            self._lose(earlier, worker, "its copy was replaced by a later run")
-        held = link.Held(
-            done.key, done.copy, done.size, done.checksum, done.basis, False, done.stays
-        )
-        self._claims.holds(worker, held)
-
     def _count(self, task: Task, worker: Worker, done: link.Done) -> None:
         group, totals = task.group, self._cluster.totals
         group.learn(self._cluster.speeds.timed(worker, group, done.seconds), done.size)
@@ -258,8 +207,4 @@ class Outcomes:
         for dep in task.deps:
             if dep.key in failure.iterators and dep.holders and worker in dep.holders:
                 self._cluster.discard(worker, dep.key, dep.holders[worker])
-                self._lose(dep, worker, "a task that read from it is tried again")
-
-    def _lose(self, result: Result, worker: Worker, reason: str) -> None:
-        self._transfers.lost(result, worker)
-        self._lifecycle.lose(result, worker, reason)
+                self._claims.lose(dep, worker, "a task that read from it is tried again")

@@ -11,8 +11,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.reports import Reports
-from slackwater.core.state.history import History
-from slackwater.core.state.records import DONE, Result, Session, Task, Worker
+from slackwater.core.state.records import DONE, Session, Task, Worker
 from slackwater.core.state.stored import StoredUser
 from slackwater.protocol import questions as q
 from slackwater.protocol.base import Cause, Failure
@@ -30,12 +29,6 @@ _JOURNALLED = (q.Replicate, q.CancelJob, q.SetUser)
 _ABOUT_NAMES = (q.Dataset, q.Datasets)
 
 
-@dataclass(slots=True, frozen=True)
-class Asker:
-    session: Session
-    operator: bool  # it has the cluster's own token
-
-
 @dataclass(slots=True)
 class _Pending:
     session: Session
@@ -47,30 +40,25 @@ class _Pending:
 class Questions:
     """No answer is sent until what it changed or tells of is on disk."""
 
-    def __init__(
-        self, engine: Engine, history: History, durable: Durable, names: Names, reports: Reports
-    ) -> None:
+    def __init__(self, engine: Engine, durable: Durable, names: Names, reports: Reports) -> None:
         self.replicated = False  # then only a write shows that this scheduler still leads
         self._cluster = engine.cluster
         self._engine = engine
-        self._history = history
         self._durable = durable
         self._names = names
         self._reports = reports
         self._pending: list[_Pending] = []
         self._inspections: dict[str, Order] = {}
-        self._surveys: dict[
-            type, tuple[float, object]
-        ] = {}  # the latest, with when one is next due
+        self._surveys: dict[type, tuple[float, object]] = {}  # when the next is due, and the latest
         self._pursued = self._cluster.now
 
-    def ask(self, asker: Asker, ask: Ask) -> None:
+    def ask(self, asker: Session, ask: Ask) -> None:
         try:
             question = q.parse(ask.verb, ask.arguments)
         except ValueError as error:
-            self._cluster.reply(asker.session, Answer(ask.request, error=str(error)))
+            self._cluster.reply(asker, Answer(ask.request, error=str(error)))
             return
-        pending = _Pending(asker.session, ask.request, question, self._order(asker, question))
+        pending = _Pending(asker, ask.request, question, self._order(asker, question))
         if self._step(pending):
             self._pending.append(pending)
 
@@ -78,7 +66,7 @@ class Questions:
         """Raises TimeoutError if the answer takes a while. Asking again goes on with it."""
         question = q.parse(verb, arguments)
         order = self._inspections.pop(repr(question), None)
-        order = order or self._order(Asker(Session(0, ""), True), question)
+        order = order or self._order(Session(0, "", operator=True), question)
         try:
             next(order)
         except StopIteration as end:
@@ -124,15 +112,15 @@ class Questions:
         except Exception as error:  # or the client would ask again after every restart
             answer = Answer(pending.request, error=f"{INTERNAL_ERROR}: {error!r}")
             self._cluster.note("error", None, None, f"{pending.question!r:.200}: {answer.error}")
-        unsure = self.replicated or self._history.written < self._names.last_write
+        unsure = self.replicated or self._cluster.history.written < self._names.last_write
         question = pending.question
         if isinstance(question, _JOURNALLED) or (unsure and isinstance(question, _ABOUT_NAMES)):
-            self._history.reply_when_durable(pending.session, answer)
+            self._cluster.history.reply_when_durable(pending.session, answer)
         else:
             self.release(pending.session, answer)
         return False
 
-    def _order(self, asker: Asker, question: q.Question) -> Order:
+    def _order(self, asker: Session, question: q.Question) -> Order:
         cluster = self._cluster
         if isinstance(question, _FOR_OPERATORS) and not asker.operator:
             what = "retire workers" if isinstance(question, q.Retire) else "change users"
@@ -144,13 +132,13 @@ class Questions:
         answer = self._answer(asker, question)
         return (yield from answer) if isinstance(answer, Generator) else answer
 
-    def _survey(self, asker: Asker, question: q.Question, take: Callable[[], object]) -> Order:
+    def _survey(self, asker: Session, question: q.Question, take: Callable[[], object]) -> Order:
         """However many ask, and however often, each waits for the next look and all share it.
 
         The dashboard has no session and can't wait, but it keeps an answer for about as long.
         """
         cluster, surveys, kind = self._cluster, self._surveys, type(question)
-        if len(cluster.workers) <= FEW_WORKERS or not asker.session.number:
+        if len(cluster.workers) <= FEW_WORKERS or not asker.number:
             return take()
         before = surveys.setdefault(kind, (0.0, None))
         while surveys[kind] is before and cluster.now < before[0]:
@@ -160,7 +148,7 @@ class Questions:
             surveys[kind] = cluster.now + rest, take()
         return surveys[kind][1]
 
-    def _answer(self, asker: Asker, question: q.Question) -> object:
+    def _answer(self, asker: Session, question: q.Question) -> object:
         """The answer, or a generator that is resumed until it returns one."""
         cluster, reports = self._cluster, self._reports
         match question:
@@ -187,15 +175,15 @@ class Questions:
                 return reports.report(job)
             case q.History():
                 if not asker.operator:
-                    question.only_user = asker.session.user
+                    question.only_user = asker.user
                 return self._engine.accounts.search(question)
             case q.Processing():
                 return self._survey(asker, question, reports.processing)
             case q.Probe(workers=names):
                 probed = cluster.workers.values() if names is None else self._named(names)
-                return self._engine.probes.ask(question, list(probed), asker.session)
+                return self._engine.probes.ask(question, list(probed), asker)
             case q.Jobs(seconds_ago):
-                return reports.jobs_of(asker.session, cluster.now - seconds_ago)
+                return reports.jobs_of(asker, cluster.now - seconds_ago)
             case q.Recipe(key, origin):
                 return reports.recipe(key, origin)
             case q.Datasets():
@@ -228,15 +216,15 @@ class Questions:
             )
         return dataset.keys, dataset.description
 
-    def _replicate(self, asker: Asker, question: q.Replicate) -> Order:
+    def _replicate(self, asker: Session, question: q.Replicate) -> Order:
         if question.workers:
             self._named(question.workers)
-        user = None if asker.operator else asker.session.principal
-        results = self._results(question.keys)
+        user = None if asker.operator else asker.principal
+        results = self._cluster.results(question.keys)
         return self._engine.orders.replicate(results, question.n, question.workers, user)
 
     def _rebalance(self, question: q.Rebalance) -> Order:
-        results = None if question.keys is None else self._results(question.keys)
+        results = None if question.keys is None else self._cluster.results(question.keys)
         while any(each.refs and each.task.active for each in results or ()):
             yield
         return (yield from self._engine.orders.rebalance(results, question.workers))
@@ -264,8 +252,8 @@ class Questions:
             )
         return described
 
-    def _cancel_job(self, asker: Asker, name: str) -> Order:
-        job, user = self._reports.job(name), asker.session.user
+    def _cancel_job(self, asker: Session, name: str) -> Order:
+        job, user = self._reports.job(name), asker.user
         if not asker.operator and job.session.user != user:
             raise OrderFailed(f"job {job.id} is {job.session.user}'s, and you are {user}")
         who = "an operator" if asker.operator else user
@@ -292,9 +280,6 @@ class Questions:
         )
         self._names.set_user(user, stored)
         return had_token
-
-    def _results(self, keys: list[int]) -> list[Result]:
-        return list(filter(None, map(self._cluster.result, keys)))
 
     def _named(self, names: list[str]) -> list[Worker]:
         for name in names:

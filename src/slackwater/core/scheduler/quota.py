@@ -8,8 +8,8 @@ from __future__ import annotations
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.scheduler.tuning import TIMES_FREE
-from slackwater.core.state.history import History
-from slackwater.core.state.users import User, Users
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.users import User
 
 RESERVED_BYTES = 8 * MIB  # for the journal's log, and for what it records of accepted work
 LEAST_QUOTA = 256 * KIB  # so that small jobs go on while something else fills the disk
@@ -17,19 +17,17 @@ LITERAL = 0  # in a shelf's place, for what a literal's own file costs its user
 
 
 class Quota:
-    """Knows what each stored thing costs its user, and the disk's latest state."""
+    """Knows what each stored thing costs its user, and how much the disk has free."""
 
-    def __init__(self, history: History, users: Users) -> None:
+    def __init__(self, cluster: Cluster) -> None:
         self.free = 1 << 62
-        self.error = ""  # why the journal can't be written, while it can't
         self.refused = 0  # bytes that the disk had no room for, until the driver is told
-        self._history = history
-        self._users = users
+        self._cluster = cluster
         self._charges: dict[tuple[int, int], tuple[User, int]] = {}
 
     def charge(self, shelf: int, name: int, owner: str, size: int) -> None:
         self.refund(shelf, name)
-        user = self._users.named(owner)
+        user = self._cluster.users.named(owner)
         self._charges[shelf, name] = user, size
         user.stored += size
 
@@ -43,7 +41,9 @@ class Quota:
 
     def spare(self) -> int:
         """The disk's room for what no job depends on."""
-        return 0 if self.error else self.free - RESERVED_BYTES - 2 * self._history.unwritten_bytes
+        history = self._cluster.history
+        # A row is written twice, first to the journal's log.
+        return 0 if history.error else self.free - RESERVED_BYTES - 2 * history.unwritten_bytes
 
     def is_short(self, user: User) -> bool:
         """Whether the disk is about to limit this user."""
@@ -51,10 +51,9 @@ class Quota:
 
     def objection(self, user: User, size: int, uploaded: int = 0) -> str:
         """Why a user can't store `size` bytes beside those just `uploaded`, or "" if it can."""
-        if self.error:
-            return f"the scheduler {self.error}"
-        # A row is written twice, first to the journal's log.
-        left = self.free - RESERVED_BYTES - 2 * (self._history.unwritten_bytes + size)
+        if error := self._cluster.history.error:
+            return f"the scheduler {error}"
+        left = self.spare() - 2 * size
         allowed = max(TIMES_FREE * left, LEAST_QUOTA)
         if user.state_quota:
             allowed = user.state_quota if left > 0 else min(user.state_quota, LEAST_QUOTA)

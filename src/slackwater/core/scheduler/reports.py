@@ -22,7 +22,6 @@ from slackwater.core.scheduler.demand import Demand
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.membership import SHUN_REASON
-from slackwater.core.scheduler.quota import Quota
 from slackwater.core.state.records import STATE_NAMES, Job, Result, Session, Task, Worker
 from slackwater.protocol import views
 
@@ -38,12 +37,11 @@ _OUTPUT = re.compile(r"\[\d+\]$")  # of an exchange, after its name
 
 
 class Reports:
-    def __init__(self, engine: Engine, durable: Durable, quota: Quota) -> None:
+    def __init__(self, engine: Engine, durable: Durable) -> None:
         self.standbys: views.Standbys | None = None
         self._cluster = engine.cluster
         self._engine = engine
         self._durable = durable
-        self._quota = quota
         self.demand = Demand(engine)
 
     def report(self, job: str) -> views.Report:
@@ -154,11 +152,11 @@ class Reports:
         return nlargest(SHOWN, exist, lambda each: (each.hot * each.waiter_count, each.reads))
 
     def _storage(self) -> views.Storage:
-        quota, datasets = self._quota, self._durable.datasets
+        quota, datasets = self._engine.quota, self._durable.datasets
         users = nlargest(1, self._cluster.users.values(), key=lambda user: user.stored)
         return views.Storage(
             quota.free,
-            quota.error,
+            self._cluster.history.error,
             bool(users and quota.is_short(users[0])),
             users[0].name if users else "",
             users[0].stored if users else 0,

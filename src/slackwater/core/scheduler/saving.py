@@ -26,7 +26,6 @@ from slackwater.core.scheduler.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
-from slackwater.core.state.history import History
 from slackwater.core.state.records import FORGOTTEN, Result, Session, Task
 from slackwater.core.state.users import User
 
@@ -96,13 +95,11 @@ class Saving:
     def __init__(
         self,
         cluster: Cluster,
-        history: History,
         facts: Facts,
         lifecycle: Lifecycle,
         generations: Generations,
     ) -> None:
         self._cluster = cluster
-        self._history = history
         self._facts = facts
         self._lifecycle = lifecycle
         self._unsettled = generations.unsettled
@@ -123,7 +120,7 @@ class Saving:
         self._resting = {session: until for session, until in self._resting.items() if until > now}
         for key in [key for key in self._strays if self._cluster.result(key) is None]:
             self._strays.remove(key)
-            self._history.dead_literals.append(key)
+            self._cluster.history.dead_literals.append(key)
 
     def take_due(self) -> list[tuple[int, int]]:
         """The keys and checksums of results to copy into the state folder now."""

@@ -93,6 +93,7 @@ class Transitions:
         self.gone = gone
         self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
         self.chores = Chores()
+        self.wanted: list[Task] = []  # idle tasks that may be needed: ancestors, and the revived
         self.unchecked: deque[Task] = deque()  # waiting tasks whose inputs may all be ready
         # The same for new tasks, and the crowd that a hot result wakes. What follows on from
         # running work must not wait behind them, or the graph would run breadth first.
@@ -238,7 +239,7 @@ class Transitions:
         """Tells a result's watchers, once, that it is ready or never will be."""
         watchers, result.watchers = result.watchers, None
         for watcher in watchers or ():
-            watcher.ended(result)
+            watcher(result)
 
     def _end(self, task: Task) -> None:
         active = IDLE < task.state < DONE

@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 from collections import Counter, OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from heapq import nlargest
 from itertools import islice
 
 from slackwater.config.settings import SchedulerSettings
+from slackwater.core.state.history import History
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.past_jobs import PastJobs
 from slackwater.core.state.records import (
@@ -78,6 +79,7 @@ class Cluster:
         self.worker_mail: dict[Worker, None] = {}
         self.struck: dict[Worker, None] = {}  # have copies to free, which can wait for other mail
         self.client_mail: dict[Session, None] = {}
+        self.history = History()  # as mail, but for the state folder
         self._least_large = 0
 
     @property
@@ -91,6 +93,10 @@ class Cluster:
     def result(self, key: int) -> Result | None:
         task = self.tasks.get(key)
         return self.further_results.get(key) if task is None else task.result
+
+    def results(self, keys: Iterable[int]) -> list[Result]:
+        """Those that are known."""
+        return list(filter(None, map(self.result, keys)))
 
     def remove(self, task: Task) -> None:
         """Takes a forgotten task and its results out of every index and count."""
@@ -213,7 +219,7 @@ class Cluster:
 
     def weaken_replicated(self) -> None:
         """Has every count of copies that a user asked for looked at again."""
-        for result in filter(None, map(self.result, self.requested_copies)):
+        for result in self.results(self.requested_copies):
             self.weakened[result.key] = result
 
     def mark_hot(self, result: Result) -> None:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from enum import IntEnum
 from functools import partial
-from typing import Protocol
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Job, Meaning, Result
@@ -85,20 +84,14 @@ def _take_back_error(cluster: Cluster, job: Job) -> None:
         cluster.turned[job] = None
 
 
-class Journal(Protocol):
-    taken: int  # the number of the latest write
-
-    def fact(self, result: Result, fact: int, value: int | Failure | bytes) -> None: ...
-
-
 class Facts:
     """Applies facts and journals them. `assume` only applies one that a restart can work out."""
 
-    def __init__(self, cluster: Cluster, journal: Journal) -> None:
+    def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._journal = journal
+        self._journal = cluster.history
         self.assume = partial(apply, cluster)
-        self.note = journal.fact  # of one that its caller applies
+        self.note = cluster.history.fact  # of one that its caller applies
 
     def record(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
         self._journal.fact(result, fact, value)

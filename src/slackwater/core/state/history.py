@@ -8,7 +8,6 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from slackwater.core.state.facts import Fact as Fact
 from slackwater.core.state.records import Batch, Result, Session
 from slackwater.core.state.stored import Row as Row
 from slackwater.core.state.stored import Shelf as Shelf
@@ -34,7 +33,7 @@ class History:
     def __init__(self) -> None:
         self.awaited = False  # a client's change is to be acknowledged
         self.urgent = False  # and it can't go on until then
-        self.is_failing = False  # the disk takes no writes for now
+        self.error = ""  # why the disk takes no writes, while it doesn't
         self.taken = self.written = 0  # the numbers of the latest write, and the latest on disk
         self.unwritten_bytes = 0
         self.recent: deque[Made] = deque(maxlen=1 << 15)  # the driver notes these before any mail

@@ -9,7 +9,7 @@ from array import array
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Final, NamedTuple, Protocol, cast
+from typing import Final, NamedTuple, cast
 
 from msgspec import Struct
 
@@ -43,10 +43,6 @@ STATE_NAMES = (
 UNKNOWN_SECONDS = 0.1  # assumed of a group until one of its tasks has finished
 
 
-class Watcher(Protocol):
-    def ended(self, result: Result) -> None: ...
-
-
 class Result(Struct, gc=False, eq=False):
     """What a task makes. Tasks depend on results, clients hold them, and workers keep copies."""
 
@@ -67,7 +63,7 @@ class Result(Struct, gc=False, eq=False):
     reads: int = 0  # users' tasks that ever have
     dependents: list[Task] | None = None  # one with no deps has been forgotten, or saved
     waiters: list[Task] | None = None  # waiting tasks that are checked once it is ready
-    watchers: list[Watcher] | None = None
+    watchers: list[Callable[[Result], None]] | None = None
     watched: bool = False  # a client has asked to hear of its end
     stays: bool = False  # in the process that made it; the copy on record is only a stub
     delivered: int = 0  # once a user has it, or something made from it: the write that says so
@@ -306,6 +302,7 @@ class Session:
     user: str
     seq: int = 0
     connected: bool = False
+    operator: bool = False  # it connected with the cluster's own token
     joined: float = 0.0
     absent: float = 0.0  # seconds since it was last connected
     outbox: list[ToClient] = field(default_factory=list)

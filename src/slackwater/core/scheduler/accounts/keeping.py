@@ -14,11 +14,11 @@ from slackwater.core.scheduler.accounts.account import REPORTED, Account, Levels
 from slackwater.core.scheduler.accounts.closing import Closing
 from slackwater.core.scheduler.accounts.jobs import is_running, job_record, row_name
 from slackwater.core.scheduler.accounts.reading import add_up, report_of
+from slackwater.core.scheduler.quota import Quota
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.history import History, Shelf
 from slackwater.core.state.job_search import search
 from slackwater.core.state.records import Job, Session, Worker
-from slackwater.core.state.stored import StoredAccount
+from slackwater.core.state.stored import Shelf, StoredAccount
 from slackwater.protocol import questions
 from slackwater.protocol.history import FoundJobs, JobRecord
 from slackwater.protocol.observing import GroupTime, Spent
@@ -41,7 +41,7 @@ class Accounts:
     def __init__(
         self,
         cluster: Cluster,
-        history: History,
+        quota: Quota,
         held_back: Callable[[Job], int],
         paced_slots: Callable[[], Counter[Session]],
         silence: Callable[[Worker], float],
@@ -49,7 +49,7 @@ class Accounts:
         """`held_back` counts a job's tasks that wait for the cluster to have room, and
         `paced_slots` the slots that are left empty until a session's results have been used."""
         self._cluster = cluster
-        self._history = history
+        self._quota = quota
         self._held_back = held_back
         self._paced_slots = paced_slots
         self._silence = silence
@@ -60,7 +60,6 @@ class Accounts:
         self._unbooked: dict[int, GroupTime] = {}  # all workers' since then, by group
         self._read_back: dict[int, StoredAccount] = {}
         self._closing = Closing(cluster)
-        self._room = 0  # on the disk, for the history
         self._has_resumed = False
         self._looked = self._next_look = self._next_sweep = 0.0
 
@@ -88,11 +87,11 @@ class Accounts:
         if self._cluster.now >= self._next_look:
             self._look()
         self._closing.tick()
-        self.settle(self._room)
+        self.settle()
 
-    def settle(self, room: int) -> None:
+    def settle(self) -> None:
         """Comes before each write, so that how a job ended is stored along with its tasks' end."""
-        cluster, self._room = self._cluster, room
+        cluster = self._cluster
         if cluster.recovering:  # a standby learns how they ended from the leader's records
             while cluster.turned:
                 if not (job := cluster.turned.popitem()[0]).live:
@@ -102,17 +101,16 @@ class Accounts:
         for _ in range(min(len(cluster.turned), TURNED_AT_ONCE)):
             account = self.account(job := cluster.turned.popitem(last=False)[0])
             if job.error and not job.error_write:
-                job.error_write = self._history.taken + 1
+                job.error_write = self._cluster.history.taken + 1
             if job.live:
                 self._save(account)
                 continue
             self._closing.close(account)
             if account.saved is not None:
                 account.saved = None
-                self._history.replace(Shelf.JOB, row_name(job), None)
-        if spent := cluster.past.write(cluster.now, room, self._history.replace):
-            self._history.reserve(spent)
-            self._room -= 2 * spent
+                self._cluster.history.replace(Shelf.JOB, row_name(job), None)
+        if spent := cluster.past.write(cluster.now, self._quota.spare(), cluster.history.replace):
+            self._cluster.history.reserve(spent)
 
     def take_news(self) -> list[tuple[str, JobRecord]]:
         news, self._closing.news = self._closing.news, []
@@ -194,7 +192,7 @@ class Accounts:
         self._restore()  # again, since recovery has made its jobs end anew
         for name, stored in self._read_back.items():
             if (job := cluster.jobs.get(stored.job)) is None:
-                self._history.replace(Shelf.JOB, name, None)
+                self._cluster.history.replace(Shelf.JOB, name, None)
             elif not stored.running:
                 self._closing.told[job] = True
         self._read_back.clear()
@@ -264,7 +262,7 @@ class Accounts:
 
     def _save(self, account: Account) -> None:
         now = self._cluster.now
-        self._history.replace(Shelf.JOB, row_name(account.job), account.stored(now))
+        self._cluster.history.replace(Shelf.JOB, row_name(account.job), account.stored(now))
         account.changed, account.saved = False, now
 
     def _restore(self) -> None:

@@ -11,8 +11,7 @@ from slackwater.core.scheduler.durable.files import Files
 from slackwater.core.scheduler.durable.holds import Holds
 from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.quota import LITERAL, Quota
-from slackwater.core.state.history import History
+from slackwater.core.scheduler.quota import LITERAL
 from slackwater.core.state.records import Batch, Session
 from slackwater.core.state.stored import (
     Record,
@@ -38,7 +37,7 @@ class Durable:
     A live change is a `commit`, which also journals it. Rows that are read back are `replay`ed.
     """
 
-    def __init__(self, engine: Engine, history: History, quota: Quota) -> None:
+    def __init__(self, engine: Engine) -> None:
         self.sessions: dict[int, StoredSession] = {}
         self.departed: dict[int, None] = {}  # sessions that have ended, oldest first
         self.batches: dict[int, Batch] = {}
@@ -46,22 +45,21 @@ class Durable:
         self.tickets: dict[int, User] = {}
         self.roster: list[str] = []  # as last read back
         self.folder = StoredFolder()
-        self.holds = Holds(engine, history, quota)
+        self.holds = Holds(engine)
         self.files = Files(engine.cluster)
-        self.shared = Shared(self.holds, quota)
+        self.shared = Shared(self.holds, engine.quota)
         self._engine = engine
         self._cluster = engine.cluster
-        self._history = history
-        self._quota = quota
+        self._quota = engine.quota
         self._published: dict[int, str] = {}  # the name of the dataset in each row
 
     def commit(self, shelf: Shelf, name: int, value: object) -> None:
-        self._history.replace(shelf, name, value)
+        self._cluster.history.replace(shelf, name, value)
         self.apply(Record(shelf, name, value))
 
     def commit_batch(self, submit: Submit, blob: bytes) -> Batch:
         key = submit.tasks[0].key
-        self._history.submitted(key, blob)
+        self._cluster.history.submitted(key, blob)
         self.apply(Record(Shelf.BATCH, key, submit, len(blob)))
         return self.batches[key]
 
@@ -122,12 +120,12 @@ class Durable:
 
     def settle(self) -> list[int]:
         """Stops counting what has been forgotten since the last write. Returns its literals."""
-        self._engine.accounts.settle(self._quota.spare())
-        for batch in self._history.dead_batches:
+        self._engine.accounts.settle()
+        for batch in self._cluster.history.dead_batches:
             self._drop_batch(batch.key)
-        for key in self._history.dead_literals:
+        for key in self._cluster.history.dead_literals:
             self._quota.refund(LITERAL, key)
-        return self._history.dead_literals
+        return self._cluster.history.dead_literals
 
     def _name_session(self, number: int, user: str) -> Session:
         session = self.holds.session(number)

@@ -6,10 +6,9 @@ from collections.abc import Sequence
 
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.quota import LITERAL, Quota
+from slackwater.core.scheduler.quota import LITERAL
 from slackwater.core.state import facts
 from slackwater.core.state.facts import Fact
-from slackwater.core.state.history import History
 from slackwater.core.state.records import Result, Session
 from slackwater.protocol.base import Failure
 
@@ -19,19 +18,18 @@ _APPLIED_HERE = {Fact.HELD, Fact.WANTED, Fact.RELEASED, Fact.DETACHED, Fact.SAVE
 class Holds:
     """Applies facts. It is the only writer of a session's `held` and `wanted`."""
 
-    def __init__(self, engine: Engine, history: History, quota: Quota) -> None:
+    def __init__(self, engine: Engine) -> None:
         self._cluster = engine.cluster
         self._lifecycle = engine.lifecycle
         self._delivery = engine.delivery
-        self._history = history
-        self._quota = quota
+        self._quota = engine.quota
         self._tiles = engine.tiles
         self._tiles.hold = self.hold
         self.detached: dict[int, Result] = {}
         self._by_row: dict[tuple[int, int], list[Result]] = {}
 
     def commit(self, result: Result, fact: int, value: int) -> None:
-        self._history.fact(result, fact, value)
+        self._cluster.history.fact(result, fact, value)
         self.apply(result, fact, value)
 
     def apply(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
@@ -51,7 +49,7 @@ class Holds:
         elif value and result.key not in self.detached:
             self.detached[result.key] = result
             self._lifecycle.hold(result)
-            self._lifecycle.watch(result, self)
+            self._lifecycle.watch(result, self._ended)
             self._lifecycle.activate(result)
         elif not value and result.key in self.detached:
             del self.detached[result.key]
@@ -86,7 +84,7 @@ class Holds:
                 self._let_go(session, result)
             yield
 
-    def ended(self, result: Result) -> None:
+    def _ended(self, result: Result) -> None:
         """A detached task has run to its end."""
         if result.key in self.detached:
             self.commit(result, Fact.DETACHED, 0)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from collections import Counter
 from itertools import islice
 
 from slackwater.core.scheduler.placement import locality
@@ -26,7 +25,7 @@ from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.scheduler.placement.windows import window
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.notes import note_parked
-from slackwater.core.state.records import QUEUED, Session, Task, Worker
+from slackwater.core.state.records import QUEUED, Task, Worker
 
 Assignment = tuple[Task, Worker, bool]  # true if the task jumps that worker's own queue
 
@@ -50,14 +49,14 @@ class Placement:
         self._teams = Teams(cluster, self._backlogs)
         self._lanes = Lanes(cluster, self._shares, self._backlogs, self._teams)
         self._stealing = Stealing(cluster, self._backlogs)
-        self._pacing = Pacing(cluster)
-        self._turns = Turns()
+        self.pacing = Pacing(cluster)
+        self.turns = Turns()
         self._stirred = False  # some worker was filled in this policy cycle
 
     @property
     def busy(self) -> bool:
         """Whether `assignments` has more to do, even if nothing else happens."""
-        return bool(self._new or self._backlogs.changed or self._turns)
+        return bool(self._new or self._backlogs.changed or self.turns)
 
     @property
     def idle_workers(self) -> int:
@@ -68,14 +67,6 @@ class Placement:
         lanes = (len(lane) for own in self._lanes.values() for lane in own.values() if lane.first())
         backlogs = (each.queued_and_sent for each in self._backlogs.values() if each.worker.alive)
         return len(self._new) + len(self._parked) + sum(lanes) + sum(backlogs)
-
-    def paced_slots(self) -> Counter[Session]:
-        """Slots that are left empty until a client's results have been used."""
-        return self._pacing.idle_slots()
-
-    def longest_wait(self, now: float) -> float:
-        """For how long some worker has waited for the scheduler to get round to filling it."""
-        return self._turns.longest_wait(now)
 
     def parked(self) -> list[Task]:
         """The first tasks that wait for particular workers to open."""
@@ -97,8 +88,8 @@ class Placement:
         if worker is None or worker.assigned.pop(task.key, None) is None:
             return
         self._shares.returned(task)
-        if self._pacing.waits:
-            self._pacing.ended(task)
+        if self.pacing.waits:
+            self.pacing.ended(task)
         self._backlogs[worker].urgent.pop(task.key, None)
         self._backlogs.changed[worker] = None
 
@@ -115,7 +106,7 @@ class Placement:
         its inputs. [large-parts]
         """
         self._backlogs.idle.pop(worker, None)
-        self._pacing.closed(worker)
+        self.pacing.closed(worker)
         if worker.worth_waiting_for:
             return []
         self._teams.reset()
@@ -129,13 +120,13 @@ class Placement:
             locality.mark_wanted_at_once(self._cluster, new)
             self._route_all(new)
         workers, backlogs.changed = backlogs.changed, {}
-        workers = self._turns.admit(workers, self._cluster.now, behind)
-        workers.update(dict.fromkeys(self._pacing.woken()))
+        workers = self.turns.admit(workers, self._cluster.now, behind)
+        workers.update(dict.fromkeys(self.pacing.woken()))
         # Every free slot is filled before any window, so that no task queues beside an idle worker.
         for worker in workers:
             if worker.open and len(worker.assigned) < worker.slots:
                 self._fill(worker, whole_window=False)
-                is_held = worker.slow or worker in self._pacing.waits
+                is_held = worker.slow or worker in self.pacing.waits
                 if len(worker.assigned) < worker.slots and not is_held:
                     backlogs.idle[worker] = None
         grown, lanes.grown = lanes.grown, {}
@@ -152,7 +143,7 @@ class Placement:
 
     def steal(self) -> None:
         """Called once the assignments have been sent, since it may recall some."""
-        if not self._turns:  # or tasks would be moved for a delay that is the scheduler's
+        if not self.turns:  # or tasks would be moved for a delay that is the scheduler's
             self._stealing.balance()
 
     def tick(self) -> None:
@@ -270,7 +261,7 @@ class Placement:
         backlog = self._backlogs[worker]
         while whole_window or len(worker.assigned) < worker.slots:
             if (share := self._next_share(backlog, from_lanes)) is None:
-                self._pacing.waits.pop(worker, None)
+                self.pacing.waits.pop(worker, None)
                 return
             if not self._serve(share, backlog, whole_window, from_lanes):
                 return
@@ -299,7 +290,7 @@ class Placement:
             if may_yield and lanes.take_earlier_step(task, share, worker):
                 continue
             hurried = queue.is_first_hurried()  # urgent at the worker, but no part of a burst
-            if in_key_order and not hurried and self._pacing.delays(task, share, worker):
+            if in_key_order and not hurried and self.pacing.delays(task, share, worker):
                 self._backlogs.idle.pop(worker, None)
                 return False
             queue.drop_first()
