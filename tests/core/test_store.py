@@ -3,7 +3,7 @@
 from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.enrolment import INVENTORY_PAGE
-from slackwater.core.worker.unclaimed import KEEP_SECONDS
+from slackwater.core.worker.holdings import KEEP_SECONDS
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.tasks import Input

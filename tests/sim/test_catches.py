@@ -72,8 +72,8 @@ def free_on_any_order(self, key, number, free=Store.free):
         free(self, copy.key, copy.number)
 
 
-def overlook_pins(self, slot, job, inputs, crowded, pin=Slots.pin):
-    placed = pin(self, slot, job, inputs, crowded)
+def overlook_pins(self, slot, job, inputs, pin=Slots.pin):
+    placed = pin(self, slot, job, inputs)
     self.unpin(slot)
     return placed
 

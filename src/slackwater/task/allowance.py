@@ -41,8 +41,7 @@ class Allowance:
 
     def untouched(self) -> int:
         """How much is allocated and charged for, but has no pages yet."""
-        size: int = _gate.slackwater_pending()
-        return size
+        return int(_gate.slackwater_pending())
 
     def begin_member(self) -> bool:
         """False if the worker may have given this member of a tile back."""

@@ -28,16 +28,18 @@ class Console:
         self._bytes = self._messages = 0
         self._sent_at = 0.0
         self._warned = False
-        self._stdout, self._stderr = self._open("stdout", 1), self._open("stderr", 2)
+        self._files = [
+            io.TextIOWrapper(sink, "utf-8", "backslashreplace", write_through=True)
+            for sink in (_Sink(self, "stdout", 1), _Sink(self, "stderr", 2))
+        ]
 
     def begin_task(self) -> None:
-        sys.stdout, sys.stderr = self._stdout, self._stderr
+        sys.stdout, sys.stderr = self._files
         warnings.showwarning = self._warn
         self._bytes = self._messages = 0
 
     def end_task(self) -> None:
-        if self._pending:
-            self._flush(len(self._pending))
+        self._flush()
         if self._warned:
             self._warned = False
             with warnings.catch_warnings():  # forgets what was shown: the next user hasn't seen it
@@ -51,16 +53,16 @@ class Console:
             if self._bytes > MAX_TASK_BYTES:
                 return True
             if stream != self._stream or stream == "warning":
-                self._flush(len(self._pending))
+                self._flush()
                 self._stream = stream
                 self._bytes += WARNING_OVERHEAD if self._messages > PROMPT_MESSAGES else 0
             self._pending += data[: max(MAX_TASK_BYTES - self._bytes, 0)]
             self._bytes += len(data)
             if self._bytes > MAX_TASK_BYTES:
-                self._flush(len(self._pending))
+                self._flush()
                 self._send("stderr", f"\n[output past {MAX_TASK_BYTES // KIB} KiB is not shown]\n")
             elif stream == "warning":
-                self._flush(len(self._pending))
+                self._flush()
             elif b"\n" in data and self._is_due():
                 self._flush(self._pending.rfind(b"\n") + 1)
             return True
@@ -72,9 +74,8 @@ class Console:
             or time.monotonic() - self._sent_at >= BATCH_SECONDS
         )
 
-    def _flush(self, size: int) -> None:
-        if size:
-            text = self._pending[:size].decode(errors="replace")
+    def _flush(self, size: int | None = None) -> None:
+        if text := self._pending[:size].decode(errors="replace"):
             del self._pending[:size]
             self._send(self._stream, text)
 
@@ -89,10 +90,6 @@ class Console:
         data = f"{category.__name__}: {message}".encode(errors="backslashreplace")
         if not self.write("warning", data):
             os.write(2, data + b"\n")
-
-    def _open(self, stream: str, descriptor: int) -> io.TextIOWrapper[Any]:
-        sink = _Sink(self, stream, descriptor)
-        return io.TextIOWrapper(sink, "utf-8", "backslashreplace", write_through=True)
 
 
 class _Sink(io.RawIOBase):

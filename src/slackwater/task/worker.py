@@ -163,6 +163,17 @@ def get_worker() -> Worker:
     return current
 
 
+def memory_limit() -> float:
+    """The cap of the worker that runs this task. There is none anywhere else."""
+    return (current and current.memory_limit) or float("inf")
+
+
+def let_go_of_inputs() -> None:
+    """Frees the stored inputs now, if nothing refers to them and no later step needs them."""
+    if task is not None and task.let_go is not None:
+        task.let_go()
+
+
 def _forget_task() -> None:
     global task
     task = None

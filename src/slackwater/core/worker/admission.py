@@ -91,7 +91,7 @@ class Admission:
             if task.from_disk:
                 return first_in_line is not None and self._start_from_disk(task, first_in_line)
             if task.losses_when_staged != store.losses and not task.stepwise:
-                keep_free = 0 if first_in_line else self._keep_free()
+                keep_free = 0 if first_in_line else int(self._ledger.usable * self._reserve_share)
                 short = task.stage(store, task.resident_inputs, keep_free)
                 if short is None:
                     self._tasks.end(task)
@@ -110,11 +110,6 @@ class Admission:
             may_reclaim = may_reclaim and slot is None
         return False
 
-    def _keep_free(self) -> int:
-        """What inputs that are brought in early must leave for tasks that are running."""
-        growth = sum(max(s.expected - s.allowance, 0) for s in self._slots.all if s.task)
-        return int(self._ledger.usable * self._reserve_share) + growth
-
     def _runs_older_task(self, since: float) -> bool:
         return any(
             s.task and s.waiting_since is None and s.started < since for s in self._slots.all
@@ -125,7 +120,7 @@ class Admission:
         slots, usable, now = self._slots, self._ledger.usable, self._store.now
         if self.blocked and task.surprise > slots.share:
             return False  # it might only join those that wait, and hold memory meanwhile
-        expected = task.expected_growth(task.is_crowded(slots.share))
+        expected = task.expected_growth()
         expected += slots.sharing.foreseen(task, slot) if task.reused else 0
         expected += usable if task.reasons and task.ousted >= OUSTED_BEFORE_ALONE else 0
         if expected <= slots.small_grant or not (running := [s for s in slots.all if s.task]):
@@ -185,8 +180,7 @@ class Admission:
 
     def _start(self, task: Task, slot: Process, may_reclaim: bool) -> bool:
         ledger, slots, run = self._ledger, self._slots, task.run
-        crowded = task.is_crowded(slots.share)
-        expected = task.expected_growth(crowded)
+        expected = task.expected_growth()
         if slots.is_cramped(slot, task, expected):
             slots.clear(slot)
             return True
@@ -220,7 +214,7 @@ class Admission:
         planned = expected + slots.small_grant - slot.free_heap
         slot.grow(min(max(planned, least, spare), ledger.available))
         task.waiting_since, task.losses_when_staged = None, -1
-        placed = None if task.stepwise else slots.pin(slot, task, run.inputs, crowded)
+        placed = None if task.stepwise else slots.pin(slot, task, run.inputs)
         order = process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)
         slots.execute(slot, task, order)
         return True

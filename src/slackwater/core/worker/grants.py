@@ -263,15 +263,11 @@ class Grants:
         """Whether other processes may give back enough sooner than the disk could take a result."""
         slots, since = self._slots, self._store.now - size / DISK_ROUND_TRIP_RATE
         young = [s for s in slots.all if s.task and s.waiting_since is None and s.started > since]
-        resting = [each for each in slots.all if not (each.task or each.shrunk)]
-        resting = [each for each in resting if each.request is None]
+        resting = [each for each in slots.all if not (each.task or each.shrunk or each.request)]
         scratch = sum(each.allowance - each.base for each in young)
-        if scratch + sum(each.allowance - each.fresh_size for each in resting) < short:
-            return False
-        for each in resting:
-            if each.is_idle:
-                slots.shrink(each)
-        return True
+        if may_free := scratch + sum(s.allowance - s.fresh_size for s in resting) >= short:
+            slots.shrink_idle()
+        return may_free
 
     def _serve_inputs(self, slot: Process, task: Task) -> int:
         """Stages the next step's inputs, and hands them over if they are there.
@@ -283,8 +279,8 @@ class Grants:
         if short is None:
             self._tasks.end(task)  # an input is out of date
         elif not short and task.has_inputs(self._store):
-            task.losses_when_staged = -1
-            self._answer(slot, process.Granted(self._slots.pin(slot, task, inputs, crowded=True)))
+            task.losses_when_staged, task.is_crowded = -1, True
+            self._answer(slot, process.Granted(self._slots.pin(slot, task, inputs)))
         return short or 0
 
     def _answer(self, slot: Process, granted: process.Granted) -> None:

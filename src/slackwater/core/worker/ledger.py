@@ -22,8 +22,8 @@ class Ledger:
         self.overhead = overhead  # the worker process as measured, and slack
         self.heap = 0  # bookkeeping and tiny results, inside the worker process
         self.allowances = 0  # what task processes may hold
-        self._may_fragment = 0 < span < cap * ARENA_SPAN  # so that the widest gap is a limit too
-        self.arena = _Narrow(span, effects) if self._may_fragment else Extents(cap * ARENA_SPAN)
+        self._may_fragment = 0 < span < cap * ARENA_SPAN
+        self.arena = Extents(span if self._may_fragment else cap * ARENA_SPAN)  # for results
         self.effects = effects
 
     @property
@@ -33,7 +33,10 @@ class Ledger:
     @property
     def available(self) -> int:
         free = self.cap - self.overhead - self.heap - self.allowances - self.arena.used
-        return min(free, self.arena.widest) if self._may_fragment else free
+        if self._may_fragment:  # nothing stays warm then, as a warm gap can't merge with a cold one
+            self._cool(self.arena.warm)
+            return min(free, self.arena.widest)
+        return free
 
     @property
     def untouched(self) -> int:
@@ -68,16 +71,7 @@ class Ledger:
     def settle(self) -> None:
         """Gives back as many warm pages as stand in the way of what has been reserved."""
         if (short := -self.untouched) > 0:
-            self.effects.extend(Punch(*extent) for extent in self.arena.cool(short))
+            self._cool(short)
 
-
-class _Narrow(Extents):
-    """Keeps nothing warm, since a warm gap can't merge with a cold one."""
-
-    def __init__(self, span: int, effects: list[Effect]) -> None:
-        super().__init__(span)
-        self._effects = effects
-
-    def free(self, start: int, size: int) -> None:
-        super().free(start, size)
-        self._effects.extend(Punch(*extent) for extent in self.cool(self.warm))
+    def _cool(self, size: int) -> None:
+        self.effects.extend(Punch(*extent) for extent in self.arena.cool(size))

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from math import inf
+from typing import Any
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -64,7 +65,7 @@ class WorkerMachine:
         self.admission = Admission(store, slots, tasks, 1 - settings.pause_at)
         self._seceding = Seceding(store, slots, tasks, self.admission)
         self._acquiring = Acquiring(store, pausing)
-        self._vouching = Vouching(store)
+        self._vouching = vouching = Vouching(store)
         self._assembling = Assembling(store)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
         self._enrolment = Enrolment(settings, store, tasks)
@@ -72,53 +73,32 @@ class WorkerMachine:
         self._connecting: events.Connected | None = None
         self._heartbeat = heartbeat
         self._reported_at = 0.0
+        self._handlers: dict[type, Callable[[Any], object]] = {
+            Run: tasks.accept,
+            Recall: tasks.recall,
+            File: slots.files.add,
+            link.Source: tasks.source,
+            link.Acquire: self._acquiring.ask,
+            link.Keep: lambda keep: store.keep(keep.key),
+            link.Vouch: vouching.ask,
+            link.Awaited: store.outbox.append,
+            link.WorkerWelcome: self._enrolment.welcomed,
+            link.Stop: lambda _: self._departure.begin(released=True),
+            Stamps: self._enrolment.stamps.merge,
+            events.SlotSaid: lambda said: tasks.slot_said(said.slot, said.message),
+            events.SlotDied: tasks.died,
+            events.Ended: lambda ended: slots.ended(slots.at(ended.slot)),
+            events.Received: lambda got: store.fetched(got.copy, got.address, got.intact),
+            events.Written: lambda written: store.written(written.copy, written.error),
+            events.Loaded: lambda loaded: store.loaded(loaded.copy, loaded.intact),
+            events.Checked: lambda it: vouching.checked(it.copy, it.in_memory, it.on_disk),
+            events.Lagging: lambda lagging: store.lagging(lagging.copy, lagging.silent),
+            events.FoundDamaged: lambda found: store.damaged_on_disk(found.copy),
+        }
 
     def handle(self, event: events.Event, now: float) -> None:
-        """The commonest events come first."""
-        store = self.store
-        store.now = now
-        match event:
-            case events.SlotSaid():
-                self._tasks.slot_said(event.slot, event.message)
-            case Run():
-                store.eviction.owned(event.key, event.user, event.weight)
-                self._tasks.accept(event)
-            case Recall():
-                self._tasks.recall(event)
-            case link.Free():
-                for key, number in event.copies:
-                    store.free(key, number)
-            case link.Source():
-                store.source(event)
-                if event.address is None:
-                    self._tasks.input_gone(event.key)
-            case events.Received():
-                store.fetched(event.copy, event.address, event.intact)
-            case events.Requested():
-                copy = store.lend(event.key, event.checksum, event.follows)
-                self._effects.append(Send(event.ticket, copy))
-            case events.Sent():
-                if event.damaged:
-                    store.damaged_on_disk(event.copy)
-                store.returned(event.copy)
-            case events.Written():
-                store.written(event.copy, event.error)
-            case events.Loaded():
-                store.loaded(event.copy, event.intact)
-            case link.Acquire():
-                self._acquiring.ask(event)
-            case link.Keep():
-                store.keep(event.key)
-            case link.Vouch():
-                self._vouching.ask(event)
-            case events.Checked():
-                self._vouching.checked(event.copy, event.in_memory, event.on_disk)
-            case Assemble() | Directory() | MeasureSections() | SectionSizes():
-                self._assembling.handle(event)
-            case events.ReadBack():
-                store.read_back += event.size
-            case _:
-                self._handle_rarer(event)
+        self.store.now = now
+        self._handlers.get(type(event), self._handle_other)(event)
 
     def ready(self, now: float) -> Ready:
         """Decides what follows from the events since the last call."""
@@ -151,8 +131,23 @@ class WorkerMachine:
         waits = admission.blocked or admission.holding_back or self.health.paused
         return 0.0 if waits or store.leaving else self._reported_at + self._heartbeat
 
-    def _handle_rarer(self, event: events.Event) -> None:
+    def _handle_other(self, event: events.Event) -> None:
+        store = self.store
         match event:
+            case link.Free():
+                for key, number in event.copies:
+                    store.free(key, number)
+            case events.Requested():
+                copy = store.lend(event.key, event.checksum, event.follows)
+                self._effects.append(Send(event.ticket, copy))
+            case events.Sent():
+                if event.damaged:
+                    store.damaged_on_disk(event.copy)
+                store.returned(event.copy)
+            case Assemble() | Directory() | MeasureSections() | SectionSizes():
+                self._assembling.handle(event)
+            case events.ReadBack():
+                store.read_back += event.size
             case events.Signal.TICK:
                 self._tick()
             case events.Signal.HEARTBEAT:
@@ -164,27 +159,11 @@ class WorkerMachine:
                 self.health.disk_rate, self.health.network_rate = event.disk, event.network
                 self.health.sent, self.health.reading = event.sent, event.reading
                 self.store.disk.free_space = event.disk_free
-            case link.Awaited():
-                self._outbox.append(event)
-            case events.Lagging():
-                self.store.lagging(event.copy, event.silent)
-            case events.FoundDamaged():
-                self.store.damaged_on_disk(event.copy)
-            case events.SlotDied():
-                self._tasks.died(event)
-            case events.Ended():
-                self.slots.ended(self.slots.at(event.slot))
-            case File():
-                self.slots.files.add(event)
             case ForgetFile():
                 contexts = (slot.context for slot in self.slots.everyone if slot.task)
                 self.slots.files.forget(event.version, [each.code for each in contexts if each])
             case events.Connected():
                 self._connecting = event
-            case link.WorkerWelcome():
-                self._enrolment.welcomed(event)
-            case Stamps():
-                self._enrolment.stamps.merge(event)
             case events.Signal.DISCONNECTED:
                 self.store.connected = False
                 self._vouching.forget_questions()
@@ -194,8 +173,6 @@ class WorkerMachine:
                 self.health.draining = True
                 self._departure.begin(released=False)
                 self._report_health()
-            case link.Stop():
-                self._departure.begin(released=True)
             case events.Found():
                 self._vouching.unchecked = self._enrolment.restore(event.copies, event.file_size)
 

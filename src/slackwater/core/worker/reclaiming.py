@@ -53,8 +53,7 @@ class Reclaimer:
         enough = store.evict(short)
         if not enough:
             counting = [slots.recount(slot, 0, RECOUNT_SECONDS) for slot in working]
-            for slot in [slot for slot in slots.all if slot.is_idle and not slot.shrunk]:
-                slots.shrink(slot)
+            slots.shrink_idle()
             if any(counting) or any(map(_is_about_to_rest, slots.everyone + slots.tree.ending)):
                 return When.SOON
             patient = bool(working) and store.now - since < PATIENCE_SECONDS

@@ -24,6 +24,7 @@ class Task:
     stepwise: bool  # its inputs don't fit together, so each step asks for its own
     scratch: int  # the memory that it, or a similar task, is known to have needed
     copies_inputs: bool  # it, or a similar task, kept an input after it had ended
+    is_crowded: bool  # even modest inputs must be mapped, given one slot's share of memory
     description: int = 0  # the worker's heap that a bulky Run takes
     awaited: list[Input] = field(default_factory=list)  # inputs on their way into memory
     losses_when_staged: int = -1  # Store.losses, once every input is in memory or on its way
@@ -65,20 +66,16 @@ class Task:
             return []
         return [e for e in self.stored if e.key not in self.loaded] if self.loaded else self.stored
 
-    def shares(self, wanted: Input, crowded: bool) -> bool:
+    def shares(self, wanted: Input) -> bool:
         """Whether an input is mapped from the arena, and not copied."""
         if self.copies_inputs or self.from_disk:
             return False
-        return wanted.size >= (SHARED_IF_HOT if wanted.hot or crowded else ALWAYS_SHARED)
+        return wanted.size >= (SHARED_IF_HOT if wanted.hot or self.is_crowded else ALWAYS_SHARED)
 
-    def is_crowded(self, share: int) -> bool:
-        """Whether even modest inputs must be mapped, given one slot's share of memory."""
-        return not self.stepwise and sum(e.size for e in self.stored if not e.hot) > share // 8
-
-    def expected_growth(self, crowded: bool) -> int:
+    def expected_growth(self) -> int:
         """The memory that it is likely to need, on top of what its process holds."""
         inputs = [] if self.stepwise else self.stored
-        copied = sum(each.size for each in inputs if not self.shares(each, crowded))
+        copied = sum(each.size for each in inputs if not self.shares(each))
         return max(copied + self.run.bulk + self.run.size_hint, self.scratch)
 
     def stage(self, store: Store, inputs: list[Input], keep_free: int = 0) -> int | None:

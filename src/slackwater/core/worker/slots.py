@@ -181,7 +181,15 @@ class Slots(Pool):
 
     def clear(self, slot: Process) -> None:
         """Replaces an idle process, once shrinking it has been tried."""
-        (self.end if slot.shrunk else self.shrink)(slot)
+        if slot.shrunk:
+            return self.end(slot)
+        if slot in self.all:
+            slot.values, slot.users = set(), set()
+        self.tree.order(slot, process.Shrink())
+
+    def shrink_idle(self) -> None:
+        for slot in [each for each in self.all if each.is_idle and not each.shrunk]:
+            self.clear(slot)
 
     def recount(self, slot: Process, keep: int | None = None, older_than: float = -1.0) -> bool:
         """Asks a process what it holds, unless it has said so lately. True until it answers."""
@@ -189,11 +197,6 @@ class Slots(Pool):
             slot.recounting = True
             self.tell(slot, Recount(keep))
         return slot.recounting
-
-    def shrink(self, slot: Process) -> None:
-        if slot in self.all:
-            slot.values, slot.users = set(), set()
-        self.tree.order(slot, process.Shrink())
 
     def became_idle(self, slot: Process) -> None:
         """A process has started, or has carried out an order."""
@@ -228,9 +231,7 @@ class Slots(Pool):
         if self._is_useless(slot) and slot in self.all:
             self.end(slot)
 
-    def pin(
-        self, slot: Process, task: Task, inputs: list[Input], crowded: bool
-    ) -> list[process.Placed]:
+    def pin(self, slot: Process, task: Task, inputs: list[Input]) -> list[process.Placed]:
         all_placed = [process.Placed(e.key, e.checksum, e.size, 0, e.data) for e in inputs]
         for each, placed in zip(inputs, all_placed, strict=True):
             if each.data is not None:
@@ -246,7 +247,7 @@ class Slots(Pool):
                 copy.pins += 1
                 slot.pinned.append(copy)
                 placed.offset, placed.hot = copy.offset, each.hot
-                placed.shared = task.shares(each, crowded)
+                placed.shared = task.shares(each)
         return all_placed
 
     def unpin(self, slot: Process) -> None:

@@ -20,6 +20,7 @@ from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_o
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.live import Loaded, Stale
 from slackwater.protocol.memory import FromGate, Halt, Halted, Holding, NeedMemory, Stage
+from slackwater.protocol.workers import Source
 
 RECENT_RESULTS = 1_024
 MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
@@ -97,6 +98,7 @@ class Tasks:
                 self._halt(slot)
 
     def accept(self, run: link.Run) -> None:
+        self._store.eviction.owned(run.key, run.user, run.weight)
         known, description = self.assigned.get(run.key), 0
         if run.bulk and not run.outline:
             if known is None or not (known.run.outline and known.description):
@@ -114,7 +116,8 @@ class Tasks:
         is_divisible = run.steps > 1 or any(each.members > 1 for each in stored)
         stepwise = is_divisible and size > usable // 2
         copies = run.writes_inputs and size <= usable // 3
-        task = Task(run, stored, stepwise, run.scratch, copies, description)
+        is_crowded = sum(each.size for each in stored if not each.hot) > self._slots.share // 8
+        task = Task(run, stored, stepwise, run.scratch, copies, is_crowded, description)
         self.assigned[run.key] = task
         if not all([self._store.use(each) for each in stored]):
             self.end(task)
@@ -143,8 +146,10 @@ class Tasks:
                 elif stops:
                     self._store.effects.append(Interrupt(slot.index))
 
-    def input_gone(self, key: int) -> None:
-        if key not in self._store.uses or key in self._store.copies:
+    def source(self, source: Source) -> None:
+        """If there is none, the tasks that wait for that input go back."""
+        self._store.source(source)
+        if (key := source.key) not in self._store.uses or key in self._store.copies:
             return
         for task in [t for t in self._slots.queue if any(each.key == key for each in t.stored)]:
             self.end(task)

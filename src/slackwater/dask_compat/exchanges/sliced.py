@@ -23,7 +23,7 @@ from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.slices import CannotSliceError, Side, Slicing, are_alike, frame_of
 from slackwater.system.linux import trim_heap
 from slackwater.task import scratch
-from slackwater.task.cap import let_go_of_inputs, memory_limit
+from slackwater.task.worker import let_go_of_inputs, memory_limit
 
 MOST_WHOLE = 0.6  # of the cap, for a merge that is not sliced
 SLICE = 1 / 24  # of the cap

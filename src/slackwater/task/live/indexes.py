@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from slackwater.protocol.slots import Placed
-from slackwater.task.cap import memory_limit
+from slackwater.task.worker import memory_limit
 
 LEAST_LABELS = 16_384  # which take about 0.3 ms to hash
 BYTES_A_LABEL = 48  # in a hash table that has just doubled
