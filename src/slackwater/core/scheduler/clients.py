@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict, deque
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from slackwater.core.scheduler import culprits
@@ -30,8 +31,7 @@ class _Connection:
     parent: Session | None  # whose task this client is in
     inbox: deque[link.FromClient] = field(default_factory=deque)
     parts: Joiner = field(default_factory=Joiner)
-    finished: list[int] = field(default_factory=list)  # as it heard before it reconnected
-    unsent: set[int] = field(default_factory=set)  # those whose Submit is yet to come again
+    finished: set[int] = field(default_factory=set)  # as it heard before it reconnected
     held_for: float = 0.0  # seconds since one of its changes last found room, if one has not
 
 
@@ -207,9 +207,9 @@ class Clients:
                 if isinstance(message, link.Cancel) and connection.finished:
                     self._spare_finished(session, connection, message)
                 self._intake.take(session, message)
-                if isinstance(message, link.Submit) and connection.unsent:
-                    keys = connection.unsent.intersection([*message.want, *message.hold])
-                    self._count_finished(connection, sorted(keys))
+                if isinstance(message, link.Submit) and connection.finished:
+                    keys = connection.finished.intersection([*message.want, *message.hold])
+                    self._engine.generations.count_finished(self._cluster.results(sorted(keys)))
                 if isinstance(message, link.Settle):  # which does no harm a second time
                     self._coordination.settle(message.receipt, message.undo)
             case Coordinate():
@@ -221,8 +221,8 @@ class Clients:
                     if result := self._cluster.result(key):
                         self._engine.generations.seen_as(result, checksum)
             case link.SeenFinished():
-                connection.finished += self._not_made(message.keys)
-                self._count_finished(connection, message.keys)
+                connection.finished |= self._not_made(message.keys)
+                self._engine.generations.count_finished(self._cluster.results(message.keys))
             case link.Ask():
                 self._questions.ask(session, message)
             case link.Confirmed():
@@ -230,15 +230,9 @@ class Clients:
             case link.Goodbye():
                 self.end(session, for_good=True)
 
-    def _count_finished(self, connection: _Connection, keys: list[int]) -> None:
-        known = self._cluster.results(keys)
-        connection.unsent.update(keys)
-        connection.unsent.difference_update(result.key for result in known)
-        self._engine.generations.count_finished(known)
-
-    def _not_made(self, keys: list[int]) -> list[int]:
+    def _not_made(self, keys: Collection[int]) -> set[int]:
         """As far as is recorded. Their Submit may be yet to come."""
-        return [key for key in keys if not ((each := self._cluster.result(key)) and each.task.made)]
+        return set(keys) - {each.key for each in self._cluster.results(keys) if each.task.made}
 
     def _spare_finished(
         self, session: Session, connection: _Connection, cancel: link.Cancel

@@ -34,7 +34,6 @@ LONGEST_TICK = 0.25  # a longer gap was the scheduler's own stall, and counts ag
 ACK_SECONDS = 0.05  # for which changes are gathered into one write, unless a client is waiting
 RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
 SWEEP_SECONDS = 5.0  # between looks for unused versions of files
-LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error", "error", "old-folder"})
 
 
 class SchedulerMachine:
@@ -82,8 +81,6 @@ class SchedulerMachine:
         self._write_at = self._first_write = inf
         self._catching_up = False
         self._dead_literals: list[int] = []
-        self._warnings: list[str] = []
-        cluster.on_decision = self._log
         cluster.recovering = True
         self._replay(events.Replay(rows))
         if not standby:
@@ -95,8 +92,8 @@ class SchedulerMachine:
 
     def ready(self, now: float, behind: bool = False) -> Ready:
         """Decides what it can in one short turn. `behind`: the driver has further reports."""
-        engine, history = self.engine, self.cluster.history
-        self.cluster.now = now
+        cluster, engine, history = self.cluster, self.engine, self.cluster.history
+        cluster.now = now
         engine.advance(behind)
         self.questions.advance()
         ready = Ready(listening=history.written >= self._first_write or bool(history.error))
@@ -110,8 +107,8 @@ class SchedulerMachine:
         ready.refused_bytes, engine.quota.refused = engine.quota.refused, 0
         if self._dead_literals:
             ready.dead_literals, self._dead_literals = self._dead_literals, []
-        if self._warnings:
-            ready.warnings, self._warnings = self._warnings, []
+        if cluster.warnings:
+            ready.warnings, cluster.warnings = cluster.warnings, []
         if engine.busy:
             ready.again_in, ready.backlog = 0.0, engine.placement.turns.longest_wait(now)
         elif self._write_at < inf:
@@ -241,7 +238,3 @@ class SchedulerMachine:
         if (result := self.cluster.result(event.key)) and not result.holders:
             text = "is kept in the scheduler's state folder, and that copy is missing or damaged"
             self.engine.lifecycle.fail(result.task, Failure(Cause.LOST, text))
-
-    def _log(self, action: str, worker: str, reason: str) -> None:
-        if action in LOGGED_ACTIONS:
-            self._warnings.append(f"{action}: {worker!r}: {reason}" if worker else reason)

@@ -60,9 +60,8 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
     if (options := task.options) is not None:
         run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth
         run.once, run.logs = options.gang is not None, options.logs
-    slow = (
-        task.worker and task.worker.slow
-    )  # with a slow disk, it is given only what fits in memory
+    # A worker with a slow disk is given only what fits in memory.
+    slow = task.worker and task.worker.slow
     if group.size >= LEAST_FORECAST and cluster.room and not (slow and slow.disk > 1):
         run.overflow = _overflow(task, next_use, cluster)
     bulk += COPIES * (inline + len(task.payload))

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter, OrderedDict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from heapq import nlargest
 from itertools import islice
 
@@ -31,6 +31,7 @@ REMEMBERED_DECISIONS = 20_000  # for `explain`; a few MiB
 TRACKED_LARGEST = 64  # results, for `status`, which then needs no search
 SAMPLED_HOT = 500  # the newest, which bounds the time of a policy cycle
 ASSUMED_NETWORK_RATE = 250e6  # bytes a second, until workers have measured it
+LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error", "error", "old-folder"})
 
 
 class Cluster:
@@ -75,7 +76,7 @@ class Cluster:
         self.lag = 0.0  # how late the scheduler has lately been, which any move suffers too
         self.longest_cycle = self.longest_stall = 0.0  # timed by the driver
         self.decisions: deque[tuple[float, str, str, str, str]] = deque(maxlen=REMEMBERED_DECISIONS)
-        self.on_decision: Callable[[str, str, str], None] = lambda action, worker, reason: None
+        self.warnings: list[str] = []  # for the log
         self.worker_mail: dict[Worker, None] = {}
         self.struck: dict[Worker, None] = {}  # have copies to free, which can wait for other mail
         self.client_mail: dict[Session, None] = {}
@@ -139,8 +140,8 @@ class Cluster:
     ) -> None:
         names = about.name if about else "", worker.name if worker else ""
         self.decisions.append((self.now, action, *names, reason))
-        if about is None:
-            self.on_decision(action, names[1], reason)
+        if about is None and action in LOGGED_ACTIONS:
+            self.warnings.append(f"{action}: {worker.name!r}: {reason}" if worker else reason)
 
     def find_workers(self, names: list[str]) -> list[Worker]:
         """The workers that have these names, addresses or hosts."""
