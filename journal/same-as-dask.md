@@ -29,8 +29,40 @@ the versions alternating, in CPU seconds of all processes:
 | Q1, likewise; median of 3 | 6.43 | 8.02 | 6.01 |
 
 Runs vary by more than the versions do: in the first series Q1 took 8.1 against 10.5. But without its
-shortcuts 0.2 was slower than with them on every query tried, and slower than now on all but Q8. An
-exact shortcut would read each file's types and null counts from its footer first. It is not built.
+shortcuts 0.2 was slower than with them on every query tried, and slower than now on all but Q8.
+
+### Taking files apart again, exactly
+
+Of a partition of three files and four columns, reading takes 264 ms of CPU, making frames 55,
+joining them 57 and a filter 116. Their footers take 1 ms. And at scale 20, Dask's partitions give
+32 slots only 16 to 27 tasks.
+
+| Option | |
+|---|---|
+| Join the Arrow tables, and make one frame | 45 ms in place of 112, but the tasks stay few and large. Not built |
+| The client reads every footer | Delays the first task by a read of each file. Not built |
+| **Each task reads the footers of its partition's files** (`reads.py`) | If they differ in a type, or an integer or boolean column has nulls, the partition is joined first as Dask does. For a shuffle, the first file's task then does that and the others give no rows. Only for local files, where a footer is cheap |
+
+Only projections, renaming, comparisons and one filter run on each file: their types follow from
+their inputs' types, where those of 0.2's arithmetic and `dt` did not. A file's frame is first given
+the blocks that joining would give it. Without that step 9 of 12 directed comparisons with Dask
+fail, and without the footers 4. A shuffle takes files as sources only if it drops their index.
+
+Scale 20 on 8 workers of 4 slots and 2 GiB, on a quiet machine of 32 cores. The queries run in turn
+on one cluster, and the versions alternate. Medians of 3, in seconds:
+
+| | 0.2 | `c8ff57a` |
+|---|---|---|
+| All 22 queries | 42.8 (42.4 to 47.1) | 40.8 (40.6 to 42.0) |
+| Their geometric mean | 1.62 | 1.59 |
+| CPU of the whole run | 853 | 788 |
+| Q3 | 2.17 | 2.09 |
+| Q1 | 2.55 | 2.97 |
+| Q14 | 1.06 | 1.68 |
+| Q15 | 0.88 | 0.97 |
+
+Two changes followed, and were not timed on that machine. Q1 and Q15 wrote out the whole joined index
+only to take rows from it, and no longer do. Q14 had [another cause](skew.md#an-index-was-hashed-in-every-task).
 
 ## The seed of a sort
 

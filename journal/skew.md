@@ -150,6 +150,11 @@ Waiting to see a task build the table would be more exact, but each slot would b
 then the holder again. So the index decides: it is long, is no range, and is unsorted or hot. A frame
 that no task looks anything up in pays one copy and one hash table on each worker.
 
+That price showed in TPC-H's Q14, which took 1.68 s against 1.07 on version 0.2. It broadcasts
+partitions that Dask joined from several files, whose row numbers start again in each file and so
+are unsorted. Copying and watching them took 11% of the task processes' samples. Nameless integers
+that repeat are now taken for row numbers.
+
 120 tasks of 20,000 look-ups on four slots, in two runs each on a busy machine:
 
 | | Before | After | Dask |

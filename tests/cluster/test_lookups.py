@@ -64,6 +64,8 @@ def test_a_task_that_changes_the_table_changes_only_its_own_view(rig):
         (lambda table: table.sort_index(), True, 99, True),
         (lambda table: table.reset_index(), True, 99, False),
         (lambda table: table, True, 3, False),
+        (lambda table: pd.concat([table.reset_index()] * 2), True, 99, False),
+        (lambda table: pd.concat([table] * 2).rename_axis("id"), True, 99, True),
     ],
 )
 def test_other_frames_stay_in_the_store(monkeypatch, make, hot, cap, is_kept):

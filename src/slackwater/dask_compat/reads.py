@@ -17,6 +17,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from dask.task_spec import Task
 
+from slackwater.exchange.notes import unspaced
+
 
 @dataclass(frozen=True)
 class Steps:
@@ -44,16 +46,19 @@ def read_files(steps: Steps, reader: Any, parts: list[Any], *outer: Any) -> Any:
     """The rows that pass a filter. Only those are copied to be joined."""
     if not _are_alike(reader, parts):
         return steps.run(steps.join([reader(part) for part in parts]), outer)
-    indexes, places, pieces, count = [], [], [], 0
-    for part in parts:
-        rows = _read(reader, part)
+    indexes: list[Any] = []
+
+    def noted(rows: Any) -> Any:
         indexes.append(rows.index)
-        rows.index = pd.RangeIndex(count, count := count + len(rows))
-        rows = steps.run(rows, outer)
-        places.append(rows.index.to_numpy())
-        pieces.append(rows.reset_index(drop=True))
-    whole, index = steps.join(pieces), indexes[0].append(indexes[1:])
-    whole.index = index if len(whole) == count else index.take(np.concatenate(places))
+        return rows
+
+    whole = steps.join([steps.run(noted(_read(reader, part)), outer) for part in parts])
+    if (joined := _as_one_range(indexes)) is None:
+        whole.index = unspaced(whole.index)
+    elif len(whole) == len(joined):
+        whole.index = joined
+    else:
+        whole.index = joined.take(joined.get_indexer(whole.index))
     return whole
 
 
@@ -77,6 +82,17 @@ def _read(reader: Any, part: Any) -> Any:
         return frame
     runs = [frame.iloc[:, start:stop].reset_index(drop=True) for start, stop in pairwise(edges)]
     return pd.concat(runs, axis=1).set_axis(frame.index).set_axis(frame.columns, axis=1)
+
+
+def _as_one_range(indexes: list[Any]) -> Any:
+    """None unless joining them gives a range."""
+    if not all(isinstance(each, pd.RangeIndex) for each in indexes):
+        return None
+    starts = [each.start for each in indexes if len(each)]
+    if len(set(starts)) < len(starts):  # as is usual, and known without writing the labels out
+        return None
+    joined = indexes[0].append(indexes[1:])
+    return joined if isinstance(joined, pd.RangeIndex) else None
 
 
 def _are_alike(reader: Any, parts: list[Any]) -> bool:

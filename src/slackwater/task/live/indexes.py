@@ -16,6 +16,7 @@ from slackwater.task.worker import memory_limit
 
 LEAST_LABELS = 16_384  # which take about 0.3 ms to hash
 BYTES_A_LABEL = 48  # in a hash table that has just doubled
+SAMPLED = 256  # labels, to find one that repeats
 _NOT_THE_VALUES = (type, types.ModuleType, types.FunctionType)
 
 
@@ -33,7 +34,17 @@ def is_lookup_table(value: Any, placed: Placed) -> bool:
     ]
     if placed.size + BYTES_A_LABEL * sum(map(len, indexes)) > memory_limit() / 2:
         return False
-    return any(placed.hot or not index.is_monotonic_increasing for index in indexes)
+    return any(
+        placed.hot if index.is_monotonic_increasing else not _numbers_rows(index)
+        for index in indexes
+    )
+
+
+def _numbers_rows(index: Any) -> bool:
+    """Whether it is nameless integers that repeat, as when a partition is joined from files."""
+    if index.name is not None or index.dtype.kind != "i":
+        return False
+    return bool(index.isin(index[:SAMPLED]).sum() > SAMPLED)
 
 
 def _instances(value: Any, kind: type) -> Iterator[Any]:
