@@ -25,6 +25,7 @@ since. [The docs](../README.md#documentation) describe today's product.
 | [scheduler-stalls](scheduler-stalls.md) | Keeping each turn of its loop short | Keeping every socket in one process, by [link-processes](link-processes.md) |
 | [link-processes](link-processes.md) | 2,000 workers' links, failing over at the peak, and congestion | |
 | [one-owner](one-owner.md) | One module that writes each fact | |
+| [scheduler-size](scheduler-size.md) | What each new part costs in lines, and why it is not smaller | |
 | [history](history.md) | Keeping past jobs through restarts and floods of small ones | |
 | [one-task](one-task.md) | The latency of `submit(...).result()` | |
 | [placement](placement.md) | Where tasks run, and what each rule gains | Its last section revises the earlier ones' windows, runs and guesses at a wait |
