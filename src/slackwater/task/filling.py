@@ -25,6 +25,7 @@ BYTES_A_HELPER = 128 * MIB
 MOST_HELPERS = 4
 LEAST_CONSUMED = 32 * MIB
 _SMALL_PART = 256 * KIB  # not worth releasing the GIL for
+_CACHED = 512 * KIB  # so much is still in the core's cache to be copied, once it has been hashed
 
 _Piece = tuple[int, list[memoryview]]  # an address, and the bytes that go there
 
@@ -41,17 +42,21 @@ def fill(arena: int, offset: int, result: Serialized) -> int:
 
     def work() -> None:
         for piece in iter(queue.get, None):
-            moved.append(_move(*piece, consumed))
+            moved.append(_move(*piece, consumed, None))
         queue.put(None)
 
     address = pages.map_file(arena, offset, result.size, mmap.MAP_SHARED)
     digest = xxh3_64()
-    with in_threads(work, min(result.size // BYTES_A_HELPER, MOST_HELPERS, usable_cores() - 1)):
-        for piece in _pieces(address, result.parts, PIECE_BYTES):
-            for view in piece[1]:
-                digest.update(view)
-            queue.put(piece)
-        queue.put(None)
+    pieces = _pieces(address, result.parts, PIECE_BYTES)
+    if helpers := min(result.size // BYTES_A_HELPER, MOST_HELPERS, usable_cores() - 1):
+        with in_threads(work, helpers):
+            for piece in pieces:
+                for view in piece[1]:
+                    digest.update(view)
+                queue.put(piece)
+            queue.put(None)
+    else:
+        moved += (_move(*piece, consumed, digest) for piece in pieces)
     pages.unmap(address, result.size)
     if sum(moved) != result.size:
         raise RuntimeError("a thread failed to store its part of the result")
@@ -74,11 +79,13 @@ def _pieces(address: int, parts: list[memoryview], most: int) -> Iterator[_Piece
     yield address, views
 
 
-def _move(address: int, views: list[memoryview], consumed: list[range]) -> int:
+def _move(
+    address: int, views: list[memoryview], consumed: list[range], digest: xxh3_64 | None
+) -> int:
     size = sum(map(len, views))
     pages.make_huge_pages(address, size)
     for window in _pieces(address, views, pages.HUGE_PAGE):
-        _write(*window)
+        _write(*window, digest)
     for view in views if consumed else ():
         source = pages.address_of(view)
         if any(source in span for span in consumed) and not is_in_heap(source):
@@ -86,12 +93,14 @@ def _move(address: int, views: list[memoryview], consumed: list[range]) -> int:
     return size
 
 
-def _write(address: int, views: list[memoryview]) -> None:
+def _write(address: int, views: list[memoryview], digest: xxh3_64 | None) -> None:
     """Leaves nothing mapped: `ArenaMap` may have these pages too, and RSS would count both."""
     size = sum(map(len, views))
     pages.populate_for_reading(address, size)
     target, at = pages.view_of(address, size), 0
-    for view in views:
+    for view in (each[n : n + _CACHED] for each in views for n in range(0, len(each), _CACHED)):
+        if digest is not None:
+            digest.update(view)
         if len(view) < _SMALL_PART:
             target[at : at + len(view)] = view
         else:

@@ -30,6 +30,7 @@ from slackwater.dask_compat.private import List
 from slackwater.dask_compat.twins import stands_for
 from slackwater.exchange import arrays, casts
 from slackwater.exchange.declaring import declare
+from slackwater.system.collector import collector_paused
 
 # A piece is a task of its own unless there are this many for each task that exchanges would take.
 LEAST_PIECES = 1.5
@@ -83,7 +84,8 @@ def install(module: Any) -> None:
         if not is_on():
             return original(*args, **kwargs)
         given = by_name(original, args, kwargs)
-        return ours(**given | ({"method": None} if given.get("method") == "p2p" else {}))
+        with collector_paused():
+            return ours(**given | ({"method": None} if given.get("method") == "p2p" else {}))
 
     divert(rechunk, route)
 
