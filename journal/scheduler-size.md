@@ -39,6 +39,7 @@ needs a fifth of the logic to go, and we found no such amount that no feature or
 |---|---|---|
 | Keep each shared fact in one place: the journal's outbox, the disk's error, who is an operator, the loss of a copy, what a client saw finish | -167 | Done |
 | Hand twelve parts one object that has all the lower ones | -112, before that object's own file | Tried, and not kept. Every part could then reach every other, and no logic goes |
+| Record facts through functions, with no object to hand round | -9 | Tried, and not kept. Every call grew longer |
 | Delete the rules that no scenario misses | 0 | See below |
 | Move `succession`, `ancestry` and the accounts' reports to other folders | About -500 | Not done: the product would be no smaller |
 
