@@ -70,8 +70,17 @@ def test_the_night_needs_few_tiles_and_what_is_kept_is_apart_from_its_summaries(
 
 def test_few_tasks_for_each_slot_or_little_memory_make_no_tiles():
     graph, answer = Nightly(Size(nodes=4)).graph
-    for room in ((40, GIB), (4, GIB // 32), (0, 0)):
+    for room in ((40, GIB), (80, 64 * GIB), (4, GIB // 32), (0, 0)):
         assert not any(task.members for task in specs(graph, [answer], *room))
+
+
+def test_a_medium_job_is_tiled_if_its_results_are_small_or_there_is_room_for_large_ones():
+    for block_bytes, expected in ((8_000, True), (4 << 20, False)):
+        x = da.ones(500 * block_bytes, chunks=block_bytes, dtype="u1").sum()
+        tasks = specs(collections_to_expr([x]), x.__dask_keys__(), 16)
+        assert any(task.members for task in tasks) == expected
+    graph, answer = Nightly(Size(nodes=4)).graph
+    assert any(task.members for task in specs(graph, [answer], 40, 2 * GIB))
 
 
 def test_a_long_band_is_divided_and_a_cycle_is_still_named(tiled):

@@ -150,7 +150,7 @@ class Compiled:
             refuse_many_inputs(name_of(topology.keys[chains.last[widest]]), int(inputs[widest]))
         reserves = choices[0] is not None and bool(choices[0].resources)
         is_plain = kinds is None and not (exchanges.meetings or reserves)
-        tiling = tiles.cut(chains.edges, outputs, _usual(sizes), room) if is_plain else None
+        tiling = tiles.cut(chains.edges, outputs, sizes, room) if is_plain else None
         try:
             sequence, heads = _in_order(chains.edges, outputs, sizes, tiling)
         except Cycle as cycle:
@@ -332,12 +332,6 @@ class Compiled:
         names = [repr(self._topology.keys[n]) for n in numbers[:SHOWN_CYCLE_KEYS]]
         names.append(names[0] if len(numbers) <= SHOWN_CYCLE_KEYS else "...")
         return GraphError(f"the graph has a cycle: {' needs '.join(names)}")
-
-
-def _usual(sizes: Sizes | None) -> float:
-    """The size that nine known results in ten are within, or 0."""
-    known = np.empty(0) if sizes is None else sizes[~np.isnan(sizes)]
-    return float(np.quantile(known, 0.9)) if len(known) else 0.0
 
 
 def _in_order(

@@ -20,11 +20,15 @@ from slackwater.config.limits import MIB, MOST_MEMBERS, TILE_SHARE
 from slackwater.graph import native
 from slackwater.graph.edges import Edges, Numbers
 from slackwater.graph.fusion import WIDELY_SHARED
+from slackwater.graph.ordering import Sizes
 
-FEWEST_CHAINS = 4_096  # a smaller graph costs the scheduler less than half a second
-BANDS_A_SLOT = 32  # at least, so that the last tiles leave slots idle for little of the time
+FEWEST_CHAINS = 512  # a smaller graph costs the scheduler less than a twentieth of a second
+# The least bands for each slot, whose tails idle workers are given. Few will do for results that are
+# surely small. With others, where they go matters more than what they cost to schedule.
+MANY_BANDS, FEW_BANDS = 32, 4
 NARROWEST, WIDEST = 4, 32  # roots in a band
 ASSUMED_BYTES = MIB  # of a result whose size is not known; a tile of larger ones is cut as it runs
+FEARED_BYTES = 16 * MIB  # likewise, for which few bands must leave room
 USES_A_SLOT = 4  # of an input that every worker will hold
 MOST_INPUTS = 1_024  # of a member, so that a tile is within the limit on inputs
 LEAST_GAIN = 1.5  # times fewer tasks for the scheduler
@@ -44,8 +48,8 @@ class Tiles:
     edges: Edges  # between tiles
 
 
-def cut(edges: Edges, outputs: Numbers, result_bytes: float, room: Room) -> Tiles | None:
-    """None if tiles would not pay. `result_bytes` is the usual size, or 0 if that isn't known."""
+def cut(edges: Edges, outputs: Numbers, sizes: Sizes | None, room: Room) -> Tiles | None:
+    """None if tiles would not pay."""
     if edges.size < FEWEST_CHAINS:
         return None
     slots, memory = room()
@@ -53,8 +57,7 @@ def cut(edges: Edges, outputs: Numbers, result_bytes: float, room: Room) -> Tile
     popular = uses >= WIDELY_SHARED
     local = edges.where(uses[edges.needed] < max(WIDELY_SHARED, USES_A_SLOT * slots))
     roots = np.count_nonzero(local.reversed().uses() == 0)
-    fitting = memory // TILE_SHARE / (result_bytes or ASSUMED_BYTES)
-    if not slots or not (width := band_width(roots / slots, fitting)):
+    if not slots or not (width := band_width(roots / slots, memory, sizes)):
         return None
     edges, starts = edges.sorted()
     if (order := _depth_first(edges, starts, outputs)) is None:
@@ -68,9 +71,14 @@ def cut(edges: Edges, outputs: Numbers, result_bytes: float, room: Room) -> Tile
     return tiles if pays(tiles, edges, level) else None
 
 
-def band_width(roots_a_slot: float, fitting: float) -> int:
+def band_width(roots_a_slot: float, memory: int, sizes: Sizes | None) -> int:
     """A power of two, as the branches of Dask's reductions are. 0 if it would be too narrow."""
-    most = int(min(roots_a_slot / BANDS_A_SLOT, fitting, WIDEST))
+    known = np.empty(0) if sizes is None else sizes[~np.isnan(sizes)]
+    usual, budget = np.quantile(known, 0.9) if len(known) else 0, memory // TILE_SHARE
+    width = min(roots_a_slot / MANY_BANDS, budget / (usual or ASSUMED_BYTES))
+    if known.max(initial=0) <= ASSUMED_BYTES:
+        width = max(width, min(roots_a_slot / FEW_BANDS, budget / (usual or FEARED_BYTES)))
+    most = int(min(width, WIDEST))
     return 1 << most.bit_length() - 1 if most >= NARROWEST else 0
 
 

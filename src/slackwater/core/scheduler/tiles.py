@@ -24,9 +24,10 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.scheduler.tuning import (
     FEW_INPUTS,
+    LONG_TILE_SECONDS,
     MOSTLY_LOCAL,
     OPENED_AT_ONCE,
-    OVERDUE_TIMES,
+    OVERDUE_SECONDS,
     UNSUITED_TILES,
 )
 from slackwater.core.state.cluster import Cluster
@@ -143,8 +144,9 @@ class Tiles:
 
     def reshapes(self, task: Task, worker: Worker) -> bool:
         """Whether a tile that is about to be sent has been changed, and so must start over."""
-        tile, is_unsuited = task.tile, task.group.job.unsuited_tiles >= UNSUITED_TILES
+        tile, is_unsuited = task.tile, task.group.job.is_unsuited
         assert tile is not None
+        is_unsuited |= task.group.seconds > LONG_TILE_SECONDS
         if task.may_cut and (is_unsuited or task.reserves or _has_awkward_inputs(task, worker)):
             self.open(task)  # its members are better off apart
             return True
@@ -157,10 +159,11 @@ class Tiles:
     def unsuited(self, task: Task) -> None:
         """Its results were too large to keep together, or could not be stored."""
         job = task.group.job
-        if job.unsuited_tiles * task.steps >= task.group.report.tasks // 4:  # not a rare one
-            job.unsuited_tiles += 1
-            if job.unsuited_tiles == UNSUITED_TILES:
-                self._lifecycle.chores.start(self._open_all(job))
+        job.unsuited_tiles += 1
+        is_common = job.unsuited_tiles * task.steps >= task.group.report.tasks // 4
+        if is_common and job.unsuited_tiles >= UNSUITED_TILES and not job.is_unsuited:
+            job.is_unsuited = True
+            self._lifecycle.chores.start(self._open_all(job))
 
     def advance(self) -> None:
         """Once all that is unneeded has gone, cuts the tiles that have lost only some users."""
@@ -172,14 +175,14 @@ class Tiles:
                     self.open(task)
 
     def cycle(self, idle_workers: int) -> None:
-        """While workers are idle, asks for the tails of tiles that are taking unusually long."""
+        """While workers are idle, asks for the tails of tiles that are taking a while."""
         since, self._running_since, now = self._running_since, {}, self._cluster.now
         for worker in self._cluster.workers.values() if idle_workers else ():
             for task in islice(worker.assigned.values(), worker.slots):
                 if not task.may_cut:
                     continue
                 self._running_since[task] = began = since.get(task, now)
-                if idle_workers > 0 and now - began > OVERDUE_TIMES * task.group.seconds:
+                if idle_workers > 0 and now - began > OVERDUE_SECONDS:
                     self._states.recall(task, stop=False)
                     idle_workers -= 1
 

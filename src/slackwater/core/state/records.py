@@ -281,7 +281,8 @@ class Job:
     in_memory: int = 0  # bytes of every copy of its results
     spilled_bytes: int = 0  # and of those that are only on disk
     peak: int = 0
-    unsuited_tiles: int = 0
+    unsuited_tiles: int = 0  # cut for their results
+    is_unsuited: bool = False  # so many were that all its tiles are opened
     slowed_by: dict[str, str] = field(default_factory=dict)  # machines, with what was slow there
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`
