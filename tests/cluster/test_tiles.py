@@ -141,6 +141,21 @@ def test_large_and_unpicklable_results_end_a_tile(client, log):
         assert client.compute(delayed(sum)(ends)).result() == 28
 
 
+def test_a_job_whose_first_tiles_fit_is_opened_when_the_next_do_not(tiled):
+    tiled(4)
+    sizes = [9] * 4 * 4 + [12_000_000] * 4 * 16
+    parts = [delayed(bytes)(size, pure=False) for size in sizes]
+    total = delayed(sum)([delayed(len)(each) for each in parts])
+    again = delayed(sum)([delayed(lambda part, _: len(part))(each, total) for each in parts])
+    with (
+        LocalCluster(n_workers=1, threads_per_worker=1, memory_limit="256MiB") as cluster,
+        Client(cluster, set_as_default=False) as client,
+    ):
+        assert client.compute(again).result() == sum(sizes)
+        (tiles,) = [each for each in client.report()["groups"] if each["name"] == "bytes"]
+    assert tiles["runs"] > 4 + 3 * 16  # a tile that is cut as it runs takes three, and not four
+
+
 def test_a_task_fits_that_takes_a_little_from_each_of_many_bundles(client, log):
     parts = [delayed(bytes)(1_500_000 if row % 8 else 9, pure=False) for row in range(8 * 36)]
     sizes = delayed(sum)([delayed(len)(each) for each in parts])

@@ -23,8 +23,8 @@ from slackwater.graph.fusion import WIDELY_SHARED
 from slackwater.graph.ordering import Sizes
 
 FEWEST_CHAINS = 512  # a smaller graph costs the scheduler less than a twentieth of a second
-# The least bands for each slot, whose tails idle workers are given. Few will do for results that are
-# surely small. With others, where they go matters more than what they cost to schedule.
+# The least bands for each slot. Few will do if results are surely small, as idle workers are given
+# the last tiles' tails. Where other results go matters more than what they cost to schedule.
 MANY_BANDS, FEW_BANDS = 32, 4
 NARROWEST, WIDEST = 4, 32  # roots in a band
 ASSUMED_BYTES = MIB  # of a result whose size is not known; a tile of larger ones is cut as it runs
