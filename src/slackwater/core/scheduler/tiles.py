@@ -169,10 +169,7 @@ class Tiles:
         """Once all that is unneeded has gone, cuts the tiles that have lost only some users."""
         if self._states.doubted and not self._lifecycle.is_letting_go:
             for task in some_of(self._states.doubted):
-                if task.may_cut and task.state == RUNNING:
-                    self._states.recall(task, stop=False)
-                elif task.may_cut and task.active:
-                    self.open(task)
+                self._take_apart(task)
 
     def cycle(self, idle_workers: int) -> None:
         """While workers are idle, asks for the tails of tiles that are taking a while."""
@@ -223,13 +220,18 @@ class Tiles:
         if group is None:
             self._lifecycle.activate(task.result)
 
+    def _take_apart(self, task: Task) -> None:
+        if task.may_cut and task.state == RUNNING:
+            self._states.recall(task, stop=False)
+        elif task.may_cut and task.active:
+            self.open(task)
+
     def _open_all(self, job: Job) -> Chore:
         for tasks in self._cluster.tasks.pages():
             tiles = [task for task in tasks if task.may_cut and task.group.job is job]
             for start in range(0, len(tiles) or 1, OPENED_AT_ONCE):
                 for task in tiles[start : start + OPENED_AT_ONCE]:
-                    if task.may_cut and task.active and task.state != RUNNING:
-                        self.open(task)
+                    self._take_apart(task)
                 yield
 
 
