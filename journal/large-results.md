@@ -86,6 +86,19 @@ of a first touch, which made first runs 1.6 times Dask's speed on the first mach
 freed memory to avoid it would take that memory from the machine's other users. In one of the three
 runs a worker fetched the table twice.
 
+## Hashing while copying
+
+Storing results took a fifth of the task processes' samples in `anomalies`, and a tenth in `sessions`.
+Each piece of 32 MiB was hashed and then copied, and so read from memory twice. Milliseconds of CPU
+for both, in two runs on a busy machine:
+
+| Hashed and then copied at a time | 32 MiB | 2 MiB | **512 KiB** | 128 KiB |
+|---|---|---|---|---|
+| | 8.2, 8.2 | 6.7, 6.9 | 5.7, 4.9 | 6.2, 5.8 |
+
+Storing 30 MiB in pages that exist went from 6.7 to 8.4 ms down to 3.4 to 5.7, in three runs. A result
+that is large enough for helper threads is still hashed by one thread while the others copy.
+
 ## Small tasks
 
 Of a `nightly` task's CPU in the task process, about 60% is its own code, 6% writing the result,

@@ -94,6 +94,26 @@ The simulator showed the same once its messages took 40 ms.
   cheap source it would only add spilling, and it changes how often a user's function is called.
   It is not built.
 
+## Before the first task
+
+For 28 workers, on a busy machine, in seconds:
+
+| | `anomalies` | `sessions` |
+|---|---|---|
+| The client imports its libraries, inside the timed part | 1.3 to 2.2 | 1.9 |
+| It builds the collection | 2.2, of which 0.8 collecting garbage | Under 0.1 |
+| It compiles the graph | 1.4 to 2.3 | 0.6 |
+| The first tasks import the same libraries | About 1.5 | Not timed alone |
+
+The collector is now paused during a rechunk, which leaves 0.2 to 0.3 s of that 0.8.
+
+Workers could import while the client works. Told when it starts to compile, they would gain 1.5 s
+of 50 in `anomalies`, and 0.6 in `sessions`, for a new message to every worker. Told when it connects or
+imports, they would load NumPy before a `client.run` has set its variables. Neither is built.
+
+Without compiled `.pyc` files, `import dask.dataframe` took 6.2 s against 3.4 on the same busy machine,
+and every process pays that. `uv` compiles them only with `--compile-bytecode`.
+
 ## What is left
 
 - Only arrays have sizes, so dataframes and delayed calls are never cut. Nor is a graph in tiles.

@@ -63,6 +63,7 @@ on one cluster, and the versions alternate. Medians of 3, in seconds:
 
 Two changes followed, and were not timed on that machine. Q1 and Q15 wrote out the whole joined index
 only to take rows from it, and no longer do. Q14 had [another cause](skew.md#an-index-was-hashed-in-every-task).
+On a busy machine with two workers, Q14 then took 4.3 s against 0.2's 4.1, and Q15 3.0 against 3.2.
 
 ## The seed of a sort
 
