@@ -8,6 +8,7 @@ from simulator.workloads import persist, scan
 from slackwater.config.limits import GIB, MIB
 from slackwater.observe.causes import main_cause
 from slackwater.observe.findings import remarks
+from slackwater.protocol.clients import Options
 from slackwater.protocol.workers import Awaited
 
 
@@ -216,3 +217,33 @@ def test_a_disk_that_slows_while_it_is_only_read_is_named_and_not_waited_for():
     clean, sick = shuffled(1), shuffled(100)
     assert sick.clock.now < 1.6 * clean.clock.now and not clean.totals.tasks_recomputed
     assert "disk" in str(slow := sick.cluster.workers["w3"].slow) and "link" not in str(slow)
+
+
+def test_the_worker_that_is_last_at_a_barrier_does_not_keep_what_follows():
+    """It is too little slower for a verdict, and the steps have no siblings to compare with."""
+    stage = warmed(8)
+    stage.cause.slow_tasks("w3", 3)
+
+    def program(client):
+        tasks = [client.task("fit", seconds=1.0) for _ in range(100)]
+        tasks.append(client.task("total", tasks[:]))
+        for step in range(10):
+            tasks.append(client.task(f"step{step}", tasks[-1:], seconds=1.0))
+        yield from shapes.finish(client, tasks)
+
+    assert seconds_of(stage, program) < 100 / (7 + 1 / 3) + 3 + 10 + 1
+    assert not slow_names(stage)
+
+
+def test_a_slow_worker_passes_on_long_tasks_whose_inputs_are_soon_copied():
+    stage = warmed(4)
+    stage.cause.slow_tasks("w3", 6)
+
+    def program(client):
+        tasks = [client.task("part", seconds=1.0) for _ in range(200)]
+        tasks.append(client.task("part", tasks[:], MIB, 1.0, options=Options(workers=["w3"])))
+        for _ in range(8):
+            tasks.append(client.task("part", tasks[-1:], MIB, 1.0))
+        yield from shapes.finish(client, tasks)
+
+    assert seconds_of(stage, program) < 200 / (3 + 1 / 6) + 6 + 6 + 8 + 1

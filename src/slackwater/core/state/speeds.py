@@ -20,6 +20,7 @@ from slackwater.protocol.workers import Health
 
 # Times the median. Healthy machines that are short of CPU were seen to differ 3, 9 and 5 times.
 SLOW_TASKS, SLOW_DISK, SLOW_LINK = 3.5, 12.0, 8.0
+LAGGING = 1.5  # too little for a verdict, but enough to go last among free workers
 # A machine sends slowly if for so many counts it sends that much less than most have, while a third
 # of the workers wait for it, or so many, and far more than wait for others. Few machines are sick.
 STRAINED_COUNTS, SLOW_SENDER, SLOWEST = 2, 5.0, 100.0
@@ -171,6 +172,10 @@ class Speeds:
                 self._judge(worker, slow.disk if slow else 1.0, slow.link if slow else 1.0)
         return seconds if worker.slow is None else seconds / worker.slow.tasks
 
+    def lags(self, worker: Worker) -> bool:
+        """This never lapses, since it costs a worker only the tasks that others are free for."""
+        return worker.pace >= LAGGING * self._typical
+
     def awaited(self, senders: list[Worker], reader: Worker) -> None:
         for sender in senders:
             self._senders.readers[sender.host].add(reader)
@@ -207,7 +212,7 @@ class Speeds:
         self.slow = {}
         for worker in workers:
             if worker.slow is not None and worker.pace_lapses < now:
-                worker.pace = min(worker.pace, self._typical)
+                worker.pace = min(worker.pace, 2 * self._typical)
             if worker.slow is not None or worker.host in disks or worker.host in links:
                 self._judge(worker, disks.get(worker.host, 1.0), links.get(worker.host, 1.0))
         if self.slow:

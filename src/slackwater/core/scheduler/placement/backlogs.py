@@ -101,11 +101,11 @@ class Backlogs(dict[Worker, Backlog]):
 
     def arrange_idle(self, by_machine: bool) -> None:
         """Puts each machine's workers together, or else the emptiest first, machines in turn."""
-        turns = Counter[str]()
+        turns, lags = Counter[str](), self._cluster.speeds.lags
 
-        def turn(worker: Worker) -> tuple[bool, int]:
+        def turn(worker: Worker) -> tuple[bool, bool, int]:
             turns[worker.host] += 1
-            return worker.load >= FILLING / 2, turns[worker.host]
+            return lags(worker), worker.load >= FILLING / 2, turns[worker.host]
 
         if by_machine:
             self.idle = dict.fromkeys(sorted(self.idle, key=lambda worker: worker.host))

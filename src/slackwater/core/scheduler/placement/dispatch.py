@@ -27,6 +27,8 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import QUEUED, Task, Worker
 
+TRIFLING = 100  # a copy that saves so many times its own time can't crowd a link
+
 Assignment = tuple[Task, Worker, bool]  # true if the task jumps that worker's own queue
 
 
@@ -125,10 +127,14 @@ class Placement:
         # Every free slot is filled before any window, so that no task queues beside an idle worker.
         for worker in workers:
             if worker.open and len(worker.assigned) < worker.slots:
-                self._fill(worker, whole_window=False)
+                # What is now ready may have waited for this worker, as it is the slowest.
+                defers = bool(backlogs.idle) and self._cluster.speeds.lags(worker)
+                self._fill(worker, whole_window=False, from_lanes=not defers)
                 is_held = worker.slow or worker in self.pacing.waits
                 if len(worker.assigned) < worker.slots and not is_held:
                     backlogs.idle[worker] = None
+                if defers:
+                    backlogs.put_last(worker)
         grown, lanes.grown = lanes.grown, {}
         for lane in grown if backlogs.idle else ():
             workers.update(dict.fromkeys(self._offer(lane)))
@@ -306,9 +312,12 @@ class Placement:
 
     def _relief(self, task: Task, share: Share, slow: Worker, last: Worker | None) -> Worker | None:
         """A worker to take a slow one's task, and its neighbours while that pays. [slow-tasks]"""
-        # Kept bytes leave only by stealing, which books the links, unless it is all but stopped.
-        is_stopped = slow.slow is not None and slow.slow.tasks >= STUCK_TIMES
-        if not is_stopped and locality.home(task, self._backlogs) is slow:
+        # Kept bytes leave only by stealing, which books the links, unless it is all but stopped
+        # or they take next to no time beside what the task would lose here.
+        times = slow.slow.tasks if slow.slow else 1.0
+        copying = sum(dep.size for dep in task.deps if not dep.hot) / self._cluster.network_rate
+        is_dear = (times - 1) * task.group.seconds <= TRIFLING * copying
+        if times < STUCK_TIMES and is_dear and locality.home(task, self._backlogs) is slow:
             return None
         backlogs, waiting = self._backlogs, sum(map(len, self._lanes.get(share, {}).values()))
         same = last and backlogs.sooner_than(slow, task, waiting, [last])
