@@ -53,7 +53,8 @@ since. [The docs](../README.md#documentation) describe today's product.
 |---|---|---|
 | [shuffles](shuffles.md) | Dask's task shuffle on a store of bytes | All but the fusing of column operations, by [exchange](exchange.md) |
 | [exchange](exchange.md) | Moving each byte once, with exactly Dask's outputs | When and where a second hop regroups, by [moving-bytes](moving-bytes.md) |
-| [moving-bytes](moving-bytes.md) | Bringing an exchange near its links' rate | |
+| [moving-bytes](moving-bytes.md) | Bringing an exchange near its links' rate | Where a second hop regroups, and how large a group is, by [sites](sites.md) |
+| [sites](sites.md) | Two hops at any width, where a lost machine costs about its share | |
 | [skew](skew.md) | Joining a heavy key in slices, and hashing a lookup table once | |
 
 ## Task processes

@@ -12,7 +12,7 @@ from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
-from slackwater.core.scheduler.placement.teams import Teams, has_team
+from slackwater.core.scheduler.placement.teams import Teams, group_made, has_team
 from slackwater.core.scheduler.placement.tuning import (
     LANE_INPUT,
     LEAST_WAITING,
@@ -141,13 +141,12 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
     def take_run(self, lane: Lane, worker: Worker) -> None:
         """Moves a worker's part of a lane, from its front, to that worker's backlog."""
         cluster, share, turns = self._cluster, lane.share, self._turns
-        if (head := lane.first()) is not None and (group := _group_made(head)):
-            while (task := lane.first()) is not None and _group_made(task) == group:
+        if (head := lane.first()) is not None and (group := group_made(head)):
+            while (task := lane.first()) is not None and group_made(task) == group:
                 lane.drop_first()
-                self._backlogs.add(
-                    task, share, member := self._teams.member_for(task, worker) or worker
-                )
-                if member is not worker:
+                member = self._teams.member_for(task, worker) or worker
+                self._backlogs.add(task, share, member)
+                if member is not worker:  # or it would be offered the next group
                     self._backlogs.idle.pop(member, None)
         elif head is not None:
             part = worker.slots / cluster.slots
@@ -177,12 +176,6 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
                 del self._nested[share.depth]
 
 
-def _group_made(task: Task) -> tuple[int, int] | None:
-    """That of a wide exchange's source, which leaves its lane with the rest of its group."""
-    options = task.options
-    return options.source_group if options and options.team and not options.regroups else None
-
-
 def _want_of_workers(lane: Lane, worker: Worker) -> tuple[bool, float]:
     return not missing_bytes(lane.hot, worker), len(lane) / (1 + len(lane.hot[0].holders or ()))
 
@@ -196,7 +189,7 @@ def _take_neighbours(lane: Lane, most: int, budget: int) -> list[Task]:
     """
     run: list[Task] = []
     made = previous_use = 0
-    while len(run) < most and (task := lane.first()) is not None and not _group_made(task):
+    while len(run) < most and (task := lane.first()) is not None and not group_made(task):
         group, use = task.group, last_use(task.result)
         # One that outlasts its group is kept wherever it runs, so it is no reason to stop.
         if use and (use < group.last_key or use == previous_use):

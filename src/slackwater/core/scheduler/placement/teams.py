@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from collections import Counter, deque
-from itertools import chain, groupby, islice
+from collections import deque
+from itertools import chain, islice
 from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
@@ -11,14 +11,13 @@ from slackwater.core.scheduler.placement.tuning import (
     LEAST_LEAVING_SECONDS,
     LINK_SHARE,
     MEMBERS_COMPARED,
-    ONE_MACHINE,
     SAMPLE,
     SOURCE_MOVE_SECONDS,
 )
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.layout import Layout, Slots, part
 from slackwater.core.state.records import Job, Task, Worker
 from slackwater.exchange.blocks import MOST_PEERS
-from slackwater.exchange.sites import sites_of
 
 STRAND_COPIES = 6  # of its data, that a task must outlast to leave its strand's machine
 NEW_LINKS_SECONDS = 0.2  # to open one to each site
@@ -27,6 +26,12 @@ RESTING_SECONDS = 2.0  # with no task of any team, after which workers are weigh
 
 def has_team(task: Task) -> bool:
     return task.options is not None and task.options.team is not None
+
+
+def group_made(task: Task) -> tuple[int, int] | None:
+    """That of a wide exchange's source, which leaves its lane with the rest of its group."""
+    options = task.options
+    return options.source_group if options and options.team and not options.regroups else None
 
 
 def is_two_hop_source(task: Task) -> bool:
@@ -68,20 +73,6 @@ def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker)
     return moved / (cluster.network_rate * LINK_SHARE)
 
 
-def _weight(worker: Worker) -> int:
-    """Its slots, or fewer in proportion as it is slow."""
-    return worker.slots if worker.slow is None else round(worker.slots / max(worker.slow))
-
-
-def _part(slots: list[Worker], index: int, count: int) -> deque[Worker]:
-    start, stop = (len(slots) * each // count for each in (index, index + 1))
-    slots = slots[start : max(stop, start + 1)]
-    for host, share in Counter(each.host for each in slots).most_common(1):
-        if share >= ONE_MACHINE * len(slots):
-            slots = [each for each in slots if each.host == host]
-    return deque(dict.fromkeys(slots))
-
-
 class Teams:
     """Team r of K is the r-th of K equal parts of all slots, or of a site's, by machine and name.
 
@@ -96,65 +87,50 @@ class Teams:
     def __init__(self, cluster: Cluster, backlogs: Backlogs) -> None:
         self._cluster = cluster
         self._backlogs = backlogs
-        self._slots: list[Worker] = []
-        self._sites: dict[Worker, list[Worker]] = {}  # the slots of each one's site
+        self._layout: Layout | None = None
         self._weights: dict[Worker, int] = {}
         self._worked = 0.0  # when teams were last seen at work
-        self._members: dict[tuple[Worker | None, int, int], deque[Worker]] = {}
+        self._members: dict[tuple[int, int, int], deque[Worker]] = {}
         self._takers: dict[tuple[Job, int], Worker] = {}  # of groups that are being made
 
     def reset(self) -> None:
         """The workers may have changed."""
         sent = (task for worker in self._weights for task in islice(worker.assigned.values(), 1))
-        if self._slots or any(map(has_team, sent)):
+        if self._layout or any(map(has_team, sent)):
             self._worked = self._cluster.now
         elif self._cluster.now - self._worked > RESTING_SECONDS:
             self._weights = {}
-        self._slots, self._sites, self._members = [], {}, {}
+        self._layout, self._members = None, {}
         self._takers = {key: w for key, w in self._takers.items() if key[0].active and w.alive}
 
     def member_for(self, task: Task, taker: Worker | None = None) -> Worker | None:
         """None if none takes work, or if no crew has its group and no `taker` offers to."""
-        options, slots = task.options, self._slots or self._lay_out()
+        layout = self._layout = self._layout or Layout(
+            self._cluster.workers.values(), self._weights
+        )
+        options, self._weights = task.options, layout.weights
         assert options is not None and options.team is not None
         if options.source_group is None:
-            return self._least_loaded(None, slots, *options.team)
+            return self._least_loaded(layout.slots, *options.team)
         key, crews = (task.group.job, options.source_group[0]), options.source_group[1]
         if options.regroups:  # where most blocks are, since sources may have followed their inputs
             self._takers.pop(key, None)
             blocks = task.deps[0].task.deps if task.deps else ()
-            holders = (
-                w for each in blocks[:: len(blocks) // SAMPLE + 1] for w in each.holders or ()
-            )
-            firsts = Counter(self._sites[each][0] for each in holders if each in self._sites)
-            if (first := max(firsts, key=firsts.__getitem__, default=None)) is None:
-                return None
-            return self._least_loaded(first, self._sites[first], *options.team)
-        if (first := self._takers.get(key)) not in self._sites:
+            some = blocks[:: len(blocks) // SAMPLE + 1]
+            site = layout.site_of_most(chain.from_iterable(each.holders or () for each in some))
+            return self._least_loaded(site, *options.team) if site else None
+        if (first := self._takers.get(key)) not in layout.sites:
             if taker is not None:
                 self._takers[key] = taker
             return taker
-        site = self._sites[first]
+        site = layout.sites[first]
         crew = site.index(first) * crews // len(site) if first in site else 0
-        return self._least_loaded(site[0], site, crew, crews)
+        return self._least_loaded(site, crew, crews)
 
-    def _least_loaded(
-        self, site: Worker | None, slots: list[Worker], index: int, count: int
-    ) -> Worker | None:
+    def _least_loaded(self, slots: Slots, index: int, count: int) -> Worker | None:
         """Of the next few members that take work."""
-        if (members := self._members.get((site, index, count))) is None:
-            members = self._members[site, index, count] = _part(slots, index, count)
+        if (members := self._members.get(key := (id(slots), index, count))) is None:
+            members = self._members[key] = deque(part(slots, index, count))
         members.rotate(-1)
         sample = islice((each for each in members if each.worth_waiting_for), MEMBERS_COMPARED)
         return min(sample, key=lambda w: self._backlogs[w].queued_and_sent / w.slots, default=None)
-
-    def _lay_out(self) -> list[Worker]:
-        workers = sorted(self._cluster.workers.values(), key=lambda w: (w.host, w.name))
-        self._weights = weights = {w: self._weights.get(w, _weight(w)) for w in workers}
-        workers = [each for each in workers if not each.retiring]
-        for site in sites_of([[*each] for _, each in groupby(workers, lambda w: w.host)]):
-            slots = [each for each in site for _ in range(weights[each])]
-            self._sites.update(dict.fromkeys(site, slots or site))
-            self._slots += slots
-        self._slots = self._slots or workers
-        return self._slots

@@ -24,7 +24,6 @@ FEW_USERS = 4  # of an input that is not made yet; with more, it is a barrier su
 
 # --- Teams
 
-ONE_MACHINE = 0.75  # of a team's slots; with that many on one machine, it keeps to that machine
 MEMBERS_COMPARED = 4  # for each task, in rotation, so that the rest are reached in turn
 
 # --- Lanes
