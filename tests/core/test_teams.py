@@ -8,6 +8,7 @@ from slackwater.core.scheduler.placement.teams import (
     Teams,
     leaving_seconds,
 )
+from slackwater.core.scheduler.placement.tuning import MOST_BEHIND
 from slackwater.core.state.records import DONE, Slowness
 
 from .test_placement import Scene, sent
@@ -74,3 +75,17 @@ def test_a_group_is_regrouped_at_the_site_that_has_most_of_its_blocks():
     options = {"source_group": (0, 1), "regroups": True}
     tasks = scene.ready(*(scene.task(section, team=(team, 8), **options) for team in range(8)))
     assert [task.worker for task in tasks] == scene.workers[16:24]
+
+
+def test_a_site_takes_no_group_while_one_member_has_much_earlier_work():
+    scene = Scene(workers=80, machines=10)
+    lagging = scene.workers[0]
+    block = scene.result(lagging, 1 << 20)
+    earlier = scene.ready(*(scene.task(block) for _ in range(MOST_BEHIND + 4)))
+    groups = sources(scene, 10, 24)
+    scene.ready(*(task for group in groups for task in group))
+    hosts = {task.worker and task.worker.host for group in groups for task in group}
+    assert hosts == {None, *(f"m{at}" for at in range(1, 10))}
+    for task in earlier:
+        scene.finish(task)
+    assert {task.worker.host for task in groups[-1]} == {"m0"}

@@ -98,6 +98,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         if len(heads) > 1:
             heads.sort(key=lambda each: rank(each[1]))
             heads = [each for each in heads if priority(each[1]) == priority(heads[0][1])]
+        heads = [each for each in heads if not self._teams.is_behind(worker, each[1], share)]
         heads = [each for each in heads if self.is_worth_joining(each[0], worker)]
         for lane, head in heads:
             if all(each.key in worker.held and each.key not in worker.on_disk for each in lane.hot):
@@ -142,6 +143,10 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         """Moves a worker's part of a lane, from its front, to that worker's backlog."""
         cluster, share, turns = self._cluster, lane.share, self._turns
         if (head := lane.first()) is not None and (group := group_made(head)):
+            if worker in self._backlogs.idle and self._teams.is_behind(worker, head, share):
+                del self._backlogs.idle[worker]  # for this turn, so that the next is offered it
+                self._backlogs.changed[worker] = None
+                return
             while (task := lane.first()) is not None and group_made(task) == group:
                 lane.drop_first()
                 member = self._teams.member_for(task, worker) or worker

@@ -7,10 +7,12 @@ from itertools import chain, islice
 from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
+from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_LEAVING_SECONDS,
     LINK_SHARE,
     MEMBERS_COMPARED,
+    MOST_BEHIND,
     SAMPLE,
     SOURCE_MOVE_SECONDS,
 )
@@ -105,10 +107,7 @@ class Teams:
 
     def member_for(self, task: Task, taker: Worker | None = None) -> Worker | None:
         """None if none takes work, or if no crew has its group and no `taker` offers to."""
-        layout = self._layout = self._layout or Layout(
-            self._cluster.workers.values(), self._weights
-        )
-        options, self._weights = task.options, layout.weights
+        options, layout = task.options, self._lay_out()
         assert options is not None and options.team is not None
         if options.source_group is None:
             return self._least_loaded(layout.slots, *options.team)
@@ -126,6 +125,21 @@ class Teams:
         site = layout.sites[first]
         crew = site.index(first) * crews // len(site) if first in site else 0
         return self._least_loaded(site, crew, crews)
+
+    def is_behind(self, worker: Worker, source: Task, share: Share) -> bool:
+        """Whether a worker's site has too much earlier work to take this source's group.
+
+        Its quickest member would otherwise go on taking groups that all must regroup.
+        """
+        members = self._lay_out().sites.get(worker, ()) if group_made(source) else ()
+        queues = (self._backlogs[each].queues.get(share) for each in members if each is not worker)
+        heads = (each.first() for each in queues if each and len(each) > MOST_BEHIND)
+        return any(head is not None and head.key < source.key for head in heads)
+
+    def _lay_out(self) -> Layout:
+        self._layout = self._layout or Layout(self._cluster.workers.values(), self._weights)
+        self._weights = self._layout.weights
+        return self._layout
 
     def _least_loaded(self, slots: Slots, index: int, count: int) -> Worker | None:
         """Of the next few members that take work."""
