@@ -77,11 +77,13 @@ def test_a_group_is_regrouped_at_the_site_that_has_most_of_its_blocks():
     assert [task.worker for task in tasks] == scene.workers[16:24]
 
 
-def test_a_site_takes_no_group_while_one_member_has_much_earlier_work():
+def test_a_site_takes_no_group_while_one_member_has_much_to_regroup():
     scene = Scene(workers=80, machines=10)
     lagging = scene.workers[0]
     block = scene.result(lagging, 1 << 20)
-    earlier = scene.ready(*(scene.task(block) for _ in range(MOST_BEHIND + 4)))
+    earlier = scene.ready(
+        *(scene.task(block, team=(0, 8), source_group=(99, 1)) for _ in range(MOST_BEHIND + 4))
+    )
     groups = sources(scene, 10, 24)
     scene.ready(*(task for group in groups for task in group))
     hosts = {task.worker and task.worker.host for group in groups for task in group}

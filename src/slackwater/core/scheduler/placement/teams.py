@@ -7,6 +7,7 @@ from itertools import chain, islice
 from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
+from slackwater.core.scheduler.placement.queues import priority
 from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_LEAVING_SECONDS,
@@ -127,14 +128,16 @@ class Teams:
         return self._least_loaded(site, crew, crews)
 
     def is_behind(self, worker: Worker, source: Task, share: Share) -> bool:
-        """Whether a worker's site has too much earlier work to take this source's group.
+        """Whether a worker's site has too many other groups' tasks to take this source's group.
 
         Its quickest member would otherwise go on taking groups that all must regroup.
         """
-        members = self._lay_out().sites.get(worker, ()) if group_made(source) else ()
-        queues = (self._backlogs[each].queues.get(share) for each in members if each is not worker)
-        heads = (each.first() for each in queues if each and len(each) > MOST_BEHIND)
-        return any(head is not None and head.key < source.key for head in heads)
+        for member in self._lay_out().sites.get(worker, ()) if group_made(source) else ():
+            queue = self._backlogs[member].queues.get(share)
+            head = queue.first() if queue and len(queue) > MOST_BEHIND * member.slots else None
+            if head and head.options and head.options.source_group:
+                return priority(head) >= priority(source)
+        return False
 
     def _lay_out(self) -> Layout:
         self._layout = self._layout or Layout(self._cluster.workers.values(), self._weights)

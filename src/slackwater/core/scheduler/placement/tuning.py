@@ -24,7 +24,9 @@ FEW_USERS = 4  # of an input that is not made yet; with more, it is a barrier su
 
 # --- Teams
 
-MOST_BEHIND = 16  # tasks that wait for one member, past which its site takes no further group
+MOST_BEHIND = (
+    4  # tasks that wait for each slot of a member, past which its site takes no further group
+)
 MEMBERS_COMPARED = 4  # for each task, in rotation, so that the rest are reached in turn
 
 # --- Lanes
