@@ -17,6 +17,7 @@ from slackwater.client.transfers import Fetched
 from slackwater.protocol.base import Failure, basis_of
 from slackwater.protocol.clients import Collected, Value
 from slackwater.serialization import deserialize
+from slackwater.system.collector import collector_paused
 
 FIRST_RETRY_SECONDS = 0.05
 LONGEST_RETRY_SECONDS = 1.0
@@ -77,14 +78,15 @@ def collect(
         if not answer.final:
             in_hand = basis_of(value.checksum for value in values)
             continue
-        return {
-            value.key: deserialize(
-                fetched.pop((value.key, value.checksum))
-                if value.data is None
-                else memoryview(bytearray(value.data))
-            )
-            for value in values
-        }
+        with collector_paused():
+            return {
+                value.key: deserialize(
+                    fetched.pop((value.key, value.checksum))
+                    if value.data is None
+                    else memoryview(bytearray(value.data))
+                )
+                for value in values
+            }
 
 
 def _missing(values: list[Value], fetched: Fetched) -> list[Value]:
