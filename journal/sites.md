@@ -1,0 +1,64 @@
+# Two hops at any width
+
+## The problem
+
+Past 64 workers a group of sources was regrouped at its readers, so a lost machine had fed every
+block, and every source was made again. The simulated 40 TB join also sent 12 GB of directories. Up to
+64 workers a group was regrouped by its maker, and was suspected of being written twice.
+
+[An earlier try](moving-bytes.md#past-64-workers-regrouping-at-the-senders-machines-was-not-adopted)
+(`05d69cf`) made and regrouped each group at one *site*, and lost on a clean night. That was blamed on
+bytes that cross two links. The cause was the size of a group.
+
+Figures are simulated unless they say otherwise, with `run_join` of `simulator/fleet_join.py`.
+
+## A group is only as large as its pieces need
+
+Groups were sized for the fewest pieces in both hops: the square root of twice the outputs. One that
+outgrows its site's memory is written, read back and written again. Now a group is only as large as
+brings the second hop down to 160,000 pieces a machine, which is half of what one hop is allowed.
+
+| | Seconds | GB written | With a machine lost | Sources again |
+|---|---|---|---|---|
+| **2.6 TB on 128 machines** | | | | |
+| At the readers | 50.3 | 1,356 | 117.5 s | 99% |
+| At sites of 2 machines, groups as before | 67.5 | 1,866 | | |
+| At sites of 2 machines, groups of 15 | **43.4** | 1,287 | **47.6 s** | **1.6%** |
+| **384 GB on 28 workers of 3 GiB** | | | | |
+| Groups as before | 156.1 | 554 | | |
+| Groups of 11 | **99.2** | **344** | | |
+| **768 GB on the same** | | | | |
+| Groups as before | 394.0 | 1,306 | | |
+| Groups of 47 | 299.4 | 1,079 | | |
+
+So the double write was real. It remains in the last row, where 47 partitions of 64 MB pass a worker's
+room. Smaller groups would serve there, but would be a cliff for small partitions, and the client
+can't tell which a dataframe has.
+
+There are as many sites as a reader may have links, which is 64. Sites of one machine would make a loss
+cost exactly its share, but each output of the fleet would take 2,000 requests.
+
+## A group waits until a site is free
+
+A group's sources wait in a lane like other roots. The worker that takes one takes them all, and shares
+them with its crew. Their regrouping goes to the site that has most of the blocks. So the scheduler
+keeps no seats, lost groups spread over all sites, and inputs that are already placed need no plan of
+their own.
+
+| | Before | Now |
+|---|---|---|
+| 140 workers on 14 machines, of which 3 are 2.5 times slower | 46.2 s | 21.2 s |
+| The same, if outputs can't be stolen | | 28.2 s |
+| 5,000 partitions that are kept on 28 workers, links of 250 MB/s | 41.7 s, 79 GB sent | 30.5 s, 77 GB |
+| 12,000 such partitions | 100.6 s, 191 GB | 87.4 s, 234 GB |
+
+## A site must say no
+
+At first a site took a group whenever any member ran out of work.
+
+- Its quickest member then set the pace. With one of 140 workers 2.5 times slower the join took 24.9 s,
+  and 20.9 once a site refused while a member had a long backlog.
+- That counted only *earlier* tasks, so that lost sources would not wait behind outputs. But in a large
+  graph groups become ready out of order, and a site that had a later one took every earlier one. It
+  showed at 2,000 workers and not at 500. Now any group's tasks count, and outputs do not.
+
