@@ -14,7 +14,7 @@ since. [The docs](../README.md#documentation) describe today's product.
 | [cost-of-collections](cost-of-collections.md) | Expanding arrays from templates, and building delayed calls | |
 | [cost-of-a-future](cost-of-a-future.md) | What `submit` and `map` cost the client | |
 | [uploads](uploads.md) | Making `scatter` fast though it is durable | |
-| [same-as-dask](same-as-dask.md) | Three patches of Dask that changed its answers | |
+| [same-as-dask](same-as-dask.md) | Three patches of Dask that changed its answers, and reading Parquet files apart exactly | |
 | [other-peoples-libraries](other-peoples-libraries.md) | Running XGBoost, LightGBM, dask-ml and xarray unchanged | |
 
 ## The scheduler
@@ -68,7 +68,7 @@ since. [The docs](../README.md#documentation) describe today's product.
 | [forking-parent](forking-parent.md) | Set-up that runs once a worker | Who sees it, by [process-tree](process-tree.md); reseeding, by [hot-values](hot-values.md) |
 | [process-tree](process-tree.md) | One tree of processes, and one way to start a task again | |
 | [hot-values](hot-values.md) | One loaded copy of a table or model, and random generators | |
-| [idle-slots](idle-slots.md) | Why slots were idle in TPC-H | Reading Parquet files apart, which [same-as-dask](same-as-dask.md) removed |
+| [idle-slots](idle-slots.md) | Why slots were idle in TPC-H | Its way of reading Parquet files apart, by the exact one in [same-as-dask](same-as-dask.md) |
 | [live-objects](live-objects.md) | `SerializableLock` and generators in tasks, and many amounts of a resource | |
 | [uneven-tasks](uneven-tasks.md) | Rare heavy tasks, leaks, and workers with many slots | |
 | [tasks-that-wait](tasks-that-wait.md) | Tasks that wait for tasks | |
