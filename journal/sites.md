@@ -41,7 +41,7 @@ cost exactly its share, but each output of the fleet would take 2,000 requests.
 ## A group waits until a site is free
 
 A group's sources wait in a lane like other roots. The worker that takes one takes them all, and shares
-them with its crew. Their regrouping goes to the site that has most of the blocks. So the scheduler
+them with its site. Their regrouping goes to the site that has most of the blocks. So the scheduler
 keeps no seats, lost groups spread over all sites, and inputs that are already placed need no plan of
 their own.
 
@@ -62,3 +62,8 @@ At first a site took a group whenever any member ran out of work.
   graph groups become ready out of order, and a site that had a later one took every earlier one. It
   showed at 2,000 workers and not at 500. Now any group's tasks count, and outputs do not.
 
+
+A site of 71 workers first had two *crews*, each making a group, to halve the requests of a regrouping
+(`9077d7c`). On 568 workers with three slow machines that took 25.0 s, since one crew's backlog kept the
+other idle. A looser limit took 22.0 s, and no crews 22.1. Crews were deleted: a slow machine then ends
+with fewer groups in hand.

@@ -37,14 +37,14 @@ def test_a_short_task_stays_in_its_team_if_moving_it_would_open_many_links():
         assert leaving_seconds(scene.cluster, task, *scene.workers[:2]) == cost
 
 
-def sources(scene, groups, each, crews=1):
+def sources(scene, groups, each):
     return [
-        [scene.task(team=(0, 1), source_group=(group, crews)) for _ in range(each)]
+        [scene.task(team=(0, 1), source_group=group + 1) for _ in range(each)]
         for group in range(groups)
     ]
 
 
-def test_a_group_goes_to_one_crew_and_the_next_to_a_site_that_is_free():
+def test_a_group_goes_to_one_site_and_the_next_to_a_site_that_is_free():
     scene = Scene(workers=80, machines=10)
     groups = sources(scene, 30, 24)
     scene.ready(*(task for group in groups for task in group))
@@ -59,20 +59,20 @@ def test_a_group_goes_to_one_crew_and_the_next_to_a_site_that_is_free():
     assert all(task.state == DONE for group in groups[10:] for task in group)
 
 
-def test_a_source_that_comes_late_joins_its_crew():
+def test_a_source_that_comes_late_joins_its_group():
     scene = Scene(workers=80, machines=10)
-    (group,) = sources(scene, 1, 12, crews=2)
+    (group,) = sources(scene, 1, 12)
     scene.ready(*group[:2])
     scene.ready(*group[2:])
-    crew = {task.worker for task in group}
-    assert len(crew) == 4 and len({worker.host for worker in crew}) == 1
+    makers = {task.worker for task in group}
+    assert len(makers) == 8 and len({worker.host for worker in makers}) == 1
 
 
 def test_a_group_is_regrouped_at_the_site_that_has_most_of_its_blocks():
     scene = Scene(workers=80, machines=10)
     blocks = [scene.result(scene.workers[at], 1 << 20) for at in (3, 17, 18, 23, 70)]
     section = scene.task(*blocks).result
-    options = {"source_group": (0, 1), "regroups": True}
+    options = {"source_group": 1, "regroups": True}
     tasks = scene.ready(*(scene.task(section, team=(team, 8), **options) for team in range(8)))
     assert [task.worker for task in tasks] == scene.workers[16:24]
 
@@ -82,7 +82,7 @@ def test_a_site_takes_no_group_while_one_member_has_much_to_regroup():
     lagging = scene.workers[0]
     block = scene.result(lagging, 1 << 20)
     earlier = scene.ready(
-        *(scene.task(block, team=(0, 8), source_group=(99, 1)) for _ in range(MOST_BEHIND + 4))
+        *(scene.task(block, team=(0, 8), source_group=99) for _ in range(MOST_BEHIND + 4))
     )
     groups = sources(scene, 10, 24)
     scene.ready(*(task for group in groups for task in group))

@@ -114,7 +114,7 @@ def test_a_group_is_regrouped_where_it_was_made(count, cluster):
         assert {by_key[block].options.source_group for block in meeting.deps} == {
             task.options.source_group
         }
-        assert meetings.setdefault(task.options.source_group[0], meeting) is meeting
+        assert meetings.setdefault(task.options.source_group, meeting) is meeting
     assert sum(len(meeting.deps) for meeting in meetings.values()) == 2 * count - 9
 
 

@@ -25,14 +25,13 @@ LEAST_TEAMS = 4
 # A group that outgrows its site's memory is written twice. So it is only as large as brings the
 # second hop's pieces down to one of these.
 PIECES_A_SOURCE, PIECES_OF_THE_LIMIT = 64, 1 / 2
-SOURCES_A_WORKER = 8  # of one group: more saves requests, but takes memory
 
 
 class Place(NamedTuple):
     """The fields of a task's `Options` that say where it runs."""
 
     team: Team
-    source_group: tuple[int, int] | None = None
+    source_group: int = 0
     regroups: bool = False
 
     def then(self, source: Place) -> Place:
@@ -65,11 +64,10 @@ class Grid(NamedTuple):
     sites: int
     members: int = 1  # workers at each site
 
-    def groups(self, sources: int, first: int) -> Iterator[tuple[range, Place]]:
-        """Each one's sources, and their place. They are numbered from `first`."""
+    def groups(self, sources: int, taken: int) -> Iterator[tuple[range, Place]]:
+        """Each one's sources, and their place. Numbers up to `taken` are other groups'."""
         rounds = -(-sources // (REGROUPED * self.teams * self.sites))
         count = min(rounds * self.sites, sources)
-        crews = min(max(self.members * SOURCES_A_WORKER * count // sources, 1), rounds)
         ends = pairwise(sources * at // count for at in range(count + 1))
-        for group, (start, stop) in enumerate(ends, first):
-            yield range(start, stop), Place((group % self.sites, self.sites), (group, crews))
+        for group, (start, stop) in enumerate(ends, taken + 1):
+            yield range(start, stop), Place((group % self.sites, self.sites), group)

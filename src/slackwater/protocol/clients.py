@@ -56,8 +56,7 @@ class Options(Record):
     depth: Annotated[int, Meta(ge=0, le=1 << 20)] = 0  # of tasks that submitted it, one in another
     resources: dict[str, Annotated[float, Meta(ge=0, le=1e30)]] = {}  # taken while it runs
     logs: dict[str, int] | None = None  # loggers whose records go to the client, from these levels
-    # A wide exchange's group, and how many crews a site has. One crew makes all of its sources.
-    source_group: tuple[Count, Annotated[int, Meta(ge=1, le=1 << 32)]] | None = None
+    source_group: Count = 0  # of a wide exchange, from 1. One site makes all of its sources
     regroups: bool = False  # `team` is then a part of the site that made the group
 
 

@@ -31,10 +31,10 @@ def has_team(task: Task) -> bool:
     return task.options is not None and task.options.team is not None
 
 
-def group_made(task: Task) -> tuple[int, int] | None:
-    """That of a wide exchange's source, which leaves its lane with the rest of its group."""
+def group_made(task: Task) -> int:
+    """That of a wide exchange's source, which leaves its lane with the others in it. Else 0."""
     options = task.options
-    return options.source_group if options and options.team and not options.regroups else None
+    return options.source_group if options and options.team and not options.regroups else 0
 
 
 def is_two_hop_source(task: Task) -> bool:
@@ -83,8 +83,8 @@ class Teams:
     joins or leaves. A paused worker keeps its place, and while teams are at work so does one that
     turns out to be slow: every team would shift away from its blocks and its links.
 
-    A group of sources waits in a lane. The worker that takes it shares it with its crew, which is a
-    part of its site. So faster sites make more groups, and all sites make lost ones again.
+    A group of sources waits in a lane. The worker that takes it shares it with its site. So
+    faster sites make more groups, and all sites make lost ones again.
     """
 
     def __init__(self, cluster: Cluster, backlogs: Backlogs) -> None:
@@ -107,12 +107,12 @@ class Teams:
         self._takers = {key: w for key, w in self._takers.items() if key[0].active and w.alive}
 
     def member_for(self, task: Task, taker: Worker | None = None) -> Worker | None:
-        """None if none takes work, or if no crew has its group and no `taker` offers to."""
+        """None if none takes work, or if no site has its group and no `taker` offers to."""
         options, layout = task.options, self._lay_out()
         assert options is not None and options.team is not None
-        if options.source_group is None:
+        if not options.source_group:
             return self._least_loaded(layout.slots, *options.team)
-        key, crews = (task.group.job, options.source_group[0]), options.source_group[1]
+        key = task.group.job, options.source_group
         if options.regroups:  # where most blocks are, since sources may have followed their inputs
             self._takers.pop(key, None)
             blocks = task.deps[0].task.deps if task.deps else ()
@@ -123,9 +123,7 @@ class Teams:
             if taker is not None:
                 self._takers[key] = taker
             return taker
-        site = layout.sites[first]
-        crew = site.index(first) * crews // len(site) if first in site else 0
-        return self._least_loaded(site, crew, crews)
+        return self._least_loaded(layout.sites[first], 0, 1)
 
     def is_behind(self, worker: Worker, source: Task, share: Share) -> bool:
         """Whether a worker's site has too many other groups' tasks to take this source's group.
