@@ -89,6 +89,25 @@ def test_only_the_member_that_failed_is_retried(client, log):
     assert {number: times for number, times in runs(log).items() if times > 1} == {3: 3}
 
 
+@pytest.mark.parametrize("width", [0, 8])
+def test_each_step_of_a_chain_has_its_own_retries(client, log, tiled, width):
+    def flaky(number, value):
+        step(log, number)
+        if number % 3 and runs(log)[number] == 1:
+            raise OSError("only once")
+        return value + 1
+
+    tiled(width)
+    ends = []
+    for row in range(4):
+        value = 0
+        for number in range(3 * row, 3 * row + 3):
+            value = delayed(flaky)(number, value)
+        ends.append(value)
+    assert client.compute(delayed(sum)(ends), retries=1).result() == 12
+    assert runs(log) == {number: 2 if number % 3 else 1 for number in range(12)}
+
+
 def test_a_crash_is_pinned_on_its_member(log):
     """With one slot, since an idle worker might take the tile apart before the crash."""
     cluster = LocalCluster(n_workers=1, threads_per_worker=1, memory_limit="512MiB")

@@ -141,7 +141,9 @@ class Compiled:
             return is_layered and type(topology.keys[number]) is tuple
 
         apart = exchanges.apart(kinds)
-        chains = fuse(topology.edges, topology.live, topology.outputs, apart, is_block)
+        retried = np.array([bool(each and each.retries) for each in choices])
+        retried = retried.repeat(len(topology.live)) if kinds is None else retried[kinds]
+        chains = fuse(topology.edges, topology.live, topology.outputs, apart, is_block, retried)
         computed = topology.outputs[topology.live[topology.outputs]]
         sizes = None if sizes is None else sizes[chains.last]
         outputs, inputs = chains.chain[computed], chains.edges.reversed().uses()

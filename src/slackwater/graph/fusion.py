@@ -30,11 +30,13 @@ def fuse(
     outputs: Numbers,
     kinds: Numbers | None,
     is_block: Callable[[int], bool] = lambda _: False,
+    retried: NDArray[np.bool_] | None = None,
 ) -> Chains:
     """`kinds` numbers the nodes' options, where they differ.
 
-    A long chain is never cut after an array's block that is a step's only input. Dask hands that
-    on as it is, and numpy may sum a stored copy of a view in another order.
+    A chain is retried whole, so it is cut after each node that is `retried`, and when it is long.
+    But it is never cut after an array's block that is a step's only input. Dask hands that on as
+    it is, and numpy may sum a stored copy of a view in another order.
     """
     uses = edges.uses()
     narrow = edges.where(uses[edges.needed] < WIDELY_SHARED)
@@ -46,8 +48,10 @@ def fuse(
     links = narrow.where(joins)
 
     end, distance = _ends(links)
-    if distance.max(initial=0) >= MAX_CHAIN_STEPS:
-        stays = distance[links.needed] % MAX_CHAIN_STEPS != 0
+    stays = distance[links.needed] % MAX_CHAIN_STEPS != 0
+    if retried is not None:
+        stays &= ~retried[links.needed]
+    if not stays.all():
         linear = np.flatnonzero(~stays & (edges.reversed().uses()[links.owners] == 1))
         stays[linear] = list(map(is_block, links.needed[linear].tolist()))
         links = links.where(stays)
