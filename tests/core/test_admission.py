@@ -319,18 +319,6 @@ def test_room_is_left_for_a_growing_task_to_reach_what_a_heavy_sibling_needed():
     assert node.running == [1, 2, 4]
 
 
-def test_what_a_waiting_task_is_about_to_get_is_not_taken_by_a_younger_one():
-    node = Busy(slots=3)
-    for key in (1, 2, 3):
-        node.run(key, scratch=10)
-    assert node.grows(0, 600)
-    node.wait(1.0)
-    assert not node.grows(1, 500)
-    assert not node.grows(2, 200)
-    node.wait(3.1)  # the first may be long, and the third may be about to end
-    assert node.grows(2, 200)
-
-
 def test_two_tasks_reach_what_a_heavy_sibling_needed_together_if_that_fits():
     node = Busy(slots=2)
     for slot in (0, 1):

@@ -206,7 +206,7 @@ class Admission:
         slot.task, slot.started = task, self._store.now
         slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
         slot.denied, slot.left_behind = False, slot.growth
-        slot.counted_at, slot.stuck_since, slot.waited = -inf, None, 0.0
+        slot.counted_at, slot.stuck_since = -inf, None
         slot.output = Copy(run.key, output, 0, offset=offset) if output else None
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
         spare = (ledger.untouched if hint else ledger.available) - task.surprise

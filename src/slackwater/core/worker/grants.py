@@ -171,27 +171,19 @@ class Grants:
         if now - (slot.stuck_since or now) > LEAST_WAIT_SECONDS / 2:
             return False
         own = max(wanted, _foreseen(slot, slot.peak))
-        claims, is_behind = own + pinned_bytes(self._slots.all) + self._ledger.heap, False
+        claims, is_worth_waiting = own + pinned_bytes(self._slots.all) + self._ledger.heap, False
         for each in self._slots.everyone:
             claim = max(each.held, each.expected) if each.task else each.held
-            if each.task and _age(each) < _age(slot) and self._is_growing(each):
-                is_behind, grown = True, each.peak - each.base
-                size = each.request.wanted if each.request else each.grew_from
-                claim = max(each.peak, size, _foreseen(each, size))
-                if grown > each.task.run.most_scratch * 9 // 8:  # as no similar task has
-                    claim += int(grown * HEADROOM)
+            if each.task and _age(each) < _age(slot):
+                lately = now - each.grew_at < max(each.grew_at - each.started, PATIENCE_SECONDS)
+                if is_growing := lately and each.started < each.grew_at:
+                    grown = each.peak - each.base
+                    claim = max(each.peak, _foreseen(each, each.grew_from))
+                    if grown > each.task.run.most_scratch * 9 // 8:  # as no similar task has
+                        claim += int(grown * HEADROOM)
+                is_worth_waiting |= (is_growing or own > wanted) and each.waiting_since is None
             claims += claim * (each is not slot)
-        return is_behind and claims > self._ledger.usable
-
-    def _is_growing(self, slot: Process) -> bool:
-        """Or is about to go on, without the memory that other waiting tasks hold."""
-        now = self._store.now
-        if slot.request is None:
-            took = max(slot.grew_at - slot.started - slot.waited, PATIENCE_SECONDS)
-            return slot.waiting_since is None and slot.started < slot.grew_at > now - took
-        coming = self._ledger.available + sum(map(_weight, self._slots.working()))
-        is_recent = now - (slot.waiting_since or now) < LEAST_WAIT_SECONDS / 2
-        return is_recent and slot.request.wanted - slot.allowance <= coming
+        return is_worth_waiting and claims > self._ledger.usable
 
     def _extra(self, slot: Process, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
@@ -215,9 +207,8 @@ class Grants:
                 return False
             slot.counted_at = -inf
             self._slots.tell(slot, Allow(slot.allowance, slot.denied))
-        slot.note_growth(need, now := self._store.now)
+        slot.note_growth(need, self._store.now)
         if slot.need is None:
-            slot.waited += now - (slot.waiting_since or now)
             slot.waiting_since = slot.stuck_since = None
         return True
 

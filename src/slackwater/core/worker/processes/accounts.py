@@ -22,7 +22,6 @@ class Account:
     expected: int = 0  # what it is likely to hold at the peak of its running task
     grew_at: float = float("-inf")  # when that task last passed both `peak` and `expected`
     grew_from: int = 0  # its `peak` until then
-    waited: float = 0.0  # the seconds for which that task has waited to grow
     caches: tuple[int, int] = 0, 0  # the two largest gains that tasks have left in it
     leak: int = 0  # and the sum of all others
     request: NeedMemory | None = None  # it is waiting for this
