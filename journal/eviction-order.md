@@ -58,4 +58,5 @@ more of the same scan, so it is written and read back one time. LRU loses on eve
   turned hints off for any pass that takes longer, as a real one does.
 - Evicting hot results by frequency of use, with half-lives of 8 and 64 uses, changed the bytes
   copied in `hot_keys` by less than the seeds do (9,536 to 10,880 MiB, against 9,600 to 10,400).
-  Passing over a key that has come back, which is still done, made no measurable difference either.
+  Passing over a key that has come back made no measurable difference either, and was
+  [deleted later](process-tree.md#the-size-of-the-worker).

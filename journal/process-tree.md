@@ -62,7 +62,65 @@ tests with real processes. Three have gains in other entries, or only save reque
 | Clearing a process for a task that can't start again; ending a thread that outlived its task; keeping a slot for a task whose inputs were pushed out | No test fails, but each prevents a false failure or a stall |
 | Making way for tasks that are not first; measuring long tasks' wear; not importing twice for a first holder | No test fails. They are a few lines each, and were not timed |
 
-None was deleted.
+None of those was deleted.
+
+## The size of the worker
+
+`core/worker` and `task` were to end up smaller than the 8,258 lines of the release (`72d2717`). With
+the features since, they had 9,091. Five changes took out 738, and `src` fell by 742. Other work added
+41 meanwhile, so they had 8,394 at that point: **the aim is missed by 137 lines.** `core/worker` went
+from the release's 5,176 to 4,883, and `task` from 3,082 to 3,511.
+
+| Change | Lines |
+|---|---|
+| `8b42e31`: grants and seceding call `Tasks` directly, and `Slots` extends the pool, so the call-backs and forwarding go. A process lists its own kept results, and the ledger has no reservation objects | 362 |
+| `f1a8b9c`: an execution fills in its own report, and filling and prefaulting share their threads | 185 |
+| `bd8e902`: which processes have seceded or are to be interrupted is derived, and the arena's map loads inputs | 72 |
+| `7deed2e`: no reprieves for hot results, no warming before a fetch has a source, one trimming of tracebacks | 70 |
+| `04cb481`: a table of simple events, a task's crowding worked out once, no class for a narrow arena | 49 |
+
+Nine small modules went into others, so about a tenth of that is their headers and imports. A tiny task
+costs the state machine 73 to 102 µs, against 81 to 101 before, in three turns on a busy machine.
+
+Six rules were switched off in 18 simulated scenarios of 10 seeds, many of which spill. The figures
+are ratios to the run with the rule: of time as a geometric mean, and of bytes in all.
+
+| Without | Time | Copied | Written | Outcome |
+|---|---|---|---|---|
+| Passing over a hot result that has come back | 0.999 | 0.992 | 0.999 | Deleted |
+| Early inputs leaving room for running tasks' growth, besides the reserve | 0.999 | 1.000 | 0.995 | Deleted. On real processes `persist-loop` took 19.7 s, against 20.3 with it |
+| Making way for tasks that are not first | 0.999 | 1.004 | 0.993 | Kept: see below |
+| Sparing queued inputs that are hot or gathered | 1.000 | 0.999 | 0.999 | Kept: see below |
+| Waiting longer for an offer's answer while much is leaving | 1.001 | 1.007 | 1.037 | Kept |
+| Spilling for what tasks are expected to take (24 scenarios, 3 seeds) | 1.007 | 0.980 | 1.006 | Kept: nights on 4 and 8 slots took 6% and 11% longer |
+
+The simulator was wrong about at least one of the third and fourth. With both off, `persist-loop` on
+two real workers took 21.9 s (21.2 to 22.9) against 20.1 (19.9 to 20.6), and its slots were busy for
+73% of the time against 93%. `nightly` and `join` did not change. The likely cause is that simulated
+processes keep no free heap, which is what making way takes back.
+
+Warming a large copy's pages while it waited for a source was deleted unmeasured: since
+[broadcasts](broadcast.md) a source is named at once, and the fetch warms them.
+
+What is left of the code that is new since the release is below. Figures marked ~ count only whole functions,
+and not the lines that call them.
+
+| Part | Lines | What needs it |
+|---|---|---|
+| `task/seeds`, of which about 60 were in `forking` | 152 | Answers as on one machine (promise 2): a fork reseeds exactly the unseeded generators |
+| `task/draws` | 89 | The same: two tasks never silently draw the same numbers |
+| `task/live/kinds` and `watch`, beyond the release's | 60 | The same: one task's change to a hot value reaches no other |
+| `task/code`, beyond the release's | 47 | An upload hides an installed module only from its own user |
+| Running, halting and cutting [tiles](tiles.md) | ~71 | The rate of tasks on millions of them |
+| `task/scratch`, and letting go of inputs early | 64 + ~18 | A [skewed join](skew.md) within the cap (promise 3) |
+| `task/live/indexes` | 61 | A lookup table is hashed once, and not by every task |
+| `following`, and reporting a lag | 44 + ~10 | A [broadcast](broadcast.md) is not held up by one slow link |
+| `restarts`, and choosing whom to oust | 32 + ~35 | No task starts again or waits for memory for ever |
+| Leaks, and room for rare heavy tasks | ~22 | [Uneven tasks](uneven-tasks.md) spill nothing needlessly |
+| Reading a compressed input from disk | ~22 | [Compression](compression.md) |
+
+By estimate, merging modules that have different jobs, and events and effects into classes with
+optional fields, would give about 90 lines more. That was not done: it would not make the code simpler.
 
 ## Libraries go through the base
 
