@@ -26,8 +26,10 @@ class Stranded:
         self._inputs = {key: task.deps for key, task in tasks.items()}
         self._users = defaultdict[int, list[int]](list)
         self._blocks: set[int] = set()
+        self._gathered: set[int] = set()  # exchanges' results, which no worker reports
         for key, task in tasks.items():
             self._inputs |= dict.fromkeys(range(key + 1, key + len(task.sections)), task.deps)
+            self._gathered.update(range(key, key + len(task.sections)))
             self._blocks.update(task.deps if task.sections else ())
             for dep in task.deps:
                 self._users[dep].append(key)
@@ -39,6 +41,7 @@ class Stranded:
         self._sick_disk = defaultdict[str, float](lambda: -math.inf)
         self._held_up = defaultdict[str, float](lambda: -math.inf)
         self._remaking: set[int] = set()
+        self._unexplained: set[int] = set()  # made again, and not yet for a stranded result
         self._remade: set[tuple[str, int]] = set()  # by each scheduler
 
     def stored(self, link: Link, result: workers.Held | workers.Done | workers.Fetched) -> None:
@@ -46,11 +49,13 @@ class Stranded:
         self._on_disk[link].discard(key)
         if isinstance(result, workers.Held) and result.on_disk:
             self._on_disk[link].add(key)
-        if not isinstance(result, workers.Fetched):
-            self._sizes[key] = result.size
         if isinstance(result, workers.Done) and key in self._remaking:
             self._remaking.remove(key)
             self._remade.add((link.scheduler, key))
+        elif isinstance(result, workers.Done) and key in self._sizes:
+            self._unexplained.add(key)
+        if not isinstance(result, workers.Fetched):
+            self._sizes[key] = result.size
 
     def gone(self, link: Link, key: int) -> None:
         self._held[link].discard(key)
@@ -73,7 +78,7 @@ class Stranded:
                     self._judge_sender(host, said.at)
 
     def may_run_again(self, key: int, holder: Link, order: Said) -> bool:
-        """Of a result with no other copy. Counts it, and what it was made from, in the record."""
+        """Of a result with no other copy. If so, the record allows one more run of it."""
         host, lately = self._hosts.get(holder.peer, ""), order.at - QUEUED_SECONDS
         has_slow_disk = any(self._faults(host, ["slow-disk"], order.at, LAPSE_SECONDS))
         on_disk = self._on(host, self._on_disk, order.at) if has_slow_disk else set()
@@ -85,9 +90,19 @@ class Stranded:
             return False
         if key not in self._remaking:  # a task may be sent to one worker after another
             self._remaking.add(key)
-            self._record.remade.update(_reach(key, self._inputs))
+            self._allow(key)
             self._record.exercised["results remade for a slow machine"] += 1
         return True
+
+    def _allow(self, key: int) -> None:
+        """And one of each input that has just been made again for it, and of their inputs."""
+        stack, crossed = [key], set[int]()
+        while stack:
+            self._record.remade[key := stack.pop()] += 1
+            inputs = set(self._inputs.get(key, ()))
+            stack += (inputs & self._unexplained) | ((inputs & self._gathered) - crossed)
+            self._unexplained -= inputs
+            crossed |= inputs
 
     def _judge_disk(self, holder: Link, now: float) -> None:
         host = self._hosts.get(holder.peer, "")

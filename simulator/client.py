@@ -55,8 +55,8 @@ class Client(Peer):
         self._delivered: dict[int, int] = {}
         self._seen: dict[int, int] = {}
         self._welcomed = False
-        self._heard_at = self.clock.now
-        self._overstayed = False
+        self._born = self._heard_at = self.clock.now
+        self._overstayed = self._has_left = False
         self._releasing: dict[
             int, list[int]
         ] = {}  # keys that had finished, by unacknowledged change
@@ -245,13 +245,15 @@ class Client(Peer):
                     self._take_reply(message)
 
     def check_history(self) -> None:
-        """An error is on record before it is told. A result may have to be told again."""
-        past = self.world.scheduler.machine.cluster.past
+        """An error is on record before it is told. A result may be missed, but only if a
+        scheduler was lost and this client never came back to its successor."""
+        cluster = self.world.scheduler.machine.cluster
+        past, is_gone = cluster.past, self._overstayed or not self._has_left
+        missed = ("missing", "cancelled") if is_gone and cluster.started > self._born else ()
         for job, outcome in self.told.outcomes():
             kept = past.job(self.session << COUNTER_BITS | job)
             state = kept.record.state if kept else "missing"
-            may_be_lost = outcome == "finished" and (self._overstayed or not self.completed)
-            if state != outcome and not may_be_lost:
+            if state != outcome and not (outcome == "finished" and state in missed):
                 raise Violation(f"history: {self.name}'s job {job} {outcome}, but is {state}")
 
     def _note_finished(self, keys: Iterable[int]) -> None:
@@ -300,6 +302,7 @@ class Client(Peer):
                     self._delivered.pop(key, None)
 
     def _leave(self) -> None:
+        self._has_left = True
         self._send([link.Goodbye()])
         if self.socket is not None:
             self.socket.close()

@@ -163,7 +163,7 @@ class Worker(Peer):
         if not copy.ready:
             seconds = max(seconds, self.host.disk.carry(copy.size))
         place = (self.arena, copy.offset) if copy.ready else (self.spill_file, copy.disk)
-        self.after(seconds, self._served, transfer, copy, *place)
+        self.after(seconds, self._served, transfer, copy, copy.data, *place)
 
     def _gather(self, order: effects.Gather) -> None:
         copy = order.copy
@@ -273,9 +273,12 @@ class Worker(Peer):
             self._measured(network=self.host.inward.rate / max(self.host.inward.slowdowns))
         self.report(events.Received(copy, address, intact))
 
-    def _served(self, transfer: Transfer, copy: Copy, space: Space, offset: int) -> None:
-        if copy.data is not None:
-            intact = checksum_of(copy.data) == transfer.checksum
+    def _served(
+        self, transfer: Transfer, copy: Copy, data: bytes | None, space: Space, offset: int
+    ) -> None:
+        """A sender keeps a tiny copy's `data`, even if that moves to the arena meanwhile."""
+        if data is not None:
+            intact = checksum_of(data) == transfer.checksum
         else:
             intact = self._read(space, offset, copy)
         self.report(events.Sent(copy, damaged=not intact))

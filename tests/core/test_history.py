@@ -228,6 +228,20 @@ def test_a_finished_job_is_not_failed_by_a_second_run_that_its_client_never_hear
     assert desk.cluster.result(key).error and listed(desk, "state") == [("finished",)]
 
 
+def test_a_finished_job_is_not_failed_through_a_future_that_was_released():
+    desk = with_worker(Desk())
+    (key,) = start(ann := desk.client(1), "billing")
+    finish(desk, key)
+    ann.batch(ann.spec([key]), job=2)
+    desk.wait(1)
+    desk = with_worker(desk.restarted())  # without the result, so its client waits for it again
+    (ann := desk.client(1)).change(Release, [key])
+    assert ("billing", "running") in listed(desk, "name", "state")
+    fail(desk, key)
+    desk.wait(35)
+    assert listed(desk, "name", "state") == [("billing", "finished"), ("job", "failed")]
+
+
 def test_a_job_whose_later_batch_is_refused_has_failed():
     desk = with_worker(Desk())
     finish(desk, *start(ann := desk.client(1), "calls", steps=0))

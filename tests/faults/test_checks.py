@@ -222,6 +222,24 @@ def test_what_holds_up_an_exchange_may_be_run_again(change, is_allowed):
     assert story.broken() == ["needless-run"] * (not is_allowed)
 
 
+@pytest.mark.parametrize(("reported", "traced", "expected"), [(2, 2, 0), (1, 2, 1), (2, 3, 1)])
+def test_an_input_may_run_again_only_as_it_is_made_for_stranded_results(reported, traced, expected):
+    story, (table, other) = Sick("slow-link"), (ANSWER + 2, ANSWER + 3)
+    story.client.said[0].message.tasks[0].deps = [table]
+    story.client.said[-1].message.tasks[0].deps.append(other)
+    for key, deps in (table, []), (other, [table]):
+        story.client.said[0].message.tasks.append(clients.TaskSpec(key, "more", 0, deps, b""))
+    story.say(story.a, workers.Done(other, 2, MIB, 5, 0, 0.1))
+    story.say(story.b, *[workers.Done(table, 1, MIB, 6, 0, 0.1)] * reported)
+    story.say(story.b, workers.Awaited(["host-a:1"], []))
+    story.remakes()
+    story.tell(story.b, workers.Run(other, 0, b"", [], 1, 0, 0, False, 0))
+    story.record.executions["table"] = [("finished", "b")] * traced
+    story.record.keys["table"] = table
+    check(story.record)
+    assert [each.check for each in story.record.violations] == ["redone"] * expected
+
+
 def test_a_result_that_is_rightly_run_again_excuses_one_more_run_of_itself_and_no_other():
     story = Sick("slow-link")
     story.say(story.b, workers.Awaited(["host-a:1"], []))

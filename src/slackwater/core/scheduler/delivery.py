@@ -112,6 +112,8 @@ class Delivery:
         job, error = result.group.job, result.error
         latest = session.outbox[-1] if session.outbox else None
         if error is not None:
+            if not (session.connected and result.key in session.wanted):
+                return  # nobody would hear of it, so it fails no job
             if self._bad_news.is_early(session, job, error):
                 self._bad_news.postpone(job, partial(self._tell_error, session, result))
             elif isinstance(latest, link.Failed) and latest.failure is error:
@@ -127,7 +129,7 @@ class Delivery:
 
     def _tell_error(self, session: Session, result: Result) -> None:
         """One that has been revived since is reported for that reason."""
-        if result.key in session.wanted and result.error is not None:
+        if result.error is not None:
             self._tell(session, result)
 
     def _report_if_wanted(self, session: Session, result: Result) -> None:

@@ -53,7 +53,7 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
     if cluster.recovering:  # no task is active until that is over
         running = bool(job.live and not job.outcome and job.finished < total)
     # After a restart, tasks that came and went just before it are not counted.
-    expected = total if job.started >= cluster.started else job.received
+    expected = total if job.started > cluster.started else job.received
     outcome = job.outcome or ("cancelled" if job.finished < expected else "finished")
     error = job.error if running else standing_error(job)
     state = "running" if running else "failed" if error else outcome
