@@ -55,7 +55,10 @@ Looking for others of the kind found four, three of which need no crash:
 - A refused batch left its job finished or cancelled.
 - A finished job turned failed when a lost result could not be made again, though nobody was told.
 
-The simulator now compares the history with what each client heard, in every seed.
+The simulator now compares the history with what each client heard, in every seed. It found
+two more: a released future's watcher failed a finished job, and a job that was read back in the
+scheduler's first instant was taken for a new one. One case can't be mended without waiting for the
+disk: if a job's last ends are lost with the scheduler, the workers and the client, it runs again.
 
 ## What failed
 

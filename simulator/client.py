@@ -248,12 +248,12 @@ class Client(Peer):
         """An error is on record before it is told. A result may be missed, but only if a
         scheduler was lost and this client never came back to its successor."""
         cluster = self.world.scheduler.machine.cluster
-        past, is_gone = cluster.past, self._overstayed or not self._has_left
-        missed = ("missing", "cancelled") if is_gone and cluster.started > self._born else ()
+        may_miss = (self._overstayed or not self._has_left) and cluster.started > self._born
         for job, outcome in self.told.outcomes():
-            kept = past.job(self.session << COUNTER_BITS | job)
+            kept = cluster.past.job(self.session << COUNTER_BITS | job)
             state = kept.record.state if kept else "missing"
-            if state != outcome and not (outcome == "finished" and state in missed):
+            is_missed = not kept or kept.record.finished < kept.record.tasks
+            if state != outcome and not (outcome == "finished" and may_miss and is_missed):
                 raise Violation(f"history: {self.name}'s job {job} {outcome}, but is {state}")
 
     def _note_finished(self, keys: Iterable[int]) -> None:
