@@ -108,7 +108,8 @@ workers from 76 to 209 s of CPU, by machine.
   would be cryptography of our own, and without any TLS a worker's CPU falls by only 28%.
 - **Gathering several neighbouring outputs in one request** needs no plan, but needs memory for all of
   them, and leaves the count of pieces as it is.
-- **Directories that name only the holders.** The simulated 40 TB join still sends 12 GB of them.
+- **Directories that name only the holders.** The simulated 40 TB join sent 12 GB of them, until
+  [sites](sites.md) left a group's directory with few readers.
 
 ## Wrong guesses
 

@@ -23,10 +23,10 @@ brings the second hop down to 160,000 pieces a machine, which is half of what on
 | **2.6 TB on 128 machines** | | | | |
 | At the readers | 50.3 | 1,356 | 117.5 s | 99% |
 | At sites of 2 machines, groups as before | 67.5 | 1,866 | | |
-| At sites of 2 machines, groups of 15 | **43.4** | 1,287 | **47.6 s** | **1.6%** |
+| At sites of 2 machines, groups of 15 | **44.0** | 1,288 | **47.9 s** | **1.6%** |
 | **384 GB on 28 workers of 3 GiB** | | | | |
 | Groups as before | 156.1 | 554 | | |
-| Groups of 11 | **99.2** | **344** | | |
+| Groups of 11 | **98.7** | **344** | | |
 | **768 GB on the same** | | | | |
 | Groups as before | 394.0 | 1,306 | | |
 | Groups of 47 | 299.4 | 1,079 | | |
@@ -47,8 +47,8 @@ their own.
 
 | | Before | Now |
 |---|---|---|
-| 140 workers on 14 machines, of which 3 are 2.5 times slower | 46.2 s | 21.2 s |
-| The same, if outputs can't be stolen | | 28.2 s |
+| 140 workers on 14 machines, of which 3 are 2.5 times slower | 46.2 s | 20.4 s |
+| The same at `9077d7c`, and then if outputs can't be stolen | | 21.2, 28.2 s |
 | 5,000 partitions that are kept on 28 workers, links of 250 MB/s | 41.7 s, 79 GB sent | 30.5 s, 77 GB |
 | 12,000 such partitions | 100.6 s, 191 GB | 87.4 s, 234 GB |
 
@@ -57,13 +57,32 @@ their own.
 At first a site took a group whenever any member ran out of work.
 
 - Its quickest member then set the pace. With one of 140 workers 2.5 times slower the join took 24.9 s,
-  and 20.9 once a site refused while a member had a long backlog.
+  and 20.9 once a site refused while a member had a long backlog, and 16.2 with today's limit.
 - That counted only *earlier* tasks, so that lost sources would not wait behind outputs. But in a large
   graph groups become ready out of order, and a site that had a later one took every earlier one. It
-  showed at 2,000 workers and not at 500. Now any group's tasks count, and outputs do not.
+  showed at 2,000 workers and not at 500. The 40 TB join took 80.1 s with no limit.
+  Now any group's tasks count, and outputs do not.
 
 
 A site of 71 workers first had two *crews*, each making a group, to halve the requests of a regrouping
 (`9077d7c`). On 568 workers with three slow machines that took 25.0 s, since one crew's backlog kept the
 other idle. A looser limit took 22.0 s, and no crews 22.1. Crews were deleted: a slow machine then ends
 with fewer groups in hand.
+
+## 1,000 real nodes
+
+On 14 machines of 8 cores the 53 GiB `join` took 77.7 s at `9077d7c`, in one run, where it had taken
+95 to 114. The target of 30 s is missed.
+
+| Seconds | What |
+|---|---|
+| To 21 | No task ends. Each machine's 72 processes spend 125 s of CPU importing pandas and Dask |
+| 21 to 34 | Most sources and regroupings |
+| 34 to 52 | A tail, as ever fewer workers are busy. This was before a site could say no |
+| 52 to 68 | Merges |
+| 68 to 77 | The client fetches, opens and joins 48,000 small frames |
+
+One machine's imports, tasks and workers took about 400 s of CPU, which is 50 s of its 8 cores. Imports
+and tasks alone are 32 s, so no way of moving bytes meets the target. A worker's profile is flat, at about
+0.3 ms a request for both ends. Pausing the collector while the client opens its results took that step
+from 6.1 s of CPU to 3.2.
