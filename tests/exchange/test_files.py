@@ -125,3 +125,12 @@ def test_alike_files_are_never_joined_whole(tmp_path, monkeypatch, use):
     monkeypatch.setattr(reads.Steps, "run", counting)
     assert sum(map(len, parts(build, hops=1))) == 45
     assert lengths == [10] * 9
+
+
+def test_filters_may_leave_no_file(client, tmp_path):
+    for number in range(6):
+        pd.DataFrame(dict.fromkeys("xabcdefgh", np.arange(9.0))).to_parquet(
+            tmp_path / f"{number}.parq"
+        )
+    frame = dd.read_parquet(tmp_path, filters=[("x", ">", 99)])[["a"]]
+    pd.testing.assert_frame_equal(client.compute(frame).result(), frame.compute(scheduler="sync"))

@@ -192,6 +192,20 @@ def test_a_skewed_merge_is_written_to_the_files_that_dask_writes(client, tmp_pat
     assert write(tmp_path / "ours", client.get) == write(tmp_path / "dask's", "sync")
 
 
+def test_wide_text_that_a_heavy_key_repeats_is_merged_in_slices(client, tmp_path):
+    def facts(at):
+        return pd.DataFrame({"k": np.where(np.arange(50_000) % 7, 7, at), "x": at})
+
+    def names(at):
+        keys = np.arange(at * 1000, at * 1000 + 1000)
+        return pd.DataFrame({"k": keys, "name": [str(key).zfill(200) for key in keys]})
+
+    left, right = dd.from_map(facts, range(24)), dd.from_map(names, range(8))
+    merged = left.merge(right, "left", on="k", broadcast=False, shuffle_method="tasks")
+    merged.to_parquet(tmp_path, compute_kwargs={"scheduler": client.get})
+    assert pd.read_parquet(tmp_path, columns=["x"]).x.sum() == 50_000 * sum(range(24))
+
+
 @pytest.mark.parametrize("is_fused", [True, False])
 def test_what_follows_a_merge_has_the_memory_of_its_section(client, is_fused):
     """`persist` applies Dask's fusion, which puts the merge and the function in one step."""

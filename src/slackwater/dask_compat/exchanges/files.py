@@ -118,8 +118,9 @@ def _files(read: Any) -> list[list[Task]]:
     if any(each.name in ("object", "category") for each in [*meta.dtypes, meta.index.dtype]):
         return []
     first = read._task(None, 0).args[0].args
-    fs, part = first[0].func.fs, first[0].args[0]
-    if meta.columns.empty or type(part) is not dict or not isinstance(fs, LocalFileSystem):
+    if meta.columns.empty or type(part := first[0].args[0]) is not dict:  # filters left no file
+        return []
+    if not isinstance(fs := first[0].func.fs, LocalFileSystem):
         return []
     if fs.size(part["piece"][0]) < LEAST_APART * len(first):
         return []

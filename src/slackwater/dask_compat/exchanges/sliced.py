@@ -66,7 +66,9 @@ def _rows_in_a_slice(left: Side, right: Side) -> int:
     """0 if the merge fits whole, or if slices would not help."""
     small, large = sorted((left, right), key=lambda side: side.rows)
     frame = max(large.stored_size, 8 * large.rows * large.columns)
-    need = large.stored_size + 2 * frame + large.rows * (WORKING_BYTES + 8 * small.columns)
+    text = max(small.stored_size // max(small.rows, 1) - 8 * small.columns, 0)  # of a row
+    matched = 8 * small.columns + 2 * text  # Arrow doubles its buffer as it repeats text
+    need = large.stored_size + 2 * frame + large.rows * (WORKING_BYTES + matched)
     if need < MOST_WHOLE * (cap := memory_limit()) or not large.is_uniform:
         return 0
     rows = max(int(large.rows * SLICE * cap / need), small.rows, 1)  # each hashes the small side
@@ -170,9 +172,11 @@ class _Run:
                 if not are_alike(widest, self._widest):
                     self._widest = _first_row(widest)
                     raise _UnlikeError
+                groups = sharing.groups_of(merged)  # pandas widens a block as one
                 for at, (own, wide) in enumerate(zip(merged.dtypes, widest.dtypes, strict=True)):
-                    if not same_dtype(own, wide):  # the others stay in their blocks
+                    if not same_dtype(own, wide):
                         merged.isetitem(at, merged.iloc[:, at].astype(wide))
+                merged = sharing.regrouped(merged, groups)
             yield merged
 
 
