@@ -94,8 +94,11 @@ def describe(part):
     return describe_with_blocks(part) if isinstance(part, pd.Series | pd.DataFrame) else repr(part)
 
 
-@pytest.mark.parametrize(("seed", "use"), list(enumerate([*USES] * ROUNDS)))
-def test_slices_give_what_dask_gives(monkeypatch, seed, use):
+@pytest.mark.parametrize(
+    ("seed", "use", "cap"),
+    [*((*each, 20_000) for each in enumerate([*USES] * ROUNDS)), (149, "among", 7_000)],
+)
+def test_slices_give_what_dask_gives(monkeypatch, seed, use, cap):
     """A float is described by its `repr`, which tells every bit."""
     pick = random.Random(seed)
     key = KEYS[pick.choice(list(KEYS))]
@@ -104,7 +107,7 @@ def test_slices_give_what_dask_gives(monkeypatch, seed, use):
     how = pick.choice(["left", "right", "inner", "outer"])
     on = pick.choice(["k", ["k", "j"]])
     print(how, on)
-    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    monkeypatch.setattr(sliced, "memory_limit", lambda: cap)
     if seed % 3:  # as when it is computed, and not persisted
         monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
     merged = left.merge(right, how, on=on, broadcast=False)

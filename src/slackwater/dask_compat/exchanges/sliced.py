@@ -10,6 +10,7 @@ import contextlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import reduce
 from itertools import repeat
 from typing import Any
 
@@ -127,7 +128,7 @@ class _Run:
     def _gather(self, wanted: list[Any], shelf: scratch.Shelf) -> dict[Any, Any]:
         parts: dict[Any, list[Any]] = defaultdict(list)
         samples: dict[Any, Any] = {}  # with no rows only if no slice left the step any
-        groups: dict[Any, sharing.Groups] = {}
+        layouts: dict[Any, list[tuple[Any, sharing.Groups]]] = defaultdict(list)
         count = 0
         for values in self._results_by_slice():
             count += len(values[self._merge])
@@ -136,11 +137,14 @@ class _Run:
                     samples[key] = _first_row(values[key])
                 if len(values[key]):
                     parts[key].append(_taken_apart(values[key], shelf))
-                    own = sharing.groups_of(values[key]) if values[key].ndim == 2 else []
-                    groups[key] = sharing.common(groups.get(key, own), own)
-        return samples | {
-            key: _end_to_end(parts[key], samples[key], count, groups[key]) for key in parts
-        }
+                if len(values[self._merge]) and values[key].ndim == 2:
+                    layouts[key].append((_first_row(values[key]), sharing.groups_of(values[key])))
+        for key, own in parts.items():
+            # Rows that a filter has dropped may still have set the merge's columns apart.
+            alike = [groups for row, groups in layouts[key] if are_alike(row, samples[key])]
+            groups = reduce(sharing.common, alike) if alike else []
+            samples[key] = _end_to_end(own, samples[key], count, groups)
+        return samples
 
     def _with_rows(self) -> Iterator[dict[Any, Any]]:
         assert self._total is not None
