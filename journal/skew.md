@@ -140,6 +140,12 @@ The extra copy is gone too: a column's pieces are joined straight into its row o
 Blocks always come out in C order, where Dask keeps a source's Fortran order. That is a matter of
 strides, like the gaps that storing closes, and is the same on every cluster.
 
+**Three later faults.** The estimate gave each column of the small side 8 bytes, so a key that repeated
+200 characters failed at 1.2 and 2.4 million rows, and passed at more. Counting text once still failed
+at 1.2, and it now counts twice. The smaller slices then showed two layouts unlike pandas': a widened
+slice had lost its blocks, and a slice with no rows left by a filter had not been counted. One size of
+slice in the differential test had hidden both.
+
 ## An index was hashed in every task
 
 A frame of numbers loads in no time, so each task mapped it afresh. But pandas builds an index's hash

@@ -35,8 +35,9 @@ have copied 64 MiB to read 600 bytes. So a result with a user two levels on ends
 A climatology spilled 8.4 GiB with tiles and 2.2 without. Its tiles were brought 1.77 results for
 each that they took, but 3.88 among kept results. Those are now judged by themselves: 2.1 GiB.
 
-Bands are as wide as leaves 32 for each slot. The night then has 19 tasks for each record on 1,000
-nodes of 256 MiB, where fusion gave 2.4. With 8 MiB parts it has too few tasks for any tile.
+Bands are as wide as leaves 32 for each slot, or [4 if results are surely small](#medium-jobs). The night
+then has 19 tasks for each record on 1,000 nodes of 256 MiB, where fusion gave 2.4. With 8 MiB parts it
+has too few tasks for any tile.
 
 ## Each step
 
@@ -71,6 +72,12 @@ tasks a second. Templates with native encoding would bring it near 1 µs, and we
 - **The scheduler** spends 12 µs a task with 2,000 stand-ins, and the aim was 5. Its profile is
   flat, so only wider tiles would do it, and nodes of 256 MiB have no room for those. With stand-ins
   on a busy machine, bands of 8, 16 and 32 roots cost 13.2, 9.3 and 6.2 µs a task.
+- **The client's 1.3 µs a task** before anything is sent is spread over twenty passes, of which reading
+  Dask's objects is a third. Counting edges natively and remembering inert types changed nothing that
+  could be measured (4.6 to 5.3 s against 4.9 to 5.4), and was dropped. Starting a part of the graph
+  early would hide it, but a graph must be refused before any of it runs.
+- **One machine.** With warm pages, a slot of the unpaced night is in the user's functions for about
+  seven samples in ten, and no line of ours has more than one in twenty.
 - **First touches.** In these virtual machines new pages take up to half of the CPU in the first
   phase. A run that follows another is up to a fifth faster, which misled one comparison.
 - **`client.map`** gains nothing: every result has a future, and so needs a record. Routing alike
@@ -92,27 +99,48 @@ The fault harness and the simulator found these, and each has a test.
 
 ## Wider and narrower bands
 
-Single runs on a busy machine. Neither change is made.
+Single runs on a busy machine. The night's bands stay as they were, since the scheduler no longer
+limits it on real machines.
 
 | Bands for each slot | Roots in a band | The deciding process, µs a task, with 2,000 stand-ins |
 |---|---|---|
-| 32, as now | 8 | 13.2 |
+| 32 | 8 | 13.2 |
 | 16 | 16 | 9.3 |
 | 8 | 32 | 6.2 |
 
 So width does nearly reach the aim of 5, where the profile has no line above 6%. What wider bands
 cost at the night's end is not known: stand-ins hand back no tails.
 
-**Many users' medium jobs gain nothing yet.** Each job is judged against all of the cluster's slots,
-and so is too small for tiles. Eight users each reduced arrays on 16 slots:
+## Medium jobs
+
+Judged against all of the cluster's slots, a medium job was too small for tiles. Eight users each
+reduced arrays on 16 slots:
 
 | Blocks a job, and jobs a user | Version | Seconds | The scheduler's CPU | Workers' CPU |
 |---|---|---|---|---|
 | 1,500, 3 | 0.2 | 9.5 | 8.6 | 56.6 |
-| | Now | 10.7 | 9.8 | 58.8 |
+| | 32 bands a slot | 10.7 | 9.8 | 58.8 |
 | | 4 bands a slot | 2.1 | 1.7 | 19.1 |
 | | 16 bands a slot | 1.7 | 1.5 | 6.8 |
-| 500, 6 | Now | 5.8 | 5.9 | 42.2 |
+| 500, 6 | 32 bands a slot | 5.8 | 5.9 | 42.2 |
 | | 4 bands a slot, and tiles from 1,024 chains | 1.4 | 1.2 | 12.2 |
 
-Judging a job against its user's share of the slots should give that gain, and leave a lone job as it is.
+Few bands leave slots idle at the end, unless tails come back. A tile used to give up its tail only
+once it had taken twice as long as its like. These are times over the floor on 16 slots, one run each:
+
+| Bands a slot | A tail comes back | Even tasks of 0.12 s | Heavy-tailed | The last 48 are long |
+|---|---|---|---|---|
+| 32, so no tiles | | 1.04 | 1.33 | 1.16 |
+| 8 | If overdue | 1.12 | 1.35 | 1.74 |
+| 2 | If overdue | 1.48 | 1.33 | 1.62 |
+| 8 | **After one policy cycle** | 1.10 | 1.29 | 1.27 |
+| 2 | **After one policy cycle** | 1.03 | 1.27 | 1.23 |
+
+So that rule changed, and four bands a slot will do. No member can be taken from behind one that is
+running, so tiles that are known to take over 8 s are opened. That last rule was not timed.
+
+**Few bands for every graph lost.** The client knows no sizes of the night with 8 MiB parts, and its
+tiles were too large. On 1,000 nodes it took 71.3 and 73.7 s, against 44.8 and 48.2 with none. Most of
+that was a fault: once a job's first tiles had fitted, its count of unsuited ones never rose, and each
+later tile was cut as it ran. With that mended, 640 nodes took 52.0 s, half of them idle early in the
+second phase. So where sizes are unknown, few bands need room for results of 16 MiB.
