@@ -15,7 +15,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.grants import Grants
 from slackwater.core.worker.processes.process import Process, State
-from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, When
+from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, When, reclaim, take_back
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.slots import Slots
@@ -34,7 +34,7 @@ SETTLED_SECONDS = 10.0  # a task that has run this long is then taken to need wh
 class Admission:
     """Running tasks are served first, and then the queue, in order.
 
-    Only the first task that lacks memory may use all of the Reclaimer's means. The next few may
+    Only the first task that lacks memory may use all of `reclaim`'s means. The next few may
     take back unused grants, and evict results that no task wants. They pass the first only while
     it must wait for an older task anyway, so nothing starves.
 
@@ -46,8 +46,7 @@ class Admission:
         """Inputs that are brought in early leave `reserve_share` of usable memory free."""
         self.blocked = False  # a task waits for memory to be freed
         self.holding_back = False  # a task has a slot, but is not expected to fit beside the others
-        self._reclaimer = Reclaimer(store, slots)
-        self._grants = Grants(store, slots, self._reclaimer, tasks)
+        self._grants = Grants(store, slots, tasks)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
@@ -143,7 +142,7 @@ class Admission:
     def _make_room(self, task: Task, slot: Process | None, short: int) -> bool:
         task.waiting_since = task.waiting_since or self._store.now
         inputs = {each.key for each in task.resident_inputs}
-        when = self._reclaimer.free(short, slot, inputs, task.waiting_since)
+        when = reclaim(self._store, self._slots, short, slot, inputs, task.waiting_since)
         if when is When.NEVER:
             self._tasks.refuse(task)
             return True
@@ -152,7 +151,7 @@ class Admission:
 
     def _make_way(self, short: int, slot: Process | None) -> None:
         """For a task that is not first in line, so only by means that cost others little."""
-        if not self._reclaimer.take_back(short, slot):
+        if not take_back(self._slots, short, slot):
             self._store.evict(short)
 
     def _describe(self, task: Task, slot: Process) -> bool:

@@ -19,15 +19,12 @@ class Disk(Extents):
         self.error = ""  # until a write succeeds
         self.free_space = NO_LIMIT  # of the file system, as last measured
         self._effects = effects
-        self._retry_at = 0.0
+        self.retry_at = 0.0
 
     @property
     def room(self) -> int:
         """What it would still take."""
         return 0 if self.error else min(self.limit - self.used, self.free_space + self.warm)
-
-    def is_resting(self, now: float) -> bool:
-        return bool(self.error) and now < self._retry_at
 
     def reserve(self, size: int, packed: bool) -> int | None:
         take = self.pack if packed else self.allocate
@@ -37,7 +34,7 @@ class Disk(Extents):
         return start
 
     def failed(self, error: str, now: float) -> None:
-        self.error, self._retry_at = error, now + RETRY_SECONDS
+        self.error, self.retry_at = error, now + RETRY_SECONDS
 
     def trim(self) -> None:
         """Gives all freed space back to the file system."""

@@ -36,7 +36,7 @@ class Enrolment:
 
         The catalogue may be behind the file, so copies can overlap, and a key can come twice.
         """
-        store, ranges, end = self._store, [], 0
+        store, end = self._store, 0
         newest = {copy.key: copy for copy in reversed(found)}
         most = store.ledger.usable // 2 // COPY_BOOKKEEPING  # the cap may be smaller than it was
         taken: list[Copy] = []
@@ -46,11 +46,10 @@ class Enrolment:
                 store.insert(copy)
                 store.number(copy)
                 taken.append(copy)
-                ranges.append((copy.disk, copy.size))
                 end = copy.disk + copy.size
             else:
                 store.effects.append(Uncatalogue(copy.disk))
-        store.disk.restore(ranges)
+        store.disk.restore([(copy.disk, copy.size) for copy in taken])
         if (rest := file_size - whole_pages(end)) > 0:
             store.effects.append(Punch(whole_pages(end), rest, on_disk=True))
         self._recorders = sorted({copy.recorded_by for copy in taken} - {0})[-MOST_RECORDERS:]

@@ -8,7 +8,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.processes.process import Process, State, pinned_bytes
 from slackwater.core.worker.processes.tree import FRESH_FORK
-from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, Reclaimer, When
+from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, When, reclaim, take_back
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
@@ -34,12 +34,11 @@ class Grants:
     be long, or be waiting for a lock. So the oldest always gets what it asks for or all there is.
     """
 
-    def __init__(self, store: Store, slots: Slots, reclaimer: Reclaimer, tasks: Tasks) -> None:
+    def __init__(self, store: Store, slots: Slots, tasks: Tasks) -> None:
         self.waiting_since = 0.0  # of the first in line, if `advance` left it waiting
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
-        self._reclaimer = reclaimer
         self._tasks = tasks
 
     def advance(self) -> When:
@@ -121,7 +120,7 @@ class Grants:
             return self._serve_output(slot, slot.task, slot.need.size)
         if short := self._serve_inputs(slot, slot.task):
             inputs = [each.key for each in slot.next_inputs]
-            return self._reclaimer.free(short, slot, inputs, self.waiting_since)
+            return reclaim(self._store, self._slots, short, slot, inputs, self.waiting_since)
         return When.NOW
 
     def _serve_out_of_turn(self, slot: Process, first_waits: When) -> bool:
@@ -150,7 +149,7 @@ class Grants:
             self._refuse(slot, need.wanted)
             return When.NOW
         short = need.wanted - slot.allowance - ledger.available
-        when = self._reclaimer.free(short, slot, (), self.waiting_since)
+        when = reclaim(self._store, self._slots, short, slot, (), self.waiting_since)
         if when is When.AFTER_TASKS and self._store.now - self.waiting_since > PATIENCE_SECONDS:
             if not slot.denied and need.least <= slot.allowance + ledger.available:
                 self._tighten(slot)
@@ -243,7 +242,7 @@ class Grants:
         ledger, store = self._ledger, self._store
         short = whole_pages(size) - ledger.available
         if short > 0 and size + slot.held < self._most_for(slot):
-            if self._reclaimer.take_back(short, slot):
+            if take_back(self._slots, short, slot):
                 return When.SOON
             if size > ledger.usable // 8 and self._others_may_free(size, short):
                 return When.SOON

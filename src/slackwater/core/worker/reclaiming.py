@@ -1,4 +1,14 @@
-"""Frees memory for whoever is first in line, by the gentlest means that will do."""
+"""Frees memory for whoever is first in line, by the gentlest means that will do.
+
+It never ends a task. The means, in order:
+
+1. Take back what processes were granted and don't use, and the heap that they have freed.
+   Replace idle ones that leak.
+2. Spill or drop results that no task here wants.
+3. Have idle processes give up their free heap and caches.
+4. Spill the inputs of queued tasks.
+5. End idle processes that have grown or are spare, and then holders that no task is using.
+"""
 
 from __future__ import annotations
 
@@ -24,73 +34,60 @@ class When(Enum):
     NEVER = "never"  # unless a task that is itself waiting is ended
 
 
-class Reclaimer:
-    """Never ends a task. The means, in order:
+def reclaim(
+    store: Store, slots: Slots, short: int, own: Process | None, inputs: Iterable[int], since: float
+) -> When:
+    """Frees `short` more bytes for the task that has waited for `own` from time `since`.
 
-    1. Take back what processes were granted and don't use, and the heap that they have freed.
-       Replace idle ones that leak.
-    2. Spill or drop results that no task here wants.
-    3. Have idle processes give up their free heap and caches.
-    4. Spill the inputs of queued tasks.
-    5. End idle processes that have grown or are spare, and then holders that no task is using.
+    That task's `inputs` stay in memory.
     """
-
-    def __init__(self, store: Store, slots: Slots) -> None:
-        self._ledger = store.ledger
-        self._store = store
-        self._slots = slots
-
-    def free(self, short: int, own: Process | None, inputs: Iterable[int], since: float) -> When:
-        """Frees `short` more bytes for the task that has waited for `own` from time `since`.
-
-        That task's `inputs` stay in memory.
-        """
-        ledger, store, slots = self._ledger, self._store, self._slots
-        target = ledger.available + short
-        working = [s for s in slots.everyone if s.task and s.waiting_since is None and s is not own]
-        if self.take_back(short, own) or slots.stop_leaks(room=0):
+    ledger = store.ledger
+    target = ledger.available + short
+    working = [s for s in slots.everyone if s.task and s.waiting_since is None and s is not own]
+    if take_back(slots, short, own) or slots.stop_leaks(room=0):
+        return When.SOON
+    enough = store.evict(short)
+    if not enough:
+        counting = [slots.recount(slot, 0, RECOUNT_SECONDS) for slot in working]
+        slots.shrink_idle()
+        if any(counting) or any(map(_is_about_to_rest, slots.everyone + slots.tree.ending)):
             return When.SOON
-        enough = store.evict(short)
-        if not enough:
-            counting = [slots.recount(slot, 0, RECOUNT_SECONDS) for slot in working]
-            slots.shrink_idle()
-            if any(counting) or any(map(_is_about_to_rest, slots.everyone + slots.tree.ending)):
-                return When.SOON
-            patient = bool(working) and store.now - since < PATIENCE_SECONDS
-            if (own and own.task) or not patient:
-                kept = {*inputs, *(each.key for slot in working for each in slot.next_inputs)}
-                enough = store.evict(target - ledger.available, kept)
-        if ledger.available >= target:
-            return When.NOW
-        if enough or store.leaving:
-            return When.SOON
-        if not (patient or store.in_flight) and slots.evict(own, not working):
-            return When.SOON
-        if working:
-            return When.AFTER_TASKS
-        return When.SOON if store.in_flight else When.NEVER
+        patient = bool(working) and store.now - since < PATIENCE_SECONDS
+        if (own and own.task) or not patient:
+            kept = {*inputs, *(each.key for slot in working for each in slot.next_inputs)}
+            enough = store.evict(target - ledger.available, kept)
+    if ledger.available >= target:
+        return When.NOW
+    if enough or store.leaving:
+        return When.SOON
+    if not (patient or store.in_flight) and slots.evict(own, not working):
+        return When.SOON
+    if working:
+        return When.AFTER_TASKS
+    return When.SOON if store.in_flight else When.NEVER
 
-    def take_back(self, short: int, own: Process | None = None) -> bool:
-        """The first of the means alone. True while memory may still come from it."""
-        everyone, least = self._slots.everyone, min(short, self._slots.share // 8)
-        urgent = own is not None and own.task is not None
-        idle = [slot for slot in everyone if slot.is_idle and slot is not own]
-        if resting := [slot for slot in idle if slot.free_heap >= LEAST_FREE_HEAP]:
-            self._slots.recount(max(resting, key=lambda slot: slot.free_heap), keep=0)
-            return True
-        for slot in everyone:
-            if slot.task is None:
-                if slot.is_idle and slot.allowance - slot.held - slot.free_heap >= LEAST_FREE_HEAP:
-                    self._slots.recount(slot)  # granted to a parent, or to a thread left behind
-            elif slot.waiting_since is not None:
-                free_heap = slot.request.free_heap if slot.request else slot.free_heap
-                if free_heap >= LEAST_FREE_HEAP:
-                    self._slots.recount(slot, keep=0)
-            else:  # what it could do without: for now if that is urgent, or else for good
-                needed = min(slot.held + slot.free_heap, slot.expected) if urgent else slot.expected
-                if slot.allowance - needed >= least:
-                    self._slots.recount(slot, slot.expected, RECOUNT_SECONDS)
-        return any(slot.recounting for slot in everyone)
+
+def take_back(slots: Slots, short: int, own: Process | None) -> bool:
+    """The first of the means alone. True while memory may still come from it."""
+    everyone, least = slots.everyone, min(short, slots.share // 8)
+    urgent = own is not None and own.task is not None
+    idle = [slot for slot in everyone if slot.is_idle and slot is not own]
+    if resting := [slot for slot in idle if slot.free_heap >= LEAST_FREE_HEAP]:
+        slots.recount(max(resting, key=lambda slot: slot.free_heap), keep=0)
+        return True
+    for slot in everyone:
+        if slot.task is None:
+            if slot.is_idle and slot.allowance - slot.held - slot.free_heap >= LEAST_FREE_HEAP:
+                slots.recount(slot)  # granted to a parent, or to a thread left behind
+        elif slot.waiting_since is not None:
+            free_heap = slot.request.free_heap if slot.request else slot.free_heap
+            if free_heap >= LEAST_FREE_HEAP:
+                slots.recount(slot, keep=0)
+        else:  # what it could do without: for now if that is urgent, or else for good
+            needed = min(slot.held + slot.free_heap, slot.expected) if urgent else slot.expected
+            if slot.allowance - needed >= least:
+                slots.recount(slot, slot.expected, RECOUNT_SECONDS)
+    return any(slot.recounting for slot in everyone)
 
 
 def _is_about_to_rest(slot: Process) -> bool:

@@ -56,13 +56,9 @@ class Slots(Pool):
     @property
     def foreseen(self) -> int:
         """What running tasks, and those about to start, are expected to take on top of that."""
-        growth, free = 0, self.count
-        for slot in self.all:
-            if slot.task is not None:
-                free -= free > 0
-                if slot.expected > slot.held:
-                    growth += slot.expected - slot.held
-        return growth + sum([task.scratch for task in self.queue[:free]])
+        growths = [max(slot.expected - slot.held, 0) for slot in self.all if slot.task]
+        free = max(self.count - len(growths), 0)
+        return sum(growths) + sum([task.scratch for task in self.queue[:free]])
 
     def working(self) -> list[Process]:
         """Those whose tasks may end by themselves: they wait neither for memory nor for others."""
@@ -201,10 +197,12 @@ class Slots(Pool):
     def became_idle(self, slot: Process) -> None:
         """A process has started, or has carried out an order."""
         if not slot.was_up:
-            self.tree.came_up(slot)
-            if (origin := slot.origin) is not None and origin.is_idle:
-                self.recount(origin)  # for what it was granted in order to fork
-                origin.shrunk, origin.started = False, self._store.now
+            slot.was_up, slot.fresh_size = True, slot.held
+            if (origin := slot.origin) is not None:
+                slot.inherited = max(slot.inherited, origin.allowance)
+                if origin.is_idle:
+                    self.recount(origin)  # for what it was granted in order to fork
+                    origin.shrunk, origin.started = False, self._store.now
         self.vacate(slot)
         slot.shrunk = True
 

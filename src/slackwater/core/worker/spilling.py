@@ -130,7 +130,7 @@ class Spilling(Holdings):
     def reserve_disk(self, size: int, packed: bool = False, needed: bool = True) -> int | None:
         """Only what is `needed` displaces unclaimed copies, or counts as the disk's failure."""
         disk = self.disk
-        if disk.is_resting(self.now):
+        if disk.error and self.now < disk.retry_at:
             return None
         while (start := disk.reserve(size, packed)) is None and needed:
             if not self.delete_unclaimed(size, _disk_of):

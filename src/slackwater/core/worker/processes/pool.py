@@ -47,10 +47,7 @@ class Pool:
 
     @property
     def free_slots(self) -> int:
-        free = self.count
-        for each in self.all:
-            free -= each.task is not None and not each.has_seceded
-        return free
+        return self.count - len([each for each in self.all if each.task and not each.has_seceded])
 
     @property
     def seceded(self) -> list[Process]:

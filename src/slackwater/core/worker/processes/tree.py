@@ -46,11 +46,6 @@ class Tree:
         process.move(State.BUSY)
         self.tell(process, message)
 
-    def came_up(self, process: Process) -> None:
-        process.was_up, process.fresh_size = True, process.held
-        if process.origin is not None:
-            process.inherited = max(process.inherited, process.origin.allowance)
-
     def end(self, process: Process) -> None:
         process.move(State.ENDING)
         (self.parents if process in self.parents else self.leaves).remove(process)
