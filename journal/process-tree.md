@@ -67,9 +67,9 @@ None of those was deleted.
 ## The size of the worker
 
 `core/worker` and `task` were to end up smaller than the 8,258 lines of the release (`72d2717`). With
-the features since, they had 9,091. Five changes took out 738, and `src` fell by 742. Other work added
-41 meanwhile, so they had 8,394 at that point: **the aim is missed by 137 lines.** `core/worker` went
-from the release's 5,176 to 4,883, and `task` from 3,082 to 3,511.
+the features since, they had 9,091. Six changes took out 757, and `src` fell by 761. Other work added
+41 meanwhile, so they had 8,375 at that point: **the aim is missed by 118 lines.** `core/worker` went
+from the release's 5,176 to 4,864, and `task` from 3,082 to 3,511.
 
 | Change | Lines |
 |---|---|
@@ -78,9 +78,14 @@ from the release's 5,176 to 4,883, and `task` from 3,082 to 3,511.
 | `bd8e902`: which processes have seceded or are to be interrupted is derived, and the arena's map loads inputs | 72 |
 | `7deed2e`: no reprieves for hot results, no warming before a fetch has a source, one trimming of tracebacks | 70 |
 | `04cb481`: a table of simple events, a task's crowding worked out once, no class for a narrow arena | 49 |
+| Reclaiming is two functions and no class, two loops are sums, and two wrappers go | 19 |
 
 Nine small modules went into others, so about a tenth of that is their headers and imports. A tiny task
 costs the state machine 73 to 102 µs, against 81 to 101 before, in three turns on a busy machine.
+
+A second reading of both folders, with searches for repeated code and for unused names, found only
+those last 19 lines, and none in `task`. What is left to cut is a feature, a short cut on a hot path,
+or a small function whose name explains it.
 
 Six rules were switched off in 18 simulated scenarios of 10 seeds, many of which spill. The figures
 are ratios to the run with the rule: of time as a geometric mean, and of bytes in all.
