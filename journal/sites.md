@@ -86,3 +86,12 @@ One machine's imports, tasks and workers took about 400 s of CPU, which is 50 s 
 and tasks alone are 32 s, so no way of moving bytes meets the target. A worker's profile is flat, at about
 0.3 ms a request for both ends. Pausing the collector while the client opens its results took that step
 from 6.1 s of CPU to 3.2.
+
+## The 40 TB join
+
+Its true floor is the disks': about 12 of a worker's 16 GB are room for results, so 8 GB are written and
+read back, in 32 s. Its tasks need 25 s, and its links 16 s, or 32 now that a byte crosses two. The 16 s
+that `fleet_join` divides by supposes that every byte of memory holds results.
+
+Directories fell from 12 GB to 264 MB, since only a group's own site reads its blocks. With today's limit
+no site runs away, and merges begin at 28 s, where they began at about 45.
