@@ -142,7 +142,8 @@ strides, like the gaps that storing closes, and is the same on every cluster.
 
 **Three later faults.** The estimate gave each column of the small side 8 bytes, so a key that repeated
 200 characters failed at 1.2 and 2.4 million rows, and passed at more. Counting text once still failed
-at 1.2, and it now counts twice. The smaller slices then showed two layouts unlike pandas': a widened
+at 1.2, and counting the mean twice failed where the heavy key's was the longest. The longest now
+counts twice. The smaller slices then showed two layouts unlike pandas': a widened
 slice had lost its blocks, and a slice with no rows left by a filter had not been counted. One size of
 slice in the differential test had hidden both.
 

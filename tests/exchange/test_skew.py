@@ -201,7 +201,7 @@ def test_wide_text_that_a_heavy_key_repeats_is_merged_in_slices(client, tmp_path
 
     def names(at):
         keys = np.arange(at * 1000, at * 1000 + 1000)
-        return pd.DataFrame({"k": keys, "name": [str(key).zfill(200) for key in keys]})
+        return pd.DataFrame({"k": keys, "name": [str(key).zfill(200 * (key == 7)) for key in keys]})
 
     left, right = dd.from_map(facts, range(24)), dd.from_map(names, range(8))
     merged = left.merge(right, "left", on="k", broadcast=False, shuffle_method="tasks")

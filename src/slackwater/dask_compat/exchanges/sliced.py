@@ -66,14 +66,22 @@ class Recipe:
 def _rows_in_a_slice(left: Side, right: Side) -> int:
     """0 if the merge fits whole, or if slices would not help."""
     small, large = sorted((left, right), key=lambda side: side.rows)
+    if large.rows < LEAST_SLICES * max(small.rows, 1) or not large.is_uniform:
+        return 0
     frame = max(large.stored_size, 8 * large.rows * large.columns)
-    text = max(small.stored_size // max(small.rows, 1) - 8 * small.columns, 0)  # of a row
-    matched = 8 * small.columns + 2 * text  # Arrow doubles its buffer as it repeats text
+    # A heavy key may have the longest text, and Arrow doubles its buffer as it repeats that.
+    matched = 8 * small.columns + 2 * _longest_text(small.whole())
     need = large.stored_size + 2 * frame + large.rows * (WORKING_BYTES + matched)
-    if need < MOST_WHOLE * (cap := memory_limit()) or not large.is_uniform:
+    if need < MOST_WHOLE * (cap := memory_limit()):
         return 0
     rows = max(int(large.rows * SLICE * cap / need), small.rows, 1)  # each hashes the small side
     return rows if large.rows >= LEAST_SLICES * rows else 0
+
+
+def _longest_text(frame: Any) -> int:
+    """The most characters that one row can have."""
+    texts = (each for _, each in frame.items() if isinstance(each.dtype, pd.StringDtype))
+    return sum(int(each.str.len().fillna(0).max()) for each in texts) if len(frame) else 0
 
 
 class _UnlikeError(Exception):
