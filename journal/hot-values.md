@@ -131,6 +131,25 @@ a long dict of scalars is now filled with its probes fetched ahead: 6.2 to 7.7 s
 first touches of pages, now made on several cores: 4.6 to 5.9 s. The whole job takes 29 to 34 s
 beside Dask's 22 to 25, which never pickles the dict. What is left is pickling (3 s) and that load.
 
+Every slot waits for those two, on one core, and they were all of the gap. On a busy machine the tasks
+themselves then took 1 s, against Dask's 9. Three changes shorten them (`a78c69d`), and none touches how
+a value is watched or shared. Seconds, for that dict alone:
+
+| Change | Before | After |
+|---|---|---|
+| Items are pickled natively, if the values are numbers. The bytes are pickle's own, so older checksums still match | 3.7 | 1.8 |
+| All items are loaded first, and the dict is sized once. The loading thread's CPU time | 5.3 to 5.7 | 3.9 to 4.4 |
+| With that, the next 32 MiB get their pages while the last are filled. The whole load | 6.3 to 7.9 | 4.1, 5.1 and once 9.0 |
+
+The list of items raises the node's peak from 2,970 MiB to 3,161. We ran the whole job eight times on a
+very busy machine, with both versions and Dask side by side. At the median it took 1.11 times Dask's time
+(0.84 to 1.46), and before 1.23 (0.98 to 1.71). So about half of the gap is left: Dask neither stores the
+dict nor loads it. Only keeping the process that made it would save that. For a dict of scalars that
+nothing else refers to it would be exact, but such a dict is not laid out for forks, and it was not built.
+
+Huge pages for the task that builds the dict were tried and not kept. It took 11.9 s once and 19.1 once,
+against 16.4 and 16.9, which we put down to whether the host had taken those pages back.
+
 ## Wrong guesses
 
 - The first prefetching changed nothing. GCC had removed the function, as having no effect.

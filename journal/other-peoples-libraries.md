@@ -47,6 +47,34 @@ Under load, both of a small LightGBM job's parts ended up on one worker in 15 of
 libraries ask where the data is only after their own tasks have paired it with its labels, and those
 tasks may be stolen. We now note the holders first, and give each a rank.
 
+## Why training was slower across machines
+
+On four machines of 8 cores, version 0.2 trained XGBoost on 2 GB in 20 s against Dask's 16, and LightGBM
+in 18 to 22 against 12 to 16. We traced both on five network namespaces. Ranks got even shares, no part
+crossed a link, and a plain `fit` in a task took no more CPU than on Dask. Two costs were ours.
+
+| Cause | How we knew | Change | After |
+|---|---|---|---|
+| The tracker's new process imported all of Dask, which Dask's scheduler has already | The ranks waited 13.2 s for it, against 6.6 on Dask, where no module had bytecode. `xgboost` alone is 7.7 s of the 12.3 that `xgboost.dask` takes there | The bridge starts the tracker itself (`291ec75`) | With bytecode, 2.7 s against 4.4 |
+| Busy threads all tick at once, and each took the gate's lock to measure the process | Eight spinning threads slept 1,000 to 1,600 times a second, and lost 7 to 11% of their time in short gaps, against 2 to 5% outside a task. A round of OpenMP waits for the last of them | One thread measures, and the others spin for its answer, for at most 0.2 ms (`8e42ac0`) | 75 sleeps a second, and 4 to 5% against 2 to 3% |
+
+Those are single runs on a busy machine. A tick that finds a measurement under 0.2 ms old uses it, so
+a thread may go unwatched for 4.2 ms where it was 4. Skipping the measurement whenever another thread
+has the lock would be cheaper, but would let the rest fill memory for a whole further tick.
+
+On five real machines, just before these two changes, the gap had already closed. One run each, in seconds:
+
+| | Train | Dask | First `predict` | Dask |
+|---|---|---|---|---|
+| XGBoost | 20.5 | 19.4 | 0.92 | 0.74 |
+| LightGBM | 15.8 | 16.8 | 1.01 | 0.99 |
+
+We did not find which change since 0.2 did that. Dask's own times were 1 to 5 s longer than on the earlier
+day, so part of the old gap may have been the machines'.
+
+Starting the tracker ourselves also lets us choose its address. XGBoost guesses from the machine's
+name, which may be on another network. We take the one by which that machine reaches the workers.
+
 ## Libraries that connect by themselves
 
 Prefect's runner subclasses `distributed.Client`, so there is no import to change. Speaking Dask's

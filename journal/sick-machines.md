@@ -113,7 +113,45 @@ Workers now report for how long readers waited for their disk. If that is always
 disk, and everything needed that lies on it is remade at once, while the exchange still exists. The
 job then took 40.1 s.
 
+## The last worker at a barrier
+
+The simulated fleet of 2,000, with its usual faults and 40 sick machines, took 7,567 s. It kept pace with
+the clean night except at the barrier and at the end, where for minutes one task ran at a time, always
+on a machine with a fifth of its CPU. The worker that ends a stage is the slowest, and it had the first
+free slot when the next task became ready. So it ran every level of the tree of totals. It had no
+verdict: that takes six such tasks, and its own times soon became its group's.
+
+- A worker whose tasks have lately taken 1.5 times as long goes last among free workers. That is no
+  verdict, and need not lapse, since it loses only tasks that others are free to run. A verdict that
+  lapses leaves a worker in this state.
+- A slow worker passes on a task with its kept inputs, if that saves 100 times as long as the copy takes.
+
+| Workers | Clean | Sick, before | Sick, after (`c6f46e6`) |
+|---|---|---|---|
+| 300 | 6,005 s | 7,066, 1.18 times | 6,339, 1.06 times |
+| 300, seed 7 | 6,005 s | | 6,087, 1.01 times |
+| 2,000 | 6,069 s | 7,567, 1.25 times | 7,119, 1.17 times, which **misses** 1.15 |
+
+The others are seed 1, and all have both changes together. Each has a test in `tests/scenarios/test_sick.py`, which took
+45 s and 118 s before, against limits of 28 and 84. No scenario of `benchmarks/placement.py` moved by more than 0.02 s.
+
+Always giving the next task to another worker would need no measure. It was not built, since a chain of
+short tasks would then lose its worker's caches at every step.
+
+On 2,000 workers the barrier still costs about 750 s. Half of the sick machines fall sick some 150 s
+before it, and keep the tasks that they have begun. After that, two with no verdict still ran
+step after step. We take the cause to be that a group's time follows its last few tasks, and at a stage's end
+those are all from slow workers. So we tried discounting a lagging worker's times before they are learnt.
+In six short nights on 300 workers it gained in three and lost in two, by at most 5%, and `slow-tasks`
+went from 11.8 s to 12.4. Passing over lagging holders of a hot input changed nothing. Neither was committed.
+
+The night's end costs 300 s more, as slow workers begin long chains just before the others run out of
+work. Most of them had no verdict then, perhaps because one lapses after twice the latest task's time,
+which may pass while longer tasks run. Letting it stand while its worker is busy is the next thing to try.
+Only a second start elsewhere would help a task that has begun, and that repeats its side effects.
+
 ## What is left
 
+- A machine that falls sick just before a barrier keeps the tasks that it has begun.
 - A disk that is under 12 times slower, or a link under 8, is treated as healthy.
 - A write is measured when it ends. Where 72 workers share a very slow disk, that is late.

@@ -49,6 +49,24 @@ Claims alone did little, because seven waiting tasks held the room that a second
 of it lent without their asking. Tasks that take their memory at once came to 1.00 to 1.14 in every
 two-size mix, and 1.25 in the even one. Growing tasks in the even mix are a little slower than before.
 
+With all those rules, on real processes, tasks that grow in steps still miss. The timeline shows why:
+while the oldest waits for a task to end, younger ones take what is free in small bites, and then each
+holds a part of what the next one needs. We tried keeping that memory for the one that waits. These are
+120 tasks of 1 s on 8 slots and 1 GiB, with two seeds, on a busy machine. The floor includes filling, and
+supposes that tasks can have 860 MiB. Second starts, of both seeds, are in brackets.
+
+| Rule, each on top of the last | 10% grow to 400 | 30% | 10% grow to 700 | Even, 10 to 300, at once | Even, growing |
+|---|---|---|---|---|---|
+| **As above** | 1.59, 1.49 (3) | 1.99, 1.92 (15) | 1.60, 1.56 (16) | 1.62, 1.63 | 2.43, 2.39 (2) |
+| A waiting task keeps its claim, and its waits don't count as growth (`81ae56b`) | 1.56, 1.40 (2) | 1.77, 1.72 (4) | 1.81, 1.49 (18) | 1.55, 1.52 | 2.20, 2.20 (3) |
+| A task has stopped growing after 0.2 s, not 0.5 | 1.51, 1.44 (3) | 1.67, 1.57 (6) | 1.52, 1.63 (19) | 1.37, 1.29 | 1.88, 1.92 (1) |
+| A task claims for itself only what it asks for | 1.74, 1.55 (4) | 1.84, 1.75 (15) | 1.91, 1.68 (22) | 1.50, 1.39 | 1.96, 1.83 (3) |
+
+None comes near 1.15. The second row gains a tenth at most, for one more rule. The third gains more, but
+only by taking a short pause for the end of growth, which lets a younger task into room that the older
+still needs. So none was kept. The limit is that the worker can't tell a task that has stopped growing
+from one that has paused, or how far one will grow. Users who know can say so with `resources`.
+
 ## Leaks
 
 A cache and a leak both leave a process larger. Imports and a model are gained once, but a leak again
