@@ -1,6 +1,7 @@
 """A client takes back failures, or gives up all its work."""
 
 from core.desk import Desk
+from core.graph_rig import Rig
 
 from slackwater.core.scheduler.events import WorkerSpoke
 from slackwater.protocol import clients, workers
@@ -63,3 +64,14 @@ def test_a_reset_stops_the_callers_tasks_and_nothing_else():
     stopped = {key for each in desk.heard("a", workers.Recall) if each.stop for key in each.keys}
     assert stopped == {hidden, fired}
     assert set(desk.cluster.tasks) == {published, others}
+
+
+def test_a_crash_counts_though_the_task_was_taken_back_first():
+    rig = Rig("a")
+    kept = rig.made()
+    user, worker = rig.submit(kept), rig.cluster.workers["a"]
+    for _ in range(3):
+        assert user.error is None
+        rig.engine.lifecycle.requeue(user.task)
+        rig.say(worker, workers.Returned([user.key], crashes=1))
+    assert user.error.cause is Cause.CRASHED

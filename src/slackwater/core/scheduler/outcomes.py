@@ -20,7 +20,7 @@ from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import QUEUED, Task, Worker
+from slackwater.core.state.records import QUEUED, RUNNING, Task, Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure, Output
 
@@ -137,28 +137,33 @@ class Outcomes:
             self._lifecycle.fail(culprit, failure)
 
     def erred(self, worker: Worker, erred: link.Erred) -> None:
-        if (task := worker.task(erred.key)) is None:
-            return
+        if (task := worker.task(erred.key)) is not None:
+            self._blame(task, worker, erred.failure)
+
+    def _blame(self, task: Task, worker: Worker, failure: Failure) -> None:
         if task.may_cut:  # which member is to blame isn't known
             text = f"RuntimeWarning: {task.steps} tasks from {task.name} on were run together, "
-            text += f"and will start again one by one, as one {erred.failure.text}"
+            text += f"and will start again one by one, as one {failure.text}"
             self._cluster.reply(task.group.session, Output(task.key, "warning", text))
             self._tiles.open(task)
-        elif self._may_retry(task, worker, erred.failure):
+        elif self._may_retry(task, worker, failure):
             self._lifecycle.requeue(task)
         else:
-            self._lifecycle.fail(task, with_skew_named(task, erred.failure))
+            self._lifecycle.fail(task, with_skew_named(task, failure))
 
     def returned(self, worker: Worker, returned: link.Returned) -> None:
-        for task in filter(None, map(worker.task, returned.keys)):
-            if returned.crashes:
-                crashes = self._cluster.crashes.pop(task.key, 0) + returned.crashes
-                if crashes > MOST_CRASHES:
+        counts = self._cluster.crashes
+        for task in filter(None, map(self._cluster.tasks.get, returned.keys)):
+            is_here = worker.task(task.key) is task
+            if returned.crashes and task.active:  # it may have been taken back for its lost input
+                crashes = counts[task.key] = counts.get(task.key, 0) + returned.crashes
+                if crashes > MOST_CRASHES and (is_here or task.state != RUNNING):
+                    del counts[task.key]
                     failure = Failure(Cause.CRASHED, f"ended its process {crashes} times")
-                    return self.erred(worker, link.Erred(task.key, failure))
-                self._cluster.crashes[task.key] = crashes
-            self._gangs.returned(task, worker)
-            self._lifecycle.requeue(task)
+                    return self._blame(task, worker, failure)
+            if is_here:
+                self._gangs.returned(task, worker)
+                self._lifecycle.requeue(task)
 
     def seceded(self, worker: Worker, seceded: link.Seceded) -> None:
         if (task := worker.assigned.get(seceded.key)) is not None:

@@ -252,7 +252,8 @@ class Tasks:
             task.restarts += reason.is_for_memory
             text = f"a task was stopped and will start again, because {reason.words}"
             self._outbox.append(Output(task.run.key, "warning", f"RuntimeWarning: {text}"))
-        if task.abandoned or not self._store.connected:
+        lost_input = any(e.stays and e.key not in self._store.copies for e in task.stored)
+        if task.abandoned or lost_input or not self._store.connected:
             self.end(task)
         else:
             self._slots.queue.insert(0, task)
