@@ -13,12 +13,14 @@ from slackwater.core.state.past_jobs import DAY, HOUR, LEAST_BYTES, PastJobs
 from slackwater.core.state.stored import EXPENDABLE, Shelf, StoredJob
 from slackwater.protocol.base import Cause, Failure, basis_of
 from slackwater.protocol.clients import (
+    Cancel,
     Collect,
     Collected,
     Failed,
     Goodbye,
     JobFailed,
     Release,
+    Reset,
     Retry,
     SeenFinished,
     Submit,
@@ -173,7 +175,8 @@ def test_an_error_does_not_wait_for_a_disk_that_fails_or_hangs(error, seconds):
 
 @pytest.mark.parametrize("kind", [Desk, FollowedDesk])
 @pytest.mark.parametrize("was_stored", [True, False])
-def test_a_job_that_was_seen_to_finish_did_though_only_its_client_knows(kind, was_stored):
+@pytest.mark.parametrize("ending", [Release, Cancel, Reset])
+def test_a_job_that_was_seen_to_finish_did_though_only_its_client_knows(kind, was_stored, ending):
     desk = with_worker(kind())
     ann = desk.client(1)
     last = ann.spec([(first := ann.spec()).key])
@@ -184,6 +187,7 @@ def test_a_job_that_was_seen_to_finish_did_though_only_its_client_knows(kind, wa
     (ann := desk.client(1)).say(SeenFinished([last.key]))
     if not was_stored:
         ann.change(Submit, *submit)
+    ann.change(ending, *([] if ending is Reset else [[last.key]]))
     ann.change(Release, [last.key])
     again = desk.restarted(copy.deepcopy(desk.journal)) if kind is Desk else desk
     for each in (desk, again):

@@ -34,6 +34,11 @@ def test_random_results_do_not_undo_each_others_users_for_ever():
     assert 0 < world.work.finishes < 5_000
 
 
+def test_a_restart_cancels_no_job_that_its_client_saw_finish():
+    chaos.run(world := chaos.build(78645))
+    assert world.work.finishes > 0
+
+
 def test_a_seed_replays_exactly_in_another_process():
     def has_faults(seed):
         chaos.run(world := chaos.build(seed))

@@ -100,8 +100,7 @@ class Failures:
     def cancel(self, result: Result, failure: Failure) -> None:
         failure.task = failure.task or result.name
         self._facts.record(result, Fact.CANCELLED, failure)
-        if not result.task.made:
-            self._report(result.task, failure)
+        self._report(result.task, failure)
         self._spread_from(result, failure)
         self._states.notify(result)
 
@@ -227,9 +226,7 @@ class Failures:
 
     def _enter_failed(self, task: Task, failure: Failure) -> None:
         self._cluster.strike_all(task.result)
-        # What has finished once fails no job until that reaches a new task, or its client is told.
-        if not (task.made or task.key in task.group.job.finished_once):
-            self._report(task, failure)
+        self._report(task, failure)
         self._states.fail(task)
         for result in task.results:
             self._spread_from(result, failure)
@@ -241,6 +238,9 @@ class Failures:
             self.spreading.append((iter(result.dependents[:]), result, failure))
 
     def _report(self, task: Task, failure: Failure) -> None:
+        """What has finished once ends no job until that reaches a new task, or its client."""
+        if task.has_finished:
+            return
         job = task.group.job
         is_first = not job.outcome
         note_failure(self._cluster, job, failure)

@@ -133,7 +133,8 @@ class Intake:
         own = [each for each in detached.values() if each.group.session is session]
         for result in dict.fromkeys([*own, *session.held.values()]):
             holds = (result.key in detached) + (result.key in session.held)
-            if result.group.session is session and result.holds == holds and not result.task.made:
+            is_only_own = result.group.session is session and result.holds == holds
+            if is_only_own and not result.task.has_finished:
                 self._lifecycle.cancel(result, Failure(Cause.CANCELLED, "was cancelled by restart"))
         self._release(session, list(session.held))
 

@@ -143,6 +143,11 @@ class Task(Struct, gc=False, eq=False):
         return 1 if self.tile is None else self.tile.members
 
     @property
+    def has_finished(self) -> bool:
+        """At least once, though after a restart only its client may know it."""
+        return self.made or self.key in self.group.job.finished_once
+
+    @property
     def may_cut(self) -> bool:
         return self.tile is not None and self.tile.members > 1 and not self.made
 
