@@ -85,6 +85,7 @@ time, and both orders must agree. A wrong clock can then fail to fence, but can'
 | Recovery can end when the workers are back | Results of batches that clients were about to resend were freed. One run redid a finished job of 43 tasks (harness seeds 62, 192, 262) | It waits up to 1 s for clients |
 | A restarted scheduler knows a result's size | A fetch that ended during recovery was freed with no voucher (harness seeds 163, 351) | The report carries the size, and the simulator forbids any free during recovery |
 | A task listed as running still is when recovery ends | It had failed or been given back, and was awaited for ever (seeds 381, 930) | Its end is noted during recovery |
+| Learning a missed checksum is enough to keep a task from running again | One that was fired and forgotten was still held, as its end had not been written either, and its copy had been freed (harness seed 7062) | As recovery ends, a checksum ends that hold too |
 | A key is enough to ask for a source | A worker fetched an old generation for ever (seeds 1498, 2308) | The checksum goes with it |
 | A count protects the copies that a user asked for | New copies on the named workers were dropped as they came, for ever (seeds 32068, 35493) | Nothing is dropped while the order runs |
 | Whoever asks for a retirement will give it up | The order had ended, and the only worker stayed closed (seed 37700) | The scheduler gives it up itself |

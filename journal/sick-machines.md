@@ -95,6 +95,11 @@ outputs under way, so requests pile up at whichever machine is slowest, even if 
 a machine delivers while it is waited for does not have that fault, and the same test already guarded
 verdicts on disks.
 
+That holds only if all that it sends is counted, as it leaves. The simulator counted no whole copies, so
+a healthy machine whose link was full of them was condemned (seed 74813). A real worker counted each
+request at its end, so a link that large copies shared could look idle for seconds too. Both now count
+as they send.
+
 A machine with 72 nodes can still be swamped for some seconds, and the blocks of a second hop are dear
 to remake. So remaking may cost no more than the readers have already waited for that machine.
 

@@ -150,6 +150,8 @@ class Stream(Transfer):
         size = min(min(self.theirs, last) - self.sent_to, run)
         if size > 0:
             self.sent_to += size
+            if sender.host is not self.host:
+                sender.count_sent(size)
             seconds = max(pipe.carry(size) for pipe in pipes)
             first = seconds - max(size - PIECE_BYTES, 0) / rate + world.network.delay()
             garbled = self._garbles or (source.garbled and not copy.ready)

@@ -162,6 +162,8 @@ class Worker(Peer):
         seconds = transfer.seconds(self.host, copy.size)
         if not copy.ready:
             seconds = max(seconds, self.host.disk.carry(copy.size))
+        if transfer.host is not self.host:
+            self._count_as_it_leaves(copy.size, seconds)
         place = (self.arena, copy.offset) if copy.ready else (self.spill_file, copy.disk)
         self.after(seconds, self._served, transfer, copy, copy.data, *place)
 
@@ -185,6 +187,13 @@ class Worker(Peer):
 
     def count_sent(self, size: int) -> None:
         self.machine.health.sent += size
+
+    def _count_as_it_leaves(self, size: int, ends_in: float) -> None:
+        link = self.host.outward
+        lasts = size * max(link.slowdowns) / link.rate
+        parts = 1 + int(lasts / self.world.pace.worker_tick)
+        for part in range(parts):
+            self.after(max(ends_in - lasts * part / parts, 0.0), self.count_sent, size // parts)
 
     def count_reading(self, seconds: float) -> None:
         self._reading_until = max(self._reading_until, self.world.clock.now + seconds)

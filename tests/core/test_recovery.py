@@ -8,8 +8,8 @@ from slackwater.core.scheduler import events
 from slackwater.core.scheduler.tuning import LAST_WORKERS_SECONDS, RETURN_SECONDS
 from slackwater.core.state.records import RUNNING
 from slackwater.protocol.base import Cause, basis_of
-from slackwater.protocol.clients import Cancel, Delivered, SeenFinished
-from slackwater.protocol.workers import Done, Held
+from slackwater.protocol.clients import Cancel, Delivered, Detach, Release, SeenFinished
+from slackwater.protocol.workers import Done, Held, Run
 
 
 @pytest.mark.parametrize("client_is_back", [False, True])
@@ -118,3 +118,28 @@ def test_a_cancel_spares_what_only_the_client_knows_had_finished(was_stored, res
     assert desk.cluster.result(made.key).ready
     for spec in source, unfinished:
         assert desk.cluster.result(spec.key).error.cause is Cause.CANCELLED
+
+
+@pytest.mark.parametrize("detach_was_written", [False, True])
+def test_a_fired_task_whose_end_was_not_written_does_not_run_again(detach_was_written):
+    def fire(client):
+        client.change(Detach, keys)
+        client.change(Release, keys)
+
+    desk = Desk()
+    desk.worker("a", slots=2)
+    ann = desk.client(1)
+    keys = ended, unfinished = [ann.submit(), ann.submit()]
+    desk.syncing = detach_was_written
+    fire(ann)
+    desk.syncing = False
+    finish(desk, "a", ended, 111)
+    assert ended not in desk.cluster.tasks  # so its copy was freed
+    desk = desk.restarted()
+    desk.worker("a", slots=2, recent=[(ended, 111, basis_of([]))])
+    ann = desk.client(1)
+    if not detach_was_written:
+        fire(ann)
+    desk.wait(2)
+    assert [run.key for run in desk.heard("a", Run)] == [unfinished]
+    assert set(desk.cluster.tasks) == set(desk.restarted().cluster.tasks) == {unfinished}

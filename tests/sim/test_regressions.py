@@ -2,7 +2,7 @@
 
 import pytest
 
-from simulator import Faults, Habits, World
+from simulator import Faults, Habits, World, chaos
 from simulator.transfers import Transfer
 from simulator.workloads import persist
 from slackwater.config.limits import KIB, MIB, STALL_SECONDS
@@ -285,3 +285,8 @@ def test_a_job_finishes_beside_a_worker_that_can_fetch_from_nobody(monkeypatch):
         yield from client.collect([total])
 
     assert not run(world, program).failures
+
+
+def test_a_machine_whose_link_is_full_of_whole_copies_is_not_taken_for_a_slow_sender():
+    chaos.run(world := chaos.build(74813))
+    assert not world.faults  # so the world has checked that no task finished twice

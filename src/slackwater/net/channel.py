@@ -61,6 +61,7 @@ class Channel(asyncio.BufferedProtocol):
         self.reused = False  # taken from a pool, so the peer may be closing it as idle right now
         self.has_received = False  # whether `receive` has ever returned a frame
         self.last_heard = self._loop.time()
+        self.count_sent: Callable[[int], None] | None = None  # told as `send_bytes` gets on
         self._tls: TlsLayer | None = None
         self._failure: OSError | None = None
         self._buffer = self._small_buffer = memoryview(bytearray(BUFFER_BYTES))
@@ -133,7 +134,9 @@ class Channel(asyncio.BufferedProtocol):
                 sent = 0
                 while sent < len(data):
                     await self.drain()
-                    sent += self._send_piece(data, sent)
+                    sent += (size := self._send_piece(data, sent))
+                    if self.count_sent is not None:
+                        self.count_sent(size)
                     if sent < len(data):
                         await asyncio.sleep(0)
             await self.drain()

@@ -68,7 +68,7 @@ class Peers:
         If it `packs`, it asks other machines to compress what they send it.
         """
         self._packs = packs
-        self.sent = 0  # bytes, to other machines
+        self.sent = 0  # bytes, to other machines, as they leave: a busy link must not look idle
         self._rates = {False: Rate(), True: Rate()}  # by whether the link leaves the machine
         self._arena = arena
         self._spill = spill
@@ -103,26 +103,28 @@ class Peers:
         self._queues[address][0].append(copy)
 
     async def serve(self, channel: Channel, purpose: Purpose) -> None:
+        if channel.encrypted:
+            channel.count_sent = self._count_sent
         while purpose is Purpose.DATA:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
             if isinstance(request, GetSections):
-                size = await self._sections.serve(channel, request)
+                await self._sections.serve(channel, request)
             elif isinstance(request, Follow):
                 send = partial(self._pass_on, channel, request.start, request.packed)
-                if not (size := await self._lend(request.key, request.checksum, send, True)):
+                if not await self._lend(request.key, request.checksum, send, True):
                     channel.send(Piece(ABSENT, 0, 0))
             else:
                 in_pieces = partial(self._pass_on, channel, 0, True)
                 send = in_pieces if request.packed else partial(self._send, channel)
-                size = 0
                 for key, checksum in request.wanted:
-                    if not (lent := await self._lend(key, checksum, send)):
+                    if not await self._lend(key, checksum, send):
                         channel.send(Piece(ABSENT, 0, 0) if request.packed else Blob(ABSENT))
-                    size += lent
-            self.sent += size * channel.encrypted
 
     def lent(self, send: Send) -> None:
         cast("asyncio.Future[Copy | None]", send.ticket).set_result(send.copy)
+
+    def _count_sent(self, size: int) -> None:
+        self.sent += size
 
     async def _lend(
         self,
@@ -130,13 +132,13 @@ class Peers:
         checksum: int,
         send: Callable[[Copy], Awaitable[None]],
         follows: bool = False,
-    ) -> int:
-        """Keeps a copy where it is while it is sent. Returns its size, or 0 if it is not here."""
+    ) -> bool:
+        """Keeps a copy where it is while it is sent. False if it is not here."""
         ticket: asyncio.Future[Copy | None] = asyncio.Future()
         self._report(Requested(ticket, key, checksum, follows))
         self._step()
         if (copy := await ticket) is None:
-            return 0
+            return False
         damaged = False
         try:
             await send(copy)
@@ -146,7 +148,7 @@ class Peers:
         finally:
             self._report(Sent(copy, damaged))
             self._step()
-        return max(copy.size, 1)
+        return True
 
     async def _pass_on(self, channel: Channel, start: int, packed: bool, copy: Copy) -> None:
         if not 0 <= start < copy.size:

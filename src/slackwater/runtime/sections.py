@@ -102,8 +102,7 @@ class Sections:
         self._report(SectionSizes(question.exchange, question.round, sizes.ends()))
         self._step()
 
-    async def serve(self, channel: Channel, request: GetSections) -> int:
-        """Returns how many bytes it sent."""
+    async def serve(self, channel: Channel, request: GetSections) -> None:
         size = 0
 
         async def parts() -> AsyncGenerator[memoryview, None]:
@@ -120,7 +119,6 @@ class Sections:
 
         async with contextlib.aclosing(parts()) as source:
             await send_slowly(channel, lambda: size, source)
-        return size
 
     async def locate(self, section: int, wanted: Blocks) -> tuple[list[Section], int]:
         """The pieces that are not empty, and how long `read` will make them. Raises OSError."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from operator import itemgetter
 
 from slackwater.config.limits import STALL_SECONDS
@@ -54,6 +55,7 @@ class Recovery:
         self._looked = self._woke = 0.0  # when it last looked, and last ended a stall of its own
         self._stalls = 0
         self.hints: list[link.Made] = []  # results that the journal may have missed
+        self.end_detached: Callable[[], None] = lambda: None  # set by the owner of holds
 
     def await_workers(self, names: list[str]) -> None:
         self._awaited, self._on_record = set(names), len(names)
@@ -102,6 +104,7 @@ class Recovery:
         self._learn_missed_checksums([task for task in marked if task.exchange is not None])
         for key in sorted(self._claims.running(), reverse=True):
             self._tiles.find_member(key)
+        self.end_detached()
         cluster.recovering = False
         self._failures.await_any_return()
         self._lifecycle.restore(marked)

@@ -25,6 +25,7 @@ class Holds:
         self._quota = engine.quota
         self._tiles = engine.tiles
         self._tiles.hold = self.hold
+        engine.recovery.end_detached = self._end_finished
         self.detached: dict[int, Result] = {}
         self._by_row: dict[tuple[int, int], list[Result]] = {}
 
@@ -88,6 +89,11 @@ class Holds:
         """A detached task has run to its end."""
         if result.key in self.detached:
             self.commit(result, Fact.DETACHED, 0)
+
+    def _end_finished(self) -> None:
+        """After a restart, a checksum shows that one has run, though its end was not written."""
+        for result in [each for each in self.detached.values() if each.checksum]:
+            self._ended(result)
 
     def _let_go(self, session: Session, result: Result) -> None:
         if session.held.take(result.key):
