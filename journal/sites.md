@@ -93,5 +93,14 @@ Its true floor is the disks': about 12 of a worker's 16 GB are room for results,
 read back, in 32 s. Its tasks need 25 s, and its links 16 s, or 32 now that a byte crosses two. The 16 s
 that `fleet_join` divides by supposes that every byte of memory holds results.
 
-Directories fell from 12 GB to 264 MB, since only a group's own site reads its blocks. With today's limit
-no site runs away, and merges begin at 28 s, where they began at about 45.
+| | At the readers | At sites |
+|---|---|---|
+| Seconds | 55.6 | **53.0** |
+| Directories | About 12 GB | **236 MB** |
+| TB between machines | About 40 | 78.7 |
+| TB written, and read back | 20.6, 20.0 | 23.9, 20.1 |
+
+Only a group's own site now reads its blocks, so few workers need its directory. The aim of 1.5 times
+the floor is missed: 53.0 s is 1.66 times 32. What was really written and read takes the disks 44 s, since
+[writing ahead](fleet-night.md#a-join-of-40-tb) plans for four fifths of the room, and no block goes until its
+exchange's last output is made. A lost machine was not simulated at this size.
