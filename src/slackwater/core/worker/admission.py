@@ -36,7 +36,8 @@ class Admission:
 
     Only the first task that lacks memory may use all of `reclaim`'s means. The next few may
     take back unused grants, and evict results that no task wants. They pass the first only while
-    it must wait for an older task anyway, so nothing starves.
+    it must wait for an older task anyway, so nothing starves. While any task waits for memory, the
+    others' inputs are not brought in a second time: it would only push them out again.
 
     The methods that work on the queue return True if something has changed, so that another pass
     may get further.
@@ -56,6 +57,7 @@ class Admission:
     def advance(self, count: int | None = None) -> None:
         """Answers running tasks, then works on the first `count` queued ones (default: all)."""
         when = self._grants.advance()
+        contended = self.blocked or when is not When.NOW
         self.blocked, self.holding_back = when is not When.NOW, False
         if self.blocked:
             since = self._grants.waiting_since
@@ -65,11 +67,14 @@ class Admission:
         may_reclaim = not self.blocked
         beyond = 0 if count is None else max(len(self._slots.queue) - count, 0)
         while (left := len(self._slots.queue) - beyond) > 0:
-            if not self._pass_over_queue(min(left, LOOKAHEAD), may_reclaim):
+            if not self._pass_over_queue(min(left, LOOKAHEAD), may_reclaim, contended):
                 return
 
-    def _pass_over_queue(self, count: int, may_reclaim: bool) -> bool:
-        """`may_reclaim` holds while no earlier task is waiting for memory."""
+    def _pass_over_queue(self, count: int, may_reclaim: bool, contended: bool) -> bool:
+        """`may_reclaim` holds while no earlier task is waiting for memory.
+
+        `contended` says that some task, earlier or later, was waiting when it was last served.
+        """
         store, slots = self._store, self._slots
         free = slots.free_slots
         may_start = True  # no earlier task keeps this one from an idle process
@@ -90,13 +95,17 @@ class Admission:
             if task.from_disk:
                 return first_in_line is not None and self._start_from_disk(task, first_in_line)
             if task.losses_when_staged != store.losses and not task.stepwise:
-                keep_free = 0 if first_in_line else int(self._ledger.usable * self._reserve_share)
+                gives_way = contended and task.losses_when_staged >= 0
+                share = 1.0 if gives_way else self._reserve_share
+                keep_free = 0 if first_in_line else int(self._ledger.usable * share)
                 short = task.stage(store, task.resident_inputs, keep_free)
                 if short is None:
                     self._tasks.end(task)
                     return True
                 if short > 0 and first_in_line is not None:
                     return self._make_room(task, first_in_line, short)
+                if short > 0 and gives_way:
+                    continue
                 if short > 0:
                     if place <= slots.count and not self.holding_back:
                         self._make_way(short, slot)
