@@ -1,11 +1,14 @@
 """Hangs and losses that random seeds once found, each cut down to its cause."""
 
+from collections import Counter
+
 import pytest
 
 from simulator import Faults, Habits, World, chaos
 from simulator.transfers import Transfer
 from simulator.workloads import persist
 from slackwater.config.limits import KIB, MIB, STALL_SECONDS
+from slackwater.core.worker.store import Store
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Options, Publish, Unpublish
 from slackwater.protocol.workers import Returned
@@ -290,3 +293,16 @@ def test_a_job_finishes_beside_a_worker_that_can_fetch_from_nobody(monkeypatch):
 def test_a_machine_whose_link_is_full_of_whole_copies_is_not_taken_for_a_slow_sender():
     chaos.run(world := chaos.build(74813))
     assert not world.faults  # so the world has checked that no task finished twice
+
+
+def test_a_queued_input_is_not_read_back_for_a_waiting_task_to_push_out_again(monkeypatch):
+    times, bring = Counter(), Store.bring
+
+    def count_and_bring(store, key, *facts):
+        times[store, key] += 1
+        assert times[store, key] < 20
+        return bring(store, key, *facts)
+
+    monkeypatch.setattr(Store, "bring", count_and_bring)
+    chaos.run(chaos.build(73576))
+    assert max(times.values()) > 1
