@@ -58,8 +58,9 @@ Looking for others of the kind found four, three of which need no crash:
 The simulator now compares the history with what each client heard, in every seed. It found
 two more: a released future's watcher failed a finished job, and a job that was read back in the
 scheduler's first instant was taken for a new one. Later, a client's `restart` cancelled tasks that
-only it knew to have finished. One case can't be mended without waiting for the disk:
-if a job's last ends are lost with the scheduler, the workers and the client, it runs again.
+only it knew to have finished, and a result that was released while its error waited for the disk
+failed its job unheard. That error is now withdrawn. One case can't be mended without waiting for
+the disk: if a job's last ends are lost with the scheduler, the workers and the client, it runs again.
 
 ## What failed
 

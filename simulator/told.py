@@ -18,6 +18,7 @@ class Told:
         self._finished: set[int] = set()  # at any time
         self._failed: set[int] = set()  # and not taken back since
         self._unclear: set[int] = set()  # the client may have missed the latest news of these
+        self._retried: set[int] = set()  # after they had failed, and not finished yet
 
     def sent(self, change: link.Change) -> None:
         if isinstance(change, link.Submit):
@@ -28,12 +29,15 @@ class Told:
 
     def heard(self, message: link.ToClient) -> None:
         if isinstance(message, link.Finished):
+            if mended := self._retried.intersection(message.keys):
+                self._mend(mended)
             self._finished.update(message.keys)
             self._unclear.difference_update(message.keys)
         elif isinstance(message, link.Failed) and message.failure.cause is not Cause.CANCELLED:
             self._failed.update(message.keys)
             self._unclear.difference_update(message.keys)
         elif isinstance(message, link.Retried):
+            self._retried |= self._failed.intersection(message.keys) - self._finished
             self._failed.difference_update(message.keys)
             self._unclear.update(message.keys)
 
@@ -48,6 +52,18 @@ class Told:
                 yield job, "failed"
             elif wanted <= self._finished - self._failed - self._unclear and self._is_whole(job):
                 yield job, "finished"
+
+    def _mend(self, keys: set[int]) -> None:
+        """These finished on a retry. So did their inputs, of which released ones aren't named."""
+        self._retried -= keys
+        stack, inputs = list(keys), set[int]()
+        while stack:
+            found = {dep.key for dep in self._work.tasks[stack.pop()].deps} - inputs
+            inputs |= found
+            stack += found
+        mended = (inputs & self._failed) - self._finished
+        self._failed -= mended
+        self._finished |= mended
 
     def _is_whole(self, job: int) -> bool:
         """Whether all its tasks lead to wanted ones."""

@@ -246,6 +246,33 @@ def test_a_finished_job_is_not_failed_through_a_future_that_was_released():
     assert listed(desk, "name", "state") == [("billing", "finished"), ("job", "failed")]
 
 
+@pytest.mark.parametrize("collects", [False, True])
+@pytest.mark.parametrize("lets_go", [False, True])
+def test_a_finished_job_fails_only_if_its_client_waits_for_the_news(collects, lets_go):
+    desk = with_worker(Desk())
+    (key,) = start(desk.client(1), "billing")
+    finish(desk, key)
+    desk.wait(1)
+    desk = with_worker(desk.restarted())  # without the result
+    ann = desk.client(1)
+    desk.wait(35)  # after which nobody is expected back with it
+    desk.syncing = False
+    fail(desk, key)
+    assert desk.cluster.result(key).error and not errors_told(ann)
+    if collects:
+        ann.say(Collect(9, [key]))
+    if lets_go:
+        ann.change(Release, [key])
+    desk.syncing = True
+    desk.wait(1)
+    is_told = collects or not lets_go
+    assert bool(errors_told(ann)) == is_told
+    ann.change(Release, [key])
+    desk.wait(1)
+    expected = [("failed" if is_told else "finished",)]
+    assert listed(desk, "state") == listed(desk.restarted(), "state") == expected
+
+
 def test_a_job_whose_later_batch_is_refused_has_failed():
     desk = with_worker(Desk())
     finish(desk, *start(ann := desk.client(1), "calls", steps=0))

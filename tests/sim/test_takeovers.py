@@ -16,6 +16,11 @@ def test_random_takeovers_lose_nothing():
     assert sum(world.warm_takeovers for world in worlds) >= 4
 
 
+def test_a_job_finishes_through_the_retry_of_a_later_one():
+    chaos.run(world := takeovers.build(76762))
+    assert world.retried
+
+
 def lead_from_any_disk(*arguments, next_step=succession.next_step):
     return Step.CAMPAIGN if (step := next_step(*arguments)) is Step.BEHIND else step
 

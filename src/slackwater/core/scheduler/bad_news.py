@@ -8,6 +8,7 @@ from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Job, Session
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.views import JobError
 
 LONGEST_WAIT_SECONDS = 10.0  # for a disk that is stuck; a standby takes over from one sooner
 
@@ -20,6 +21,8 @@ class BadNews:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._postponed: dict[Job, tuple[float, list[Callable[[], object]]]] = {}  # since when
+        # Jobs that have failed only because their client is to be told, with their former outcome.
+        self._untold: dict[Job, tuple[JobError | None, str]] = {}
 
     def is_early(self, session: Session, job: Job, failure: Failure) -> bool:
         """Whether it must wait. Whatever a job's own client is told fails that job."""
@@ -28,8 +31,12 @@ class BadNews:
         if self._cluster.recovering or job in self._postponed:
             return True
         if job.error is None and job.session is session:
+            outcome = job.outcome
             note_failure(self._cluster, job, failure)
-        return self._is_unstored(job)
+            self._untold[job] = job.error, outcome
+        if not (is_early := self._is_unstored(job)) and job.session is session:
+            self._untold.pop(job, None)
+        return is_early
 
     def postpone(self, job: Job, attempt: Callable[[], object]) -> None:
         self._postponed.setdefault(job, (self._cluster.now, []))[1].append(attempt)
@@ -45,6 +52,14 @@ class BadNews:
             if job in self._postponed and not job.error_write:
                 self._cluster.turned[job] = None
                 self._cluster.history.urgent = True
+
+    def withdraw_unheard(self) -> None:
+        """Once all attempts are made. These clients let go of the result while the news waited."""
+        for job in [each for each in self._untold if each not in self._postponed]:
+            error, outcome = self._untold.pop(job)
+            if job.error is error and job.failed == 1:  # nothing else has happened to it since
+                job.outcome, job.error, job.failed, job.error_write = outcome, None, 0, 0
+                self._cluster.turned[job] = None
 
     def _is_unstored(self, job: Job) -> bool:
         is_stored = 0 < job.error_write <= self._cluster.history.written

@@ -98,6 +98,7 @@ class Delivery:
             collection = self._due.pop()
             if self._open.get(collection.session, {}).get(collection.request) is collection:
                 self._examine(collection)
+        self._bad_news.withdraw_unheard()
 
     def report_job(self, job: Job, failure: Failure) -> None:
         if not job.outcome:  # it has been revived since
