@@ -201,7 +201,7 @@ class StandIn:
             if run.members > 1:  # a bundle is too large to travel in the report
                 done.size, done.data = run.members * SUMMARY.size, None
         self.held[run.key] = link.Held(run.key, 1, done.size, done.checksum, basis, False)
-        self.recent.append((run.key, done.checksum, basis))
+        self.recent.append((run.key, done.checksum, basis, done.checksums))
         if run.group not in self.spent:
             self.spent[run.group] = GroupTime(run.group, seconds, 0.0)
         self.spent[run.group].running += seconds

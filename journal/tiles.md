@@ -91,6 +91,7 @@ The fault harness and the simulator found these, and each has a test.
 |---|---|---|
 | Healthy outputs failed with another member's error | A tile that took two failed results was opened for one, and its first member then failed for the other | A failure spreads only to a task that still takes it |
 | One random member made its seeded neighbours irreplaceable | A bundle had one generation | Members' checksums are journalled, at about 1.5% of the night's CPU by estimate, and a tile that would fail is opened |
+| They were irreplaceable again after a scheduler's crash (seed 60832) | A bundle's checksum was recovered, and its members' were not | Theirs go wherever it does: in a ring, in a worker's latest results and in its inventory. A spill catalogue has none, so they are still lost if the scheduler's ring and the worker's process go together, and the bundle is found on disk. Ignoring its checksum then would hide that it changed |
 | A takeover redid finished members | Their cut had not reached the disk | A basis includes the tile's length, so the cut is found from what workers hold |
 | A task with 88 MiB of inputs did not fit 256 | They lay in 265 MiB of bundles | It opens bundles one at a time. Opening the tiles instead ran healthy members twice, which the simulator refused |
 | A member far larger than its neighbours did not fit when it was opened | Opening copied it out of its bundle | Such a member is mapped where it lies |

@@ -16,8 +16,8 @@ from slackwater.core.worker.tasks import Tasks
 
 
 def has_hint_for_a_freed_result(recovery):
-    held = {key for key, _, _ in recovery._claims.postponed()}
-    results = (recovery._cluster.result(key) for key, _, _ in recovery.hints if key not in held)
+    held = {key for key, *_ in recovery._claims.postponed()}
+    results = (recovery._cluster.result(key) for key, *_ in recovery.hints if key not in held)
     return any(result and not result.checksum for result in results)
 
 

@@ -6,7 +6,7 @@ from simulator import chaos, tiles
 from simulator.clock import Violation
 
 
-@pytest.mark.parametrize("seed", [*range(6), 27, 81, 482, 1790, 2101])
+@pytest.mark.parametrize("seed", [*range(6), 27, 81, 482, 1790, 2101, 60832])
 def test_a_seed_is_clean(seed):
     chaos.run(tiles.build(seed))
 

@@ -33,6 +33,7 @@ class Held(Record):
     basis: int
     on_disk: bool
     stays: bool = False  # see Done.stays
+    checksums: bytes = b""  # as in Done, if it was made here lately
 
 
 class Inventory(Message):

@@ -77,6 +77,7 @@ class Claims:
         held = link.Held(
             done.key, done.copy, done.size, done.checksum, done.basis, False, done.stays
         )
+        held.checksums = done.checksums
         self.holds(worker, held)
 
     def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
@@ -127,7 +128,7 @@ class Claims:
         return True
 
     def postponed(self) -> list[link.Made]:
-        return [(h.key, h.checksum, h.basis) for worker, h in self._postponed if worker.alive]
+        return [(h.key, h.checksum, h.basis, h.checksums) for w, h in self._postponed if w.alive]
 
     def running(self) -> list[int]:
         return [key for keys in self._running.values() for key in keys]
@@ -172,7 +173,7 @@ class Claims:
             if task.state in (MISSING, FAILED):
                 cluster.note("keep", result, worker, "the original is back")
                 self._failures.clear(task)
-            self._generations.accept(task, held.checksum)
+            self._generations.accept(task, held.checksum, held.checksums)
             self._states.recall(task, stop=False)
             cluster.mark_staying(result, held.stays)
             result.size = held.size

@@ -106,17 +106,15 @@ class Outcomes:
             return self._lifecycle.fail(task, failure)
         worker.busy_since = cluster.now
         self._count(task, worker, done)
-        if not self._generations.accept(task, done.checksum, done.meaning):
+        if not self._generations.accept(task, done.checksum, done.checksums, done.meaning):
             return cluster.discard(worker, key, done.copy)
-        if task.members > 1:
-            self._tiles.note_checksums(task, done.checksums)
         result = task.result
         result.size, result.data = done.size, None if done.stays else done.data
         if done.stays or result.stays:
             cluster.mark_staying(result, done.stays)
         cluster.record(result, worker, done.copy)
         self._states.finish(task)
-        cluster.history.recent.append((key, done.checksum, done.basis))
+        cluster.history.recent.append((key, done.checksum, done.basis, done.checksums))
         self._manager.changed.append(result)
         if cluster.steered and key in cluster.steered:
             drop_stranded(self._arbiter, result)

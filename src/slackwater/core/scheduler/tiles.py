@@ -67,10 +67,6 @@ class Tiles:
         for result in filter(None, map(self._cluster.result, delivered)):
             self._facts.deliver(result)
 
-    def note_checksums(self, task: Task, checksums: bytes) -> None:
-        if task.tile is not None and checksums != task.tile.checksums:
-            self._facts.record(task.result, Fact.MEMBERS, checksums)
-
     def spares(self, task: Task, failure: Failure) -> bool:
         """Opens the tiles whose other members a task's failure would take with it, if any."""
         if _may_open(task):

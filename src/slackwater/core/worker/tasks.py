@@ -180,7 +180,7 @@ class Tasks:
         self._store.add(copy)
         if run.overflow:
             self._store.write_ahead(run.overflow * copy.size)
-        self.recent.append((run.key, copy.checksum, copy.basis))
+        self.recent.append((run.key, copy.checksum, copy.basis, result.checksums))
         self._outbox.append(
             link.Done(
                 run.key,
