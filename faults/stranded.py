@@ -12,7 +12,8 @@ from slackwater.protocol import clients, workers
 
 SICK_DISK = 16  # times as slow as most, by the rates that workers report
 STRANDED_SECONDS = 5.0  # that it would take to get what is there
-LAPSE_SECONDS = 120.0  # for which a disk's rate stands if no later write shows otherwise
+LAPSE_SECONDS = 120.0  # for which a disk's rate stands if no later use shows otherwise
+RECENT_SECONDS = 4.0  # 5 in the docs, less a report's and a review's delay in dating a rate
 QUEUED_SECONDS = 10.0  # from the decision until the task is sent
 MISMEASURED = 2  # times by which a machine may send less than its fault allows
 
@@ -37,6 +38,7 @@ class Stranded:
         self._held = defaultdict[Link, set[int]](set)
         self._on_disk = defaultdict[Link, set[int]](set)
         self._rates: dict[Link, float] = {}
+        self._measured: dict[Link, float] = {}  # when each rate last changed
         # When each machine last met a rule: for a disk, for its link or disk in an exchange.
         self._sick_disk = defaultdict[str, float](lambda: -math.inf)
         self._held_up = defaultdict[str, float](lambda: -math.inf)
@@ -69,7 +71,8 @@ class Stranded:
                 self._on_disk[link].difference_update(message.loaded)
                 self._judge_disk(link, said.at)
             case workers.Health():
-                self._rates[link] = message.disk_rate
+                if message.disk_rate != self._rates.get(link, 0.0):
+                    self._rates[link], self._measured[link] = message.disk_rate, said.at
                 for each in self._rates:  # it may be another's rate that shows one to be slow
                     if each.ended > said.at:
                         self._judge_disk(each, said.at)
@@ -113,11 +116,19 @@ class Stranded:
             if rate and link.ended > now:
                 rates[self._hosts[link.peer]].append(rate)
         if own := self._rates.get(holder):
-            is_sick = SICK_DISK * median(rates[host] or [own]) <= median_high(
+            rate = min(median(rates[host] or [own]), self._best_of_late(host, now))
+            is_sick = SICK_DISK * rate <= median_high(
                 [median(each) for each in rates.values()] or [own]
             )
             if is_sick and self._bytes(self._on_disk[holder]) > STRANDED_SECONDS * own:
                 self._sick_disk[host] = now
+
+    def _best_of_late(self, host: str, now: float) -> float:
+        """Of the rates of the workers that were the last to use a machine's disk."""
+        there = (each for each in self._rates if self._hosts[each.peer] == host)
+        measured = {each: self._measured[each] for each in there if each.ended > now}
+        since = max(measured.values(), default=now) - RECENT_SECONDS
+        return max((self._rates[e] for e, at in measured.items() if at > since), default=math.inf)
 
     def _judge_sender(self, host: str, now: float) -> None:
         for each in self._faults(host, ["slow-disk", "slow-link"], now):

@@ -118,6 +118,33 @@ Workers now report for how long readers waited for their disk. If that is always
 disk, and everything needed that lies on it is remade at once, while the exchange still exists. The
 job then took 40.1 s.
 
+## A slow disk that nobody named
+
+In the fault harness's seed 7163, three of five workers share a disk that drops to 3 MiB/s after they
+have spilled 400 MiB. The nightly job was reported as hung, but it crawled: a task every second or two,
+and 69% done after 134 s. The measures were wrong in three ways.
+
+- One of the three had reached its spill limit, and went on reporting 1,129 MB/s from its only write.
+  The upper quartile of three is the best of them, so the disk got no verdict. Now a rate that is 5 s
+  older than its machine's latest counts as no better than the best recent one there.
+- Outside an exchange only writes were timed, and a worker that only read reported its old rate, or
+  none. Reads now count too, in lots of 8 MiB or 0.5 s, so that one late read weighs no more than one
+  late write.
+- A fetch's time included its wait for the holder's disk. So the healthy machine's link was called
+  1,525 times slower, and every copy looked dear. The holder now says when it sends from its disk, and
+  such a fetch is not timed.
+
+| The seed, on a busy machine | Outcome |
+|---|---|
+| Before | Unfinished after 134 s, and after 200 s in a second run |
+| The first change alone | Whole runs of 69 and 77 s, and one unfinished after 134 s, in which the disk was mostly read |
+| All three | The job took 17, 18 and 22 s |
+
+The other two changes were not measured apart. The simulator had shown none of this in its scenarios, as
+its fetches report the link's true rate. Old rates are capped only for disks, since every worker that is
+given tasks goes on fetching. `faults/stranded.py` follows the same rule. The thresholds have not been
+tried again on a large real cluster since reads began to count.
+
 ## The last worker at a barrier
 
 The simulated fleet of 2,000, with its usual faults and 40 sick machines, took 7,567 s. It kept pace with

@@ -203,6 +203,9 @@ class Worker(Peer):
         rates = disk or health.disk_rate, network or health.network_rate
         self.report(events.Rates(*rates, 1 << 50, health.sent, health.reading))
 
+    def _measured_disk(self) -> None:
+        self._measured(disk=self.host.disk.rate / max(self.host.disk.slowdowns))
+
     def _carry_out(self, effect: effects.Effect) -> None:
         if (trace := self.world.network.trace) is not None:
             trace(f"{self.name} does {effect!r}")
@@ -266,12 +269,13 @@ class Worker(Peer):
     def _written(self, copy: Copy, offset: int, disk: int, content: Content) -> None:
         self._read(self.arena, offset, copy)
         self.complete(self.spill_file, disk, content, 0 if self.disk_full else copy.checksum)
-        self._measured(disk=self.host.disk.rate / max(self.host.disk.slowdowns))
+        self._measured_disk()
         self.report(events.Written(copy, effects.DISK_FULL if self.disk_full else ""))
 
     def _loaded(self, copy: Copy, offset: int, disk: int, content: Content) -> None:
         intact = self._read(self.spill_file, disk, copy)
         self.complete(self.arena, offset, content, copy.checksum if intact else 0)
+        self._measured_disk()
         self.report(events.Loaded(copy, intact))
 
     def _fetched(
@@ -290,5 +294,7 @@ class Worker(Peer):
             intact = checksum_of(data) == transfer.checksum
         else:
             intact = self._read(space, offset, copy)
+            if space is self.spill_file:
+                self._measured_disk()
         self.report(events.Sent(copy, damaged=not intact))
         transfer.sent(self, intact)

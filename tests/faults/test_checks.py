@@ -176,6 +176,18 @@ def test_what_lies_on_a_very_slow_disk_may_be_run_again(change, is_allowed):
     assert story.broken() == ["needless-run"] * (not is_allowed)
 
 
+@pytest.mark.parametrize(("age", "is_allowed"), [(3, False), (6, True)])
+def test_a_neighbour_s_fast_write_speaks_for_a_disk_only_while_it_is_recent(age, is_allowed):
+    story = Sick("slow-disk")
+    story.record.plan.nodes.append(NodePlan("c", "host-a", 1 << 28, 1, 0))
+    story.say(replace(story.a, peer="c"), workers.Health(disk_rate=300 * MIB))
+    story.now += age
+    story.say(story.a, workers.Spilled([SOURCE], []))
+    story.measures(3)
+    story.remakes()
+    assert story.broken() == ["needless-run"] * (not is_allowed)
+
+
 @pytest.mark.parametrize("since", ["recovered", "loaded", "copied", "made there", "remade"])
 def test_a_slow_disk_is_no_excuse_once_a_result_is_no_longer_stranded(since):
     story = Sick("slow-disk")

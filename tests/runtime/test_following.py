@@ -109,8 +109,9 @@ def test_the_rest_can_come_from_a_copy_on_disk():
     async def main():
         node = Node()
         await node.follow(breaks_after(2 * MIB + 5))
+        assert not node.arrival.waited
         assert await node.follow(lambda link, at: pass_on_from_disk(link, len(DATA), pieces(), at))
-        assert node.bytes == DATA
+        assert node.bytes == DATA and node.arrival.waited
 
     run(main)
 

@@ -1,7 +1,9 @@
 """The spill file and its catalogue, on a real disk."""
 
+import asyncio
 import os
 import random
+import time
 
 import pytest
 from xxhash import xxh3_64_intdigest
@@ -43,6 +45,28 @@ def test_packed_and_large_copies_come_back_whole(arena, tmp_path):
     some = random.Random(1).sample(list(contents), 600)
     assert all(all(spill.read(batch).result()) for batch in batches(some, writing=False))
     assert all(arena.view(copy.offset, copy.size) == contents[copy] for copy in some)
+
+
+@pytest.mark.parametrize("for_a_peer", [False, True])
+def test_a_disk_that_slows_after_its_last_write_is_measured_by_its_reads(
+    arena, tmp_path, monkeypatch, for_a_peer
+):
+    spill, size = SpillFile(WorkerSettings(spill_dir=str(tmp_path)), arena), 4 * MIB
+    arena.view(0, size)[:] = data = random.Random(0).randbytes(size)
+    copy = Copy(1, size, as_checksum(xxh3_64_intdigest(data)), offset=0, disk=0)
+    assert spill.write([copy]).result() == [""]
+    written, preadv = spill.rate.value, os.preadv
+
+    def slowly(*arguments):
+        time.sleep((read := preadv(*arguments)) / (3 * MIB))
+        return read
+
+    async def stream():
+        return b"".join([bytes(piece) async for piece in spill.stream(copy)]) == data
+
+    monkeypatch.setattr(os, "preadv", slowly)
+    assert asyncio.run(stream()) if for_a_peer else spill.read([copy]).result() == [True]
+    assert written != spill.rate.value < 8 * MIB
 
 
 def test_a_check_finds_one_changed_byte_in_either_place(arena, tmp_path):

@@ -1,7 +1,7 @@
 """Machines whose CPU, disk or link is slow."""
 
 import pytest
-from scenarios.stage import Stage
+from scenarios.stage import Stage, on
 
 from simulator import shapes
 from simulator.workloads import persist, scan
@@ -89,7 +89,7 @@ def test_a_slow_disk_is_given_only_what_fits_in_memory():
     assert slow_names(stage) == {"w3"}
 
 
-def stranded_on_a_slow_disk(seconds):
+def stranded_on_a_slow_disk(seconds, written_since=40):
     """Returns the stage, and how long a pass over parts that each took so long to make takes."""
     stage, took = warmed(4), []
 
@@ -97,8 +97,9 @@ def stranded_on_a_slow_disk(seconds):
         parts = [client.task("part", size=8 * MIB, seconds=seconds) for _ in range(200)]
         yield from persist(client, parts)
         stage.cause.slow_disk("w3", 100)
-        more = [client.task("more", size=8 * MIB, seconds=0.3) for _ in range(40)]
-        yield from persist(client, more)
+        more = [client.task("more", size=8 * MIB, seconds=0.3) for _ in range(written_since)]
+        if more:
+            yield from persist(client, more)
         started = stage.clock.now
         yield from scan(client, parts)
         took.append(stage.clock.now - started)
@@ -111,6 +112,34 @@ def test_what_is_on_a_slow_disk_is_made_again_only_if_that_is_sooner():
     (cheap, sooner), (dear, later) = stranded_on_a_slow_disk(0.05), stranded_on_a_slow_disk(5.0)
     assert 0 < cheap.totals.tasks_recomputed <= 50 and not dear.totals.tasks_recomputed
     assert sooner < later / 3
+
+
+def test_what_is_on_a_disk_that_slows_after_its_last_write_is_made_again_too():
+    (cheap, sooner), (_, later) = stranded_on_a_slow_disk(0.05, 0), stranded_on_a_slow_disk(5.0, 0)
+    assert cheap.totals.tasks_recomputed and sooner < later / 2
+
+
+@pytest.mark.parametrize("resting", [1, 3])
+def test_workers_that_last_wrote_while_their_disk_was_well_do_not_hide_that_it_is_slow(resting):
+    """Seed 7163 of the fault harness, in which one had reached its spill limit."""
+    stage, rested = Stage(3), [f"rested{index}" for index in range(resting)]
+    for name in rested:
+        stage.add_worker(name, "w0")
+    stage.run_for(1)
+
+    def fill(client, names, count, seconds=0.05):
+        tasks = [client.task("fill", [], 8 * MIB, seconds, options=on(n)) for n in names * count]
+        yield from persist(client, tasks)
+
+    def program(client):
+        yield from fill(client, [*stage.names, *rested], 40)
+        assert all(each.health.disk_rate for each in stage.cluster.workers.values())
+        yield from shapes.flat(client, 100, 0.5)
+        stage.cause.slow_disk("w0", 100)
+        yield from fill(client, ["w0"], 10, 0.3)
+        assert slow_names(stage) == {"w0", *rested}
+
+    stage.play(program)
 
 
 def test_a_machine_with_a_slow_link_is_left_out_of_exchanges():

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Callable
 
 import xxhash
@@ -21,30 +22,46 @@ _BLOB = Decoder(Blob)
 
 async def announced_size(channel: Channel) -> int:
     """Reads the answer to a request: ABSENT, or how many bytes follow."""
-    answer = BUSY
-    while answer == BUSY:
-        async with asyncio.timeout(STALL_SECONDS):
-            answer = (await channel.receive(_BLOB, KIB)).size
-    return answer
+    return (await _answer(channel)).size
 
 
 async def is_coming(channel: Channel, size: int) -> bool:
     """Reads the answer for one result. If it is True, the result's bytes follow."""
-    if (answer := await announced_size(channel)) not in (size, ABSENT):
-        raise ConnectionError(f"{channel.peer_host} sent {answer} bytes, not {size}")
-    return answer != ABSENT
+    return (await _answer(channel, size)).size != ABSENT
 
 
-async def receive_result(channel: Channel, view: memoryview, checksum: int) -> bool:
-    """Fills `view` with the next result. False if it is absent or fails its checksum."""
-    if not await is_coming(channel, len(view)):
+async def _answer(channel: Channel, size: int | None = None) -> Blob:
+    answer = Blob(BUSY)
+    while answer.size == BUSY:
+        async with asyncio.timeout(STALL_SECONDS):
+            answer = await channel.receive(_BLOB, KIB)
+    if size is not None and answer.size not in (size, ABSENT):
+        raise ConnectionError(f"{channel.peer_host} sent {answer.size} bytes, not {size}")
+    return answer
+
+
+async def receive_result(
+    channel: Channel,
+    view: memoryview,
+    checksum: int,
+    timed: Callable[[int, float], None] | None = None,
+) -> bool:
+    """Fills `view` with the next result. False if it is absent or fails its checksum.
+
+    `timed` is given its bytes and seconds, if only the link held it up.
+    """
+    began, answer = time.monotonic(), await _answer(channel, len(view))
+    if answer.size == ABSENT:
         return False
     digest = xxhash.xxh3_64()
     for start in range(0, len(view), _PIECE_BYTES):
         with view[start : start + _PIECE_BYTES] as piece:
             await channel.receive_into(piece)
             digest.update(piece)
-    return as_checksum(digest.intdigest()) == checksum
+    intact = as_checksum(digest.intdigest()) == checksum
+    if intact and timed and not answer.waits:
+        timed(len(view), time.monotonic() - began)
+    return intact
 
 
 async def send_slowly(
@@ -72,7 +89,7 @@ async def send_slowly(
             timer.cancel()
             with channel.corked():
                 if left is None:
-                    channel.send(Blob(left := size() if callable(size) else size))
+                    channel.send(Blob(left := size() if callable(size) else size, waits=True))
                 elif held:
                     channel.write(bytes(held))
                 left -= len(piece)

@@ -15,6 +15,7 @@ class Get(Message):
 
 class Blob(Message):
     size: int  # ABSENT if that generation of the key is not here
+    waits: bool = False  # its bytes wait for a disk, so their time says nothing of the link
 
 
 class Follow(Message):
@@ -33,6 +34,7 @@ class Piece(Message):
     size: int
     arrived: int  # the bytes that the sender has
     length: int = 0  # of the bytes that follow, if they are compressed
+    waits: bool = False  # as a Blob's
 
 
 class Put(Message):

@@ -36,7 +36,7 @@ class Arrival:
         self.round = 0  # rises when it is begun afresh
         self.lag = Lag(copy.size)
         self.theirs: int | None = None  # what the sender said that it has, since the last look
-        self.waited = False  # for the sender's own source, so the time says nothing of the link
+        self.waited = False  # for the sender's disk or source, so the time says nothing of the link
         self._view = view
         self._digest = xxhash.xxh3_64()
         self._waiters: dict[asyncio.Future[None], int] = {}
@@ -60,7 +60,7 @@ class Arrival:
                 raise ConnectionError(f"{channel.peer_host} sent a piece that was not asked for")
             self.theirs = piece.arrived
             self.lag.heard(piece.arrived)
-            self.waited |= piece.arrived < copy.size
+            self.waited |= piece.waits or piece.arrived < copy.size
             if (
                 piece.size
                 and (intact := await self._take(channel, piece.size, piece.length)) is not None
@@ -146,17 +146,17 @@ async def pass_on_from_disk(
     while read < size:
         piece = await _showing_life(channel, Piece(max(start, read), 0, size), anext(pieces))
         for at in range(max(start - read, 0), len(piece), PIECE_BYTES):
-            await _send(channel, read + at, piece[at : at + PIECE_BYTES], size, packed)
+            await _send(channel, read + at, piece[at : at + PIECE_BYTES], size, packed, waits=True)
         read += len(piece)
         if read <= start:
             channel.send(Piece(start, 0, size))
 
 
 async def _send(
-    channel: Channel, start: int, plain: memoryview, arrived: int, packed: bool
+    channel: Channel, start: int, plain: memoryview, arrived: int, packed: bool, waits: bool = False
 ) -> None:
     sent = pack(plain) if packed and plain else plain
-    channel.send(Piece(start, len(plain), arrived, 0 if sent is plain else len(sent)))
+    channel.send(Piece(start, len(plain), arrived, 0 if sent is plain else len(sent), waits))
     await channel.send_bytes(sent)
 
 

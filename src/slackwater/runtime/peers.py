@@ -254,13 +254,13 @@ class Peers:
         packed = self._packs and channel.encrypted and bool(address)
         channel.send(Get([(copy.key, copy.checksum) for copy in batch], packed))
         for copy in batch:
-            began, view = time.monotonic(), self._arena.view(copy.offset, copy.size)
+            view, rate = self._arena.view(copy.offset, copy.size), self._rates[channel.encrypted]
             if packed:
-                intact = await Arrival(copy, view).receive(channel)
+                began, arrival = time.monotonic(), Arrival(copy, view)
+                if (intact := await arrival.receive(channel)) and not arrival.waited:
+                    rate.add(copy.size, time.monotonic() - began)
             else:
-                intact = await receive_result(channel, view, copy.checksum)
-            if intact:
-                self._rates[channel.encrypted].add(copy.size, time.monotonic() - began)
+                intact = await receive_result(channel, view, copy.checksum, rate.add)
             self._report(Received(queue.popleft(), address, intact))
             if copy is batch[-1] or size > EAGER_BYTES:
                 self._step()

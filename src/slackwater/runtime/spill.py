@@ -21,7 +21,7 @@ from pathlib import Path
 
 import xxhash
 
-from slackwater.config.limits import KIB, MIB, PAGE
+from slackwater.config.limits import KIB, LEAST_TIMED_BYTES, MIB, PAGE
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import DISK_FULL, Check, Copy
 from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, packed_size, whole_pages
@@ -36,6 +36,7 @@ from slackwater.system.folders import is_in_memory
 PIECE_BYTES = 8 * MIB  # in one call; a read is checksummed piece by piece, while that is in cache
 BATCH_BYTES = MIB  # for less, the hand-over to a thread costs more than the disk
 BUFFER_BYTES = 2 * RUN_BYTES  # for bytes that don't go straight between the arena and the disk
+TIMED_SECONDS = 0.5  # reads are measured together, until they have taken this or fill a piece
 LONGEST_GAP = 32 * KIB  # between small copies that one read fetches; a second read costs more
 SLOTS_A_THREAD = 4  # each further writer, reader and peer served from disk takes this many slots
 MOST_THREADS = 8
@@ -119,7 +120,8 @@ class SpillFile:
         self._readers = ThreadPoolExecutor(threads + 1, "spill-reader")
         self._puncher = ThreadPoolExecutor(1, "spill-puncher")
         self._punching: Future[int] | None = None
-        self._writing = 0
+        self._writing = self._reading = 0
+        self._timed = 0, 0.0  # the bytes and seconds of reads that are not yet in the rate
         # Checks have threads of their own, and one in memory never waits for the disk.
         self._checkers = [ThreadPoolExecutor(1, "checker") for _ in range(2)]
         self._local = threading.local()
@@ -311,11 +313,23 @@ class SpillFile:
 
     def _read_piece(self, target: memoryview, position: int, size: int) -> memoryview:
         """Reads the whole pages around a range, and gives the range."""
-        lead = position % PAGE
+        lead, began = position % PAGE, time.monotonic()
+        self._reading += 1
         try:
             read = os.preadv(self.descriptor, [target[: whole_pages(lead + size)]], position - lead)
+            self._time_read(read, (time.monotonic() - began) / (self._reading + self._writing))
         except OSError as error:
             raise Damaged(f"a spilled result can't be read: {error}") from None
+        finally:
+            self._reading -= 1
         if read < lead + size:
             raise Damaged("the spill file is truncated")
         return target[lead : lead + size]
+
+    def _time_read(self, size: int, seconds: float) -> None:
+        """A disk may fall sick after its last write."""
+        if size >= LEAST_TIMED_BYTES:
+            size, seconds = self._timed = self._timed[0] + size, self._timed[1] + seconds
+            if size >= PIECE_BYTES or seconds >= TIMED_SECONDS:
+                self._timed = 0, 0.0
+                self.rate.add(size, seconds)

@@ -28,6 +28,7 @@ ALWAYS_READING = 0.6  # of the time, on average over its workers
 MOST_WITNESSES, STANDING_OUT, ONE_SICK_IN = 128, 3, 8
 # A disk that moves this share of what most have managed is only busy, however long a write takes.
 DELIVERING, DELIVERY_SECONDS = 1 / 4, 1.0
+RECENT_SECONDS = 5.0  # before a machine's latest disk rate, in which its others are as good
 NOISE_SECONDS = 0.01  # of any task's time
 LEAST_SIBLINGS = 8  # that have finished, before a task is compared with them
 UNHEARD_OF = 10  # times the longest of its siblings, at which one task is evidence enough
@@ -71,6 +72,29 @@ class _Rates:
 
 def _stands(times: float, when: float, now: float) -> bool:
     return now - when < min(LAPSE_SECONDS_A_TIME * times, MOST_LAPSE_SECONDS)
+
+
+class _DiskRates:
+    """Workers' disk rates, of which an old one counts as no better than its machine's recent ones.
+
+    A worker that no longer uses its disk goes on reporting the rate from before that fell sick.
+    """
+
+    def __init__(self) -> None:
+        self._measured: dict[Worker, tuple[float, float]] = {}  # as what, and when
+
+    def rates(self, workers: Iterable[Worker], now: float) -> list[tuple[str, float]]:
+        measured, self._measured = self._measured, {}
+        latest, best = defaultdict[str, float](float), defaultdict[str, float](float)
+        for worker in workers:
+            if rate := worker.health.disk_rate:
+                earlier, when = measured.get(worker, (0.0, now))
+                self._measured[worker] = rate, (when := when if rate == earlier else now)
+                latest[worker.host] = max(latest[worker.host], when)
+        for worker, (rate, when) in self._measured.items():
+            if latest[worker.host] - when < RECENT_SECONDS:
+                best[worker.host] = max(best[worker.host], rate)
+        return [(w.host, min(rate, best[w.host])) for w, (rate, _) in self._measured.items()]
 
 
 class _Deliveries:
@@ -151,6 +175,7 @@ class Speeds:
         self.slow: dict[Worker, None] = {}
         self._cluster = cluster
         self._disks, self._links = _Rates(SLOW_DISK), _Rates(SLOW_LINK)
+        self._disk_rates = _DiskRates()
         self._deliveries = _Deliveries(lambda health: health.spilled + health.read_back)
         self._poor_disks: set[str] = set()
         self._senders = _Senders()
@@ -198,9 +223,8 @@ class Speeds:
             return
         self._reviewed, workers = (now, cluster.totals.tasks_finished), cluster.workers.values()
         self._typical = max(median_low([worker.pace for worker in workers] or [1.0]), 1.0)
-        written = [(w.host, w.health.disk_rate) for w in workers if w.health.disk_rate]
         fetched = [(w.host, r) for w in workers if w.fetched_far and (r := w.health.network_rate)]
-        disks = self._disks.slow_machines(written, now)
+        disks = self._disks.slow_machines(self._disk_rates.rates(workers, now), now)
         if (deliveries := self._deliveries).count(workers, now):
             # The second is poor in any case, even if the others have had little to write.
             least = max(DELIVERING * deliveries.typical, self._disks.typical / SLOW_DISK)
