@@ -62,6 +62,9 @@ only it knew to have finished, and a result that was released while its error wa
 failed its job unheard. That error is now withdrawn. One case can't be mended without waiting for
 the disk: if a job's last ends are lost with the scheduler, the workers and the client, it runs again.
 
+A retry also runs failed results that the client has released, if others still take them, and their
+job can then finish. The simulator counts one as finished once something made from it is heard to be.
+
 ## What failed
 
 - Looking through every record for old ones stalled the loop for 24 ms. Only each user's oldest

@@ -18,7 +18,7 @@ class Told:
         self._finished: set[int] = set()  # at any time
         self._failed: set[int] = set()  # and not taken back since
         self._unclear: set[int] = set()  # the client may have missed the latest news of these
-        self._retried: set[int] = set()  # after they had failed, and not finished yet
+        self._retried: set[int] = set()  # perhaps: these were still failed after a retry
 
     def sent(self, change: link.Change) -> None:
         if isinstance(change, link.Submit):
@@ -29,16 +29,16 @@ class Told:
 
     def heard(self, message: link.ToClient) -> None:
         if isinstance(message, link.Finished):
-            if mended := self._retried.intersection(message.keys):
-                self._mend(mended)
+            if self._retried:
+                self._mend(message.keys)
             self._finished.update(message.keys)
             self._unclear.difference_update(message.keys)
         elif isinstance(message, link.Failed) and message.failure.cause is not Cause.CANCELLED:
             self._failed.update(message.keys)
             self._unclear.difference_update(message.keys)
         elif isinstance(message, link.Retried):
-            self._retried |= self._failed.intersection(message.keys) - self._finished
             self._failed.difference_update(message.keys)
+            self._retried = self._failed - self._finished
             self._unclear.update(message.keys)
 
     def refused_values(self, keys: list[int]) -> None:
@@ -53,15 +53,15 @@ class Told:
             elif wanted <= self._finished - self._failed - self._unclear and self._is_whole(job):
                 yield job, "finished"
 
-    def _mend(self, keys: set[int]) -> None:
-        """These finished on a retry. So did their inputs, of which released ones aren't named."""
-        self._retried -= keys
+    def _mend(self, keys: list[int]) -> None:
+        """These have finished. So have their inputs, though no news names a released one."""
         stack, inputs = list(keys), set[int]()
         while stack:
             found = {dep.key for dep in self._work.tasks[stack.pop()].deps} - inputs
             inputs |= found
             stack += found
-        mended = (inputs & self._failed) - self._finished
+        mended = (inputs & self._retried) - self._finished
+        self._retried -= inputs
         self._failed -= mended
         self._finished |= mended
 
