@@ -6,6 +6,7 @@ from scenarios.stage import Stage, on
 from simulator import shapes
 from simulator.workloads import persist, scan
 from slackwater.config.limits import GIB, MIB
+from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.observe.causes import main_cause
 from slackwater.observe.findings import remarks
 from slackwater.protocol.clients import Options
@@ -117,6 +118,19 @@ def test_what_is_on_a_slow_disk_is_made_again_only_if_that_is_sooner():
 def test_what_is_on_a_disk_that_slows_after_its_last_write_is_made_again_too():
     (cheap, sooner), (_, later) = stranded_on_a_slow_disk(0.05, 0), stranded_on_a_slow_disk(5.0, 0)
     assert cheap.totals.tasks_recomputed and sooner < later / 2
+
+
+def test_a_result_that_is_read_back_while_its_second_run_waits_is_not_made_again(monkeypatch):
+    remake, remade = Lifecycle.remake, []
+
+    def read_back_meanwhile(lifecycle, result):
+        remake(lifecycle, result)
+        remade.append(result.key)
+        lifecycle._cluster.spilled(result, next(iter(result.holders)), False)
+
+    monkeypatch.setattr(Lifecycle, "remake", read_back_meanwhile)
+    (stage, _), (dear, _) = stranded_on_a_slow_disk(0.05), stranded_on_a_slow_disk(5.0)
+    assert remade and stage.work.finishes == dear.work.finishes
 
 
 @pytest.mark.parametrize("resting", [1, 3])

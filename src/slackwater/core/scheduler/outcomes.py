@@ -14,7 +14,7 @@ from slackwater.core.scheduler.generations import Generations, made_from_current
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.placement.constraints import candidates, eligible
-from slackwater.core.scheduler.rescue import drop_stranded, remake_inputs
+from slackwater.core.scheduler.rescue import calls_off, drop_stranded, remake_inputs
 from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.tiles import Tiles
@@ -63,6 +63,9 @@ class Outcomes:
             if task.state != QUEUED or (task.tile and self._tiles.reshapes(task, worker)):
                 continue
             if cluster.speeds.slow:
+                if calls_off(cluster, task):
+                    states.finish(task)
+                    continue
                 remake_inputs(cluster, self._lifecycle, task)
             if task.key in worker.held:
                 # It was to be made again for being out of reach here. A run would replace it.

@@ -55,6 +55,20 @@ def remake_awaited(cluster: Cluster, lifecycle: Lifecycle) -> None:
             _remake(cluster, lifecycle, [each for each in results if each.ready], budget, None)
 
 
+def calls_off(cluster: Cluster, task: Task) -> bool:
+    """Whether a second run is not needed after all, as its slow disk has been read meanwhile."""
+    holders = task.result.holders or ()
+    if cluster.steered.get(task.key) != [] or len(holders) != 1:
+        return False
+    holder = next(iter(holders))
+    slow, is_open = holder.slow, holder.alive and not holder.unreachable
+    if is_read := bool(
+        slow and slow.disk > slow.link == 1 and is_open and task.key not in holder.on_disk
+    ):
+        del cluster.steered[task.key]
+    return is_read
+
+
 def drop_stranded(arbiter: Arbiter, result: Result) -> None:
     for holder in [each for each in result.holders or () if each.slow]:
         arbiter.drop(result, holder, "it was made again, as this machine is slow")
