@@ -69,7 +69,7 @@ class Needs:
         self.varying = set[int]()
         for key in sorted(self.tasks):
             if len(checksums[key]) > 1 or self.varying.intersection(self.tasks[key].deps):
-                self.varying.add(key)
+                self.varying.update(range(key, key + max(len(self.tasks[key].sections), 1)))
 
     def _follow_cuts(self, members: dict[int, int]) -> None:
         """Replaces each tile by the pieces in which it ran, with the inputs that those took."""

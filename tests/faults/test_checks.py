@@ -63,6 +63,21 @@ def test_dropping_the_only_copy():
     assert story.broken() == ["last-copy"]
 
 
+@pytest.mark.parametrize(("again", "expected"), [(76, []), (77, ["last-copy"])])
+def test_what_came_through_an_exchange_may_be_freed_only_if_its_source_changed(again, expected):
+    story, exchange, user = Story(), ANSWER + 1, ANSWER + 3
+    tasks = [
+        clients.TaskSpec(exchange, "exchange", 0, [SOURCE], b"", sections=[0, 1]),
+        clients.TaskSpec(user, "user", 0, [exchange + 1], b""),
+    ]
+    story.say(story.client, clients.Submit(2, 2, "job", 2, ["group"], tasks, [user]))
+    story.say(story.a, workers.Done(user, 2, 10, 79, 0, 0.1))
+    story.say(story.b, workers.Done(SOURCE, 1, 10, again, 0, 0.1))
+    story.tell(story.a, workers.Free([(user, 2)]))
+    story.tell(story.client, clients.Collected(1, [clients.Value(user, 10, 79, b"", "")]))
+    assert [violation.check for violation in check_copies(story.record)] == expected
+
+
 @pytest.mark.parametrize(("released", "expected"), [(True, []), (False, ["last-copy"])])
 def test_an_answer_that_is_sent_again_is_needed_until_it_is_released(released, expected):
     story = Story()
