@@ -1,0 +1,85 @@
+# Figures from earlier commits
+
+[The benchmarks](../docs/benchmarks.md) give one commit's figures. These are older, and are kept as
+most of their jobs are not in that table. All ran on a virtual machine of 32 AMD EPYC cores and
+125 GiB. Rows marked † ran beside other work, at a load of 8 to 65, so trust their bytes more than
+their seconds. Rows marked ‡ ran four at a time, each on 8 cores of its own.
+
+## Version 0.2 beside Dask
+
+Commit `6f7e05a` and Dask 2027.1.0, in seconds unless a row says otherwise: the median and range of
+three runs, and one run of Dask, which had no memory limit in `nightly`. The arguments are those of
+`python -m benchmarks.compare`. This commit's TPC-H used a shortcut in reading Parquet, which
+[changed answers and is gone](same-as-dask.md). Without it Q3 took 1.7 times as long.
+
+| Job | Arguments | Slackwater | Dask | Notes |
+|---|---|---|---|---|
+| **8 workers of 4 slots and 2 GiB** | | | | |
+| Join of 22.5 GiB | `join` | 24.2 (21.6-24.2) | 90.6 | Sends 19.2 GiB and writes 15.4 |
+| Rechunk of 20 GiB | `transpose` | 13.0 (12.1-13.2) | 30.7 | Sends 17.6 GiB and writes 11.5 |
+| Sort of 8 GiB † | `large-sort` | 18.0 (17.2-20.2) | No answer in 90 | Writes 10.0 GiB, more than its input |
+| Join of 9 GiB on strings † | `string-join` | 23.5 (21.5-25.6) | `KilledWorker` | Writes 10.1 to 12.6 GiB |
+| Skewed join of 9 GiB † | `zipf-join` | 7.8 (6.1-8.4) | 32.4 | Writes 2.8 GiB, and Dask 12.3 |
+| Group-by of 8 GiB into 10 million groups † | `many-groups` | 15.4 (13.7-15.8) | No answer in 90 | Writes 6.4 GiB |
+| Sort, 10 partitions † | `large-sort --part-mib 4 --keep-mib 5` | 0.38 (0.36-0.44) | 2.99 | |
+| Join on strings, 10 partitions † | `string-join`, likewise | 0.51 (0.51-0.59) | 2.45 | |
+| Skewed join, 10 partitions † | `zipf-join`, likewise | 0.37 (0.31-0.38) | 2.65 | |
+| Group-by, 10 partitions † | `many-groups`, likewise | 0.44 (0.32-0.48) | 2.44 | |
+| TPC-H at scale 20, 15 queries | `tpch --repeats 1` | 1.41, geometric mean | 6.20 | From 2.1 times as fast (Q22) to 12 (Q6). One run |
+| TPC-H, Q1, Q5 and Q9 | | 2.99, 3.98, 5.35 | `KilledWorker` | |
+| TPC-H, Q12, Q17, Q19 and Q21 | | 1.56, 2.12, 1.42, 4.42 | `KilledWorker`, and on Q17 no answer in 70 † | |
+| **Hot objects, on one worker of 8 slots** | | | | |
+| Dict of 2 GiB, cap of 16 GiB ‡ | `lookup` | 25.5 (23.3-26.1) | 20.4 | Dask wins, as it never pickles the dict |
+| Dict of 2 GiB, cap of 6 GiB ‡ | `lookup --cap-mib 6144` | 25.2 (24.1-25.5) | 20.1 | Dask wins, and peaks at 2.1 GiB against 3.0 |
+| Dict of 512 MiB, on 4 workers ‡ | `lookup --nodes 4 --slots 4 --cap-mib 2048 --keep-mib 512` | 10.1 (9.5-10.4) | No answer in 60 | |
+| Scoring in pure Python ‡ | `scoring` | 12.3 (12.2-12.4) | 47.6 | Peaks at 1,297 MiB, and Dask at 474 |
+| Forest of 256 MiB ‡ | `forest` | 3.4 (3.4-3.7) | 6.3 | Peaks at 775 MiB, and Dask at 429 |
+| **Nodes of one slot and 256 MiB** | | | | |
+| Nightly graph, 64 nodes | `nightly --nodes 64` | 14.8 (14.0-16.7) | 227.5 | Version 0.1 (`2ceae8e`), run in turn: 13.8 (12.6-13.9). Writes 12.8 GiB and sends 4.6, and Dask sends 84. On other days Dask took 142 and 163 |
+| Nightly graph, 8 MiB parts, paced | `nightly --nodes 64 --part-mib 8 --pace-ms 50` | 21.8 (21.7-22.3) | 32.4 | The floor is 19.3 |
+| One task, submit to result, ms | `latency` | 1.58 (1.49-1.63) | 10.9 | Version 0.1: 1.66 (1.61-1.68). The 99th percentile is 5.9, against its 4.8 and Dask's 20.8 |
+| A hot table used in waves † | `waves --nodes 64` | 28.4 (28.3-28.4) | 34.0 | Sends 0.99 tables a node, and Dask 5.9 |
+| Spill storm † | `storm --nodes 64 --pace-ms 50` | 8.7 (8.6-8.8) | 12.8 | Writes nothing, and Dask 6.2 GiB |
+| Small jobs beside `nightly`, 600 users and 50 busy clients † | `fairness --scale 0.2 --clients 600 --busy-clients 50` | 0.31, 95th percentile | Not run | 0.42 at worst. Two runs, on 32 nodes |
+| **4 nodes of one slot and 512 MiB** | | | | |
+| Six large inputs a task † | `many-inputs` | 4.4 (4.3-5.2) | `KilledWorker` | Writes 0.15 GiB of 30 |
+| Cumulative sum † | `cumsum` | 5.5 (5.2-6.1) | 17.4 | Writes nothing, and Dask 4.5 GiB |
+| Stencil † | `overlap` | 3.7 (3.3-4.5) | 12.1 | Writes nothing, and Dask 0.6 GiB |
+| Climatology † | `climatology` | 24.7 (24.0-26.7) | 64.6 | Writes 2.7 GiB, and Dask 30.7 |
+| Square matrix product † | `square-product` | 27.6 (26.1-28.3) | 43.2 | |
+| Loop of persists † | `persist-loop` | 20.3 (20.1-23.2) | 51.2 | |
+
+## Part of the way to version 0.3
+
+Commits `68fccaf` and `72d2717` (version 0.2), run in turn on machines of 8 cores. Every run is given.
+
+| Job | `68fccaf` | 0.2 |
+|---|---|---|
+| `heavy-tail` | 10.7 | 15.4 |
+| `large-sort` | 7.8, 7.6 | 9.4, 8.5 |
+| `zipf-join` | 3.8, 3.5 | 4.4, 4.3 |
+| `fairness` on 8 nodes, 95th percentile | 0.70 | 0.63 |
+
+## Other measurements
+
+Single runs, unless a range is given. *Earlier* is a commit shortly before version 0.2, and *0.3*
+one on the way to it.
+
+| What | Script or source | Commit | Result |
+|---|---|---|---|
+| The scheduler alone, with 2,000 paced stand-in workers and TLS † | `benchmarks/scheduler_alone.py` | 0.3 | 12.3 µs of CPU a task, and 3.0 to 3.5% of a core when idle |
+| A standby's takeover, with 2,000 stand-in workers † | `benchmarks/takeover.py` | 0.3 | Work resumes after 7.8, 8.7 and 9.6 s, and nothing is recomputed. With 250 workers frozen too, 10.7 s, and 302,112 tasks are recomputed |
+| Nearly full workers under a mix of awkward tasks, for 30 minutes † | `benchmarks/soak.py` | 0.3 | None of 64,817 tasks starts twice, and the ledger charges at most a tenth more than is held. With caps of 512 MiB and six users it charges 15% more |
+| A simulated night: 2,000 workers of 16 GB, 3 million tasks, 40 TB kept, 132 faults | `python -m simulator.fleet` | `6f7e05a` | 1.08x its floor, with no promise broken. Of 12.9 TB copied, 0.05% is refetched, and slots are held up 0.57% of the time |
+| A simulated join of 40 TB on that fleet | `python -m simulator.fleet_join` | Earlier | 55.6 s, with floors of 16 s each for disks and links |
+| XGBoost on 2 GB, 4 workers of 2 slots | `benchmarks/boosting.py` | Earlier | Trains in 27.2 (26.0-29.3) s, and on Dask in 27.8 (27.4-31.3). On a busy machine, later, Dask was ahead by up to a tenth in both libraries |
+| LightGBM, likewise | The same | Earlier | Trains in 23.5 (22.6-25.9) s, and on Dask in 24.3 (19.1-27.6). **Dask wins** at predicting: 1.5 s against 2.2 |
+| A cluster's first nested job, `fib(5)` † | [Journal](tasks-that-wait.md) | Earlier | **Dask wins**: 0.09 s against 1.13. The next, `fib(10)`, takes 0.33 against 0.36 |
+| A lock, and a queue's `put` and `get` † | No script is kept | Earlier | **Dask wins**, as it syncs nothing to disk: 0.8 and 0.6 ms against 1.7 and 1.3 |
+| Random reads of 700,000 nested dataclasses † | [Journal](hot-values.md) | Earlier | **Dask wins** on Python 3.11: 14.5 s against 31 to 41. On 3.13 Slackwater takes 3.7 |
+| A torch model of 200 MB † | The same | Earlier | 2.6 s against Dask's 3.8 to 6.6, but **in 1.7x its memory** |
+| `scatter` of 1,000 values of 200 KB † | [Journal](uploads.md) | 0.1 | **Dask wins**, with one copy in memory and none on disk: 0.3 to 0.8 s against 1.1 to 1.8 |
+| Seven small dataframe, array and bag jobs on 16 nodes | `python -m benchmarks.compare realistic` | 0.1 | 1.4 to 5.8 times as fast as Dask without a memory limit |
+| Workers of 16 GB, with results of 2 to 4 GB | `python -m benchmarks.compare real-size` | 0.1 | 1.6 and 3.3 times as fast, on two machines. It follows what a first touch of memory costs there |
+| A paced `nightly` on 32 nodes, under faults | `python -m faults cost` | 0.1 | 1.06x the clean time with one node killed and one frozen, and 1.02x with the scheduler restarted |
+| One task with a million inputs, or one `gather` of a million keys | `benchmarks/scheduler_stalls.py` | 0.1 | Stalls the scheduler for 0.6 or 0.9 s |
