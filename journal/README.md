@@ -92,6 +92,8 @@ since. [The docs](../README.md#documentation) describe today's product.
 | Entry | Subject | Since replaced |
 |---|---|---|
 | [first-cluster](first-cluster.md) | The first working cluster, as a baseline | Its figures, by [the benchmarks](../docs/benchmarks.md) |
+| [benchmark-table](benchmark-table.md) | One repeatable table with floors, and version 0.3 beside 0.2 | |
+| [earlier-figures](earlier-figures.md) | Version 0.2 beside Dask, and other figures from earlier commits | Some rows, by [the benchmarks](../docs/benchmarks.md) |
 | [fleet-night](fleet-night.md) | Simulating a night of 2,000 workers and 40 TB | |
 | [fault-harness](fault-harness.md) | Judging real processes under faults | |
 | [where-time-goes](where-time-goes.md) | Naming the cause of a job's time | |

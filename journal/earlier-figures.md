@@ -10,7 +10,7 @@ their seconds. Rows marked ‡ ran four at a time, each on 8 cores of its own.
 Commit `6f7e05a` and Dask 2027.1.0, in seconds unless a row says otherwise: the median and range of
 three runs, and one run of Dask, which had no memory limit in `nightly`. The arguments are those of
 `python -m benchmarks.compare`. This commit's TPC-H used a shortcut in reading Parquet, which
-[changed answers and is gone](same-as-dask.md). Without it Q3 took 1.7 times as long.
+changed answers, and has since been [made exact](same-as-dask.md).
 
 | Job | Arguments | Slackwater | Dask | Notes |
 |---|---|---|---|---|

@@ -41,7 +41,7 @@ Three workers, with a fault 2.5 s into training:
 XGBoost on 2 GB first trained in 17.6 to 20.1 s, against Dask's 15.2 to 15.8 (four workers of two
 slots, three runs each, on a busy machine). The tracker's process imported XGBoost for 1.8 s before
 the ranks imported it, and one rank had 9 parts of 32. The imports now overlap, and both libraries'
-parts are evened out. docs/benchmarks.md has the present figures.
+parts are evened out. [earlier-figures](earlier-figures.md) has later figures.
 
 Under load, both of a small LightGBM job's parts ended up on one worker in 15 of 216 tries. The
 libraries ask where the data is only after their own tasks have paired it with its labels, and those

@@ -6,6 +6,7 @@ import contextlib
 import json
 import math
 import os
+import random
 import socket
 import subprocess
 import sys
@@ -29,6 +30,7 @@ from slackwater.net.tokens import new_token
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 LOG_TAIL_LINES = 5
+PORTS = range(10_000, 30_000)  # below those that the kernel hands out, which a worker might get
 CHECKOUT = Path(__file__).parents[2]
 
 
@@ -152,5 +154,7 @@ def _wait_for_port(port: int) -> None:
 
 
 def _free_port() -> int:
-    with socket.create_server((HOST, 0)) as server:
-        return int(server.getsockname()[1])
+    for port in random.sample(PORTS, len(PORTS)):
+        with contextlib.suppress(OSError), socket.create_server((HOST, port)):
+            return port
+    raise OSError(f"no port from {PORTS.start} to {PORTS[-1]} is free")
