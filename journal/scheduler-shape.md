@@ -43,7 +43,7 @@ in frames, and the changes that helped were those that sent fewer. On a busy mac
 | Short tasks in runs; windows capped at 8,000 in all | 36 | 21 |
 | Heartbeats ride with reports; only young garbage is collected (1 million tasks) | 33 | |
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the figures from a quiet machine. The stand-ins above
+[earlier-figures.md](earlier-figures.md) has later figures. The stand-ins above
 had no pace and no TLS, which hid half of the cost. [link-processes.md](link-processes.md) has how
 sockets left the process, and [scheduler-stalls.md](scheduler-stalls.md) how turns were kept short.
 
