@@ -24,10 +24,11 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.scheduler.tuning import (
     FEW_INPUTS,
-    LONG_TILE_SECONDS,
     MOSTLY_LOCAL,
     OPENED_AT_ONCE,
     OVERDUE_SECONDS,
+    OVERDUE_SECONDS_A_WORKER,
+    OVERDUE_TIMES,
     UNSUITED_TILES,
 )
 from slackwater.core.state.cluster import Cluster
@@ -142,7 +143,6 @@ class Tiles:
         """Whether a tile that is about to be sent has been changed, and so must start over."""
         tile, is_unsuited = task.tile, task.group.job.is_unsuited
         assert tile is not None
-        is_unsuited |= task.group.seconds > LONG_TILE_SECONDS
         if task.may_cut and (is_unsuited or task.reserves or _has_awkward_inputs(task, worker)):
             self.open(task)  # its members are better off apart
             return True
@@ -170,12 +170,14 @@ class Tiles:
     def cycle(self, idle_workers: int) -> None:
         """While workers are idle, asks for the tails of tiles that are taking a while."""
         since, self._running_since, now = self._running_since, {}, self._cluster.now
+        longest = OVERDUE_SECONDS + OVERDUE_SECONDS_A_WORKER * len(self._cluster.workers)
         for worker in self._cluster.workers.values() if idle_workers else ():
             for task in islice(worker.assigned.values(), worker.slots):
                 if not task.may_cut:
                     continue
                 self._running_since[task] = began = since.get(task, now)
-                if idle_workers > 0 and now - began > OVERDUE_SECONDS:
+                overdue = min(OVERDUE_TIMES * task.group.seconds, longest)
+                if idle_workers > 0 and now - began > overdue:
                     self._states.recall(task, stop=False)
                     idle_workers -= 1
 

@@ -54,7 +54,6 @@ UNSUITED_TILES = 3  # of one job, that were cut for their results, before all it
 OPENED_AT_ONCE = 64  # tiles, in one turn
 FEW_INPUTS = 3  # a tile's own band and its neighbours', which it takes wherever they are
 MOSTLY_LOCAL = 0.75  # of further inputs' bytes must be on one worker, or members go to their own
-OVERDUE_SECONDS = (
-    0.15  # of a tile, after which idle workers get its tail; cutting one takes a few ms
-)
-LONG_TILE_SECONDS = 8.0  # once tiles take so long they are opened, or slots would wait for a member
+OVERDUE_TIMES = 2  # as long as similar tiles took, after which idle workers get a tile's tail
+# Or after this long, which grows as cutting every worker's tile takes the scheduler longer.
+OVERDUE_SECONDS, OVERDUE_SECONDS_A_WORKER = 0.15, 0.002
