@@ -83,3 +83,21 @@ one on the way to it.
 | Workers of 16 GB, with results of 2 to 4 GB | `python -m benchmarks.compare real-size` | 0.1 | 1.6 and 3.3 times as fast, on two machines. It follows what a first touch of memory costs there |
 | A paced `nightly` on 32 nodes, under faults | `python -m faults cost` | 0.1 | 1.06x the clean time with one node killed and one frozen, and 1.02x with the scheduler restarted |
 | One task with a million inputs, or one `gather` of a million keys | `benchmarks/scheduler_stalls.py` | 0.1 | Stalls the scheduler for 0.6 or 0.9 s |
+
+## On real machines
+
+Single runs on 14 machines of 8 cores, from an outside harness whose warm-up imports no library.
+
+| Job | Version 0.2 | On the way to 0.3 |
+|---|---|---|
+| `join`, 126 GiB | 59.3 to 78.2; 70.8 with a machine destroyed, against 54.8 | 37.9 to 41.7 |
+| `sessions` and `anomalies` | 58.9 to 69.4, and 191 | 28.8 to 40.7, and 50.8 |
+| `broadcast`, 1 GiB | 23.0 to 38.4 | 11.5, 14.0 |
+| `transpose`, 112 GiB, and 62.5 GiB on 1,000 nodes | 35.8, 52.5, and 52.9, 56.7 | |
+| `nightly`, 3.5 million tasks | 172 | 41.8 to 52 |
+| `nightly`, 280 GiB in 16 MiB parts | 27.8 to 34, writing 174 GiB | 31.5 to 34.7 |
+| `nightly` on 1,000 nodes, and with 8 MiB parts | 173 to 247, and 43.7 to 73.2 | 176.2, and 42.4 to 48.2; 51.1 with a slow disk |
+| `nightly` on 2,000 nodes | 454, with no standby | 188.7; 191.1 with the leader cut off and nothing run again |
+| `join` on 1,000 nodes, 53 GiB | 100 | 77.7 with [sites](sites.md), and 95 to 114 before |
+| The same, 220 GiB in 50,000 partitions | 284.5 | |
+| `sessions` with one machine's disk, link or CPU slowed halfway, or the machine lost | | 40.1, 52.2, 35.2, 39.3, against about 35 |

@@ -138,7 +138,14 @@ once it had taken twice as long as its like. These are times over the floor on 1
 | 2 | **After one policy cycle** | 1.03 | 1.27 | 1.23 |
 
 So that rule changed, and four bands a slot will do. No member can be taken from behind one that is
-running, so tiles that are known to take over 8 s are opened. That last rule was not timed.
+running, so the last tiles of very long tasks can still cost one task's time.
+
+**Opening tiles that took over 8 s lost** (`6757c70` has it). On 2,000 nodes one machine slowed by
+itself, twice. Tiles were then opened as they were sent, probably because its times had raised their
+mean, which no later tile could lower. Opening one searches its hot input's users, and three quarters of
+the scheduler's samples went there. The night took 268 s, and a second run was stopped at 60% after
+about 240 s. The rule is gone, and large clusters wait longer before they cut a tail. The night
+then took 188 s, though no machine slowed in that run. The search remains.
 
 **Few bands for every graph lost.** The client knows no sizes of the night with 8 MiB parts, and its
 tiles were too large. On 1,000 nodes it took 71.3 and 73.7 s, against 44.8 and 48.2 with none. Most of
