@@ -378,6 +378,21 @@ def test_shared_memory_that_is_mapped_many_times_is_charged_once(worker):
     assert max(need.wanted for need in worker.waits) < 1.5 * SIZE
 
 
+def test_a_map_made_during_a_survey_is_not_asked_for_until_the_next(worker, monkeypatch):
+    worker.run(lambda: np.zeros(1))
+    gate, survey = worker.gate, worker.gate._native.slackwater_survey
+
+    def survey_and_miss_a_map(*arguments):
+        found = survey(*arguments)
+        gate._page.shared += SIZE  # as mmap announces one, even of memory that is counted already
+        return found
+
+    before = gate.need().wanted
+    monkeypatch.setattr(gate._native, "slackwater_survey", survey_and_miss_a_map)
+    need = gate.need()
+    assert need.least <= need.wanted < before + SIZE // 2
+
+
 def test_a_stopped_task_goes_on_when_its_guard_has_been_replaced(worker):
     worker.run(lambda: np.zeros(1))
     worker.most = worker.held + 56 * MIB

@@ -107,10 +107,12 @@ class Gate:
         page = self._page
         with contextlib.suppress(BlockingIOError):
             os.read(self.bell, 4096)
-        self._native.slackwater_survey(self._address, False)
-        need = NeedMemory(
-            self._total(page.denied), self._total(True), Stage(page.stage), page.free_heap
-        )
+        # The page's total also has the maps made since this survey began, which may be of memory
+        # that is counted already. Their makers wait on that total, and ring for another survey.
+        shared = self._native.slackwater_survey(self._address, False)
+        wanted = shared + self._native.slackwater_private(self._address, page.denied)
+        least = shared + self._native.slackwater_private(self._address, True)
+        need = NeedMemory(wanted, least, Stage(page.stage), page.free_heap)
         if need.wanted <= page.limit:
             self.allow(page.limit, page.denied)
         return need
@@ -154,4 +156,5 @@ def _native() -> ctypes.PyDLL:
     """The gate's library, for its sums and surveys. Loaded like this, it wraps no call."""
     native = ctypes.PyDLL(str(library("gate")))
     native.slackwater_total.restype = native.slackwater_held.restype = ctypes.c_int64
+    native.slackwater_survey.restype = native.slackwater_private.restype = ctypes.c_int64
     return native

@@ -139,9 +139,9 @@ static void measure(int64_t allocated) {
     issued = credit = LEAST_CREDIT;
 }
 
-/* What the worker must grant for the tree to go on. */
-EXPORT int64_t slackwater_total(struct page *tree, int denied) {
-    int64_t sum = tree->shared + tree->correction + tree->foreign + tree->surge;
+/* The total without shared memory. */
+EXPORT int64_t slackwater_private(struct page *tree, int denied) {
+    int64_t sum = tree->foreign + tree->surge;
     for (struct member *each = tree->members; each < tree->members + tree->count; each++) {
         if (!each->pid) continue;
         int64_t figure = denied ? each->least : each->wanted, touched = each->touched;
@@ -149,6 +149,11 @@ EXPORT int64_t slackwater_total(struct page *tree, int denied) {
         sum += MAX(figure - MAX(freed, 0), touched - freed);
     }
     return sum;
+}
+
+/* What the worker must grant for the tree to go on. A new map counts in full until a survey. */
+EXPORT int64_t slackwater_total(struct page *tree, int denied) {
+    return tree->shared + tree->correction + slackwater_private(tree, denied);
 }
 
 static int64_t total(void) { return slackwater_total(page, page->denied); }

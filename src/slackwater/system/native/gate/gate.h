@@ -124,6 +124,6 @@ int is_memory_device(struct page *tree, int64_t device);
 struct sizes sizes_of(int pid);
 void list_family(int root, struct family *family);
 int64_t survey_processes(struct page *tree, struct family *family);
-void survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly);
+int64_t survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly);
 struct holding holding_of(struct page *tree);
 void disown_shared_memory(void);

@@ -218,7 +218,8 @@ static struct sized_file next_file(struct extents *found, size_t *taken) {
     return (struct sized_file){file, MAX(pages, mapped)};
 }
 
-void survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly) {
+/* Returns the shared memory that it has found. */
+int64_t survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly) {
     struct extents found = {0};
     int64_t made = tree->shared, total = 0, any_mapped = 0;
     /* Looking at a descriptor is slow, and the root's first ones seldom come to be other files. */
@@ -241,6 +242,7 @@ void survey_shared(struct page *tree, struct family *family, int in_maps, int th
     if (in_maps) tree->in_maps = any_mapped;
     tree->correction = total - made;
     tree->surveyed = made;
+    return total;
 }
 
 /* For a fork that has just become a task process: its parent pays for what it has inherited. */
@@ -266,15 +268,16 @@ struct holding holding_of(struct page *tree) {
 
 EXPORT int64_t slackwater_held(struct page *tree) { return holding_of(tree).held; }
 
-/* The worker's survey. Unless `thoroughly`, the root has just reported, and may be all there is. */
-EXPORT void slackwater_survey(struct page *tree, int thoroughly) {
+/* The worker's survey. Unless `thoroughly`, the root has just reported, and may be all there is.
+ * Returns the tree's shared memory. */
+EXPORT int64_t slackwater_survey(struct page *tree, int thoroughly) {
     struct family family;
     int has_shared = tree->shared != tree->surveyed || tree->shared + tree->correction > 0;
     int has_others = tree->foreign > 0;
     for (int i = 0; i < tree->count; i++)
         has_others |= tree->members[i].pid && tree->members[i].pid != tree->root;
-    if (!(thoroughly || has_shared || has_others)) return;
+    if (!(thoroughly || has_shared || has_others)) return 0;
     list_family(tree->root, &family);
     survey_processes(tree, &family);
-    if (thoroughly || has_shared) survey_shared(tree, &family, 0, 1);
+    return thoroughly || has_shared ? survey_shared(tree, &family, 0, 1) : 0;
 }
