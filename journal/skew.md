@@ -38,14 +38,15 @@ answer depended on a worker's cap. Its test used whole numbers, which hid that.
 | Put the rows together, and call Dask's function | Exact, but the job's rows don't fit beside their section |
 | The same for one column at a time, with the keys | The job still failed, needing 615 MiB or more: pandas takes several arrays of 47 MiB to number the groups |
 | The same, with the groups numbered slice by slice | Held in one run of four: pandas still widens the numbers, to 47 MiB |
-| **The same, with the largest group last and numbered 0** | Its numbers are pages that are never written, so only the column takes room |
+| The same, with the largest group last and numbered 0 | Its numbers were meant to be pages that are never written, but in some runs they took 25 MiB. The task peaked within a few MiB of what the worker had, and 3 runs of 6 failed |
+| **The same, with the numbers and the column in mapped files** | Neither counts against the cap, and no row is moved |
 
 I assumed that a group's sum depends only on its own rows' order. The comparison showed otherwise:
 pandas 3.1 adds pairwise if the rows are sorted by group and their block has no NaN, and else
-compensates. So sorted rows are never moved, and moved rows never come out sorted.
+compensates.
 
-Each batch of columns costs another pass of the merge, and one column must fit beside the section
-(three or four for a variance). A user's own aggregation takes its input whole. Two cases depend on
+Each batch of columns costs another pass of the merge, and what pandas allocates for it must fit
+beside the section. A user's own aggregation takes its input whole. Two cases depend on
 which columns share a block, and so are not sliced: several short integer columns of one type, which
 pandas widens together, and sorted groups where only some float columns have a NaN.
 

@@ -1,7 +1,8 @@
 """Runs the first step of a total or a group-by on a few whole columns at a time.
 
 A sum of floats depends on the order of its additions, so rows are never totalled in slices. Dask's
-own function sees all of a column at once. Stored tasks name this module.
+own function sees all of a column at once, in a file if its type allows. Stored tasks name this
+module.
 """
 
 from __future__ import annotations
@@ -17,9 +18,9 @@ from dask.task_spec import TaskRef
 from slackwater.exchange import sharing
 from slackwater.exchange.slices import CannotSliceError
 from slackwater.system.linux import trim_heap
+from slackwater.task import scratch
 
 Inputs = dict[Any, Any]  # of a task, by their keys
-Placed = tuple[int, Any]  # some rows, and where they start in the whole
 
 
 @dataclass(slots=True)
@@ -49,7 +50,7 @@ class Total:
             frames = (
                 each[self.frame] if batch is None else each[self.frame][batch] for each in slices()
             )
-            whole = _whole(groups.placed(frames) if groups else _placed(frames), sample, rows)
+            whole = _whole(frames, sample, rows)
             if groups and groups.are_sorted and whole.ndim == 2 and "funcs" not in task.kwargs:
                 gaps |= {(each.dtype, each.hasnans) for _, each in whole.items()}
                 if any(
@@ -81,78 +82,58 @@ class Total:
 
 
 class _Groups:
-    """Numbers a group-by's groups slice by slice, in far less memory than pandas takes.
-
-    pandas adds in one way if the rows are sorted by group, and in another if not. If not, only the
-    order of each group's own rows matters. Then the largest group goes last, with the number 0.
-    Its rows' numbers are never written, which leaves them out of memory.
-    """
+    """Numbers a group-by's groups slice by slice, in far less memory than pandas takes."""
 
     def __init__(self, slices: Iterable[list[Any]], options: dict[str, Any]) -> None:
-        firsts, places, counts = [], [], []  # of each slice's distinct keys
+        firsts, places = [], []  # of each slice's distinct keys
         for keys in slices:
             own = keys[0].groupby(keys, sort=False, observed=True, dropna=False).ngroup().to_numpy()
             firsts.append([each.iloc[np.unique(own, return_index=True)[1]] for each in keys])
             places.append(own.astype(np.min_scalar_type(len(firsts[-1][0]))))
-            counts.append(np.bincount(own))
         keys = [pd.concat(each, ignore_index=True) for each in zip(*firsts, strict=True)]
         chosen = {name: options[name] for name in ("sort", "observed", "dropna") if name in options}
         grouped = pd.Series(np.arange(len(keys[0]))).groupby(keys, **chosen)
         groups, members = grouped.ngroup().fillna(-1).to_numpy(np.int64), grouped.min()
-        sizes = pd.Series(np.concatenate(counts)).groupby(keys, **chosen).sum().to_numpy()
         seen = np.flatnonzero(members.notna())
         numbers = np.full(len(members) + 1, -1, np.min_scalar_type(-len(members) - 1))
         numbers[groups[members.iloc[seen].to_numpy(np.int64)]] = seen
-        by_slice = np.split(numbers[groups], np.cumsum(list(map(len, counts)))[:-1])
-        self._by_slice = [own[each] for own, each in zip(by_slice, places, strict=True)]
-        rows = np.concatenate(self._by_slice)
+        by_slice = np.split(numbers[groups], np.cumsum([len(each[0]) for each in firsts])[:-1])
+        rows = np.concatenate([own[each] for own, each in zip(by_slice, places, strict=True)])
         self.are_sorted = bool((rows[1:] >= rows[:-1]).all())
-        self._index, self._numbers = members.index, np.arange(len(members))
-        self._last = len(members)  # no group is moved
-        if len(seen) > 1 and not self.are_sorted:
-            self._last = int(sizes.argmax())
-            self._numbers[[0, self._last]] = self._last, 0
+        self._index, self._rows = members.index, rows
 
     def codes(self) -> Any:
-        """Each placed row's number, as wide as pandas wants it, so that it makes no copy."""
-        rest = np.concatenate([each[each != self._last] for each in self._by_slice])
-        codes = np.zeros(sum(map(len, self._by_slice)), np.intp)
-        codes[: len(rest)] = np.append(self._numbers, -1)[rest]
+        """Each row's number, as wide as pandas wants it, so that it makes no copy."""
+        codes = _in_a_file(len(self._rows), np.dtype(np.intp))
+        codes[:] = self._rows
         blank = pd.Categorical([], pd.RangeIndex(len(self._index)))
         return pd.Series(blank._from_backing_data(codes), copy=False)  # `from_codes` would narrow
 
-    def placed(self, frames: Iterable[Any]) -> Iterator[Placed]:
-        starts = {False: 0, True: sum(int((each != self._last).sum()) for each in self._by_slice)}
-        for frame, places in zip(frames, self._by_slice, strict=True):
-            for is_last, start in starts.items():
-                yield start, (rows := frame[(places == self._last) == is_last])
-                starts[is_last] += len(rows)
-
     def labelled(self, result: Any) -> Any:
-        return result.iloc[self._numbers].set_axis(self._index)
+        return result.set_axis(self._index)
 
 
-def _placed(frames: Iterable[Any]) -> Iterator[Placed]:
-    start = 0
-    for frame in frames:
-        yield start, frame
-        start += len(frame)
+def _in_a_file(rows: int, dtype: Any) -> Any:
+    """The section fills memory, and may leave no room for even one column."""
+    return scratch.empty((1, rows), dtype)[0]
 
 
-def _whole(placed: Iterable[Placed], sample: Any, rows: int) -> Any:
+def _whole(frames: Iterable[Any], sample: Any, rows: int) -> Any:
     """A frame or a series of all the rows. Numbers are never there twice."""
 
     def columns(frame: Any) -> list[Any]:
         return [frame] if frame.ndim == 1 else [column for _, column in frame.items()]
 
     dtypes = (each.dtype for each in columns(sample))
-    stores: list[Any] = [np.empty(rows, t) if isinstance(t, np.dtype) else {} for t in dtypes]
-    for start, frame in placed:
+    stores: list[Any] = [_in_a_file(rows, t) if isinstance(t, np.dtype) else {} for t in dtypes]
+    start = 0
+    for frame in frames:
         for store, column in zip(stores, columns(frame), strict=True):
             if isinstance(store, np.ndarray):
                 store[start : start + len(frame)] = column.to_numpy()
             elif len(frame):
                 store[start] = column.copy()
+        start += len(frame)
     whole = [
         pd.Series(store, dtype=like.dtype, name=like.name, copy=False)
         if isinstance(store, np.ndarray)
