@@ -122,3 +122,10 @@ The soak's mix starts few tasks again even in version 0.2 (2 of 4,321), so it is
   survey raise an estimate of zero in a process that has forked left 11 to 13%, so that was not kept.
   Most of the excess was 1.5 MiB for each idle fork and 3 to 7 for each image. A holder's idle forks now
   end at rest and images are measured again, which left 8.8%; with that survey too, 8.6 and 11.7%.
+
+## A map that was made during a survey
+
+Shared memory that two children of a pool mapped was still charged twice in about one run in eight. A
+new map counts in full until a survey finds that it is a duplicate, and the worker read the total just
+after its survey, by when another child could have mapped it. It now asks for what the survey itself
+found. The case then held 120 times in a row.

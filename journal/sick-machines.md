@@ -187,3 +187,6 @@ Only a second start elsewhere would help a task that has begun, and that repeats
 - A machine that falls sick just before a barrier keeps the tasks that it has begun.
 - A disk that is under 12 times slower, or a link under 8, is treated as healthy.
 - A write is measured when it ends. Where 72 workers share a very slow disk, that is late.
+- On 1,000 real nodes at `6757c70`, one disk of 30 MiB/s took the night of 8 MiB parts from 41.8 s to
+  70.4 and 120. In the shorter run the disk was found within 12 s, and 99.8% of the tasks were done by
+  52 s. The rest of the time went on one or two tasks at a time. We did not find what they waited for.
