@@ -35,3 +35,11 @@ def client(cluster):
 
     with Client(cluster, set_as_default=False) as client:
         yield client
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    from tests.cluster.fleet import Fleet
+
+    with Fleet(tmp_path) as fleet:
+        yield fleet
