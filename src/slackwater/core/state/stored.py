@@ -1,8 +1,8 @@
-"""What the scheduler writes down so that it can restart: format version 3.
+"""What the scheduler writes down so that it can restart: format version 4.
 
 A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and name. Values are
 stored as arrays, so a field may only be added at the end, with a default. That, and adding
-shelves, is all that formats 2 and 3 did. Where results are is never written.
+shelves, is all that formats 2 to 4 did. Where results are is never written.
 """
 
 from __future__ import annotations
