@@ -29,7 +29,7 @@ from slackwater.dask_compat.names import Remote, mark_for
 from slackwater.dask_compat.seeds import normal_form
 from slackwater.graph import Handle
 from slackwater.graph.batch import REDUCE_HANDLE
-from slackwater.protocol.clients import Release, Want
+from slackwater.protocol.clients import Contain, Release, Want
 from slackwater.task import worker
 from slackwater.task.worker import seceded
 
@@ -101,7 +101,9 @@ class Future(Handle, StandIn, Remote, Generic[T]):
 
     def release(self) -> None:
         """Lets go of the result, as dropping this future would."""
-        self._lease = None
+        lease, self._lease = self._lease, None
+        if lease is not None:
+            self.session.holds.end_watches(lease.hold, self)
 
     def add_done_callback(self, fn: Callable[[Self], object]) -> None:
         """Calls `fn(future)` on the client's callback thread, once the future is done."""
@@ -112,7 +114,9 @@ class Future(Handle, StandIn, Remote, Generic[T]):
         if (lease := self._lease) is None:
             watcher()
         else:
-            self.session.holds.watch(lease.hold, watcher)
+            self.session.holds.watch(lease.hold, self, watcher)
+            if self._lease is None:  # another thread has just released it
+                self.session.holds.end_watches(lease.hold, self)
 
     def unwatch(self, watcher: Callable[[], object]) -> None:
         if (lease := self._lease) is not None:
@@ -156,8 +160,14 @@ class Future(Handle, StandIn, Remote, Generic[T]):
     def as_reference(self) -> Any:
         if worker.task is not None and REDUCE_HANDLE.get() is None:  # it may be in the result
             self.session.commit(Release(UNNUMBERED, []))  # so that its Submit has arrived
-            worker.task.referents.append(self)
+            worker.task.at_result.append(partial(self._outlive_task, self._lease))
         return _from_reference, (self.key, self.id)
+
+    def _outlive_task(self, lease: Lease | None, result: int) -> Reply[None]:
+        """The lease keeps it until the scheduler has heard that it is in that task's result."""
+        heard: Reply[None] = Reply()
+        self.session.send(Contain(UNNUMBERED, result, [self.id]), reply=heard)
+        return heard
 
     def __copy__(self) -> Future[T]:
         return Future(self.key, self.lease, self.session, self.client)

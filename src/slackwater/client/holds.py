@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import threading
 import weakref
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from concurrent.futures import CancelledError
+from contextlib import contextmanager
 
 from slackwater.client.errors import as_exception
 from slackwater.protocol.base import Cause, Failure
@@ -17,9 +18,8 @@ Watcher = Callable[[], object]
 class Lease:
     """Shared by all the futures of one key. The key is released when this is collected."""
 
-    __slots__ = ("__weakref__", "hold", "referents")
+    __slots__ = ("__weakref__", "hold")
     hold: Hold
-    referents: object  # futures that its task was given as they are, and may yet ask for
 
 
 class Hold(weakref.ref[Lease]):
@@ -45,7 +45,7 @@ class Hold(weakref.ref[Lease]):
     failure: Failure | Exception | None
     has_finished: bool  # at some time, whatever became of it
     may_return: bool  # it failed after it had finished, so a holder may yet bring it back
-    watchers: list[Watcher] | None
+    watchers: list[tuple[object, Watcher]] | None  # each with the future that it watches
 
     def check(self) -> None:
         """Raises a failure that is final."""
@@ -69,6 +69,8 @@ class Holds:
         self._lock = threading.RLock()
         self._by_id: dict[int, Hold] = {}
         self._by_key: dict[Hashable, list[Hold]] = {}  # each computation of a key, oldest first
+        self._being_named: set[Hashable] = set()
+        self._named = threading.Condition(self._lock)
 
     def lease(self, ids: Iterable[int]) -> list[Lease]:
         """Comes before a key is sent, so that news of its end is never missed."""
@@ -86,6 +88,19 @@ class Holds:
                     hold.may_return = hold.is_tiny = hold.has_finished = False
                 leases.append(lease)
         return leases
+
+    @contextmanager
+    def naming(self, keys: set[Hashable]) -> Iterator[None]:
+        """One thread at a time looks a key up and submits it, so that it runs once."""
+        with self._named:
+            self._named.wait_for(lambda: self._being_named.isdisjoint(keys))
+            self._being_named |= keys
+        try:
+            yield
+        finally:
+            with self._named:
+                self._being_named -= keys
+                self._named.notify_all()
 
     def name(self, keys: Iterable[Hashable], leases: Iterable[Lease]) -> None:
         """Comes after a key is sent, so that no other call shares one that never will be."""
@@ -151,7 +166,7 @@ class Holds:
                     if hold.watchers:
                         watchers += hold.watchers
                         hold.watchers = None
-        for watcher in watchers:
+        for _, watcher in watchers:
             watcher()
 
     def revive(self, ids: Iterable[int]) -> None:
@@ -190,22 +205,35 @@ class Holds:
         with self._lock:
             ids = list(self._by_id)
         self.revive(ids)
+        self.disown(ids, reason)
+
+    def disown(self, ids: list[int], reason: CancelledError) -> None:
+        """Their futures are cancelled, and the caller releases them. They may be leased anew."""
         self.end(ids, reason)
         with self._lock:
             for id in ids:
                 self._by_id.pop(id, None)
 
-    def watch(self, hold: Hold, watcher: Watcher) -> None:
+    def watch(self, hold: Hold, future: object, watcher: Watcher) -> None:
         """Calls `watcher` once, when the key has ended. It must be quick, and must not raise."""
         with self._lock:
             if hold.status == "pending":
                 if hold.watchers is None:
                     hold.watchers = []
-                hold.watchers.append(watcher)
+                hold.watchers.append((future, watcher))
                 return
         watcher()
 
     def unwatch(self, hold: Hold, watcher: Watcher) -> None:
         with self._lock:
-            if hold.watchers and watcher in hold.watchers:
-                hold.watchers.remove(watcher)
+            if hold.watchers:
+                hold.watchers = [each for each in hold.watchers if each[1] is not watcher]
+
+    def end_watches(self, hold: Hold, future: object) -> None:
+        """One future of a key has been released, so it is done though the key may not be."""
+        with self._lock:
+            watchers = hold.watchers or []
+            hold.watchers = [each for each in watchers if each[0] is not future] or None
+        for watched, watcher in watchers:
+            if watched is future:
+                watcher()

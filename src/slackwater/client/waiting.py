@@ -195,9 +195,12 @@ class as_completed:
             return future, found
         try:
             return future, future._result()
-        except Exception as error:
+        except BaseException as error:
             if future.cancelled():
                 return future, error
-            if self.raise_errors:
-                raise
-            return future, (type(error), error, error.__traceback__)
+            is_outcome = isinstance(error, Exception) or future.status == "error"
+            if is_outcome and not self.raise_errors:
+                return future, (type(error), error, error.__traceback__)
+            if isinstance(error, StopIteration | StopAsyncIteration):  # which would end the loop
+                raise RuntimeError(f"the task {future.key!r} raised {error!r}") from error
+            raise

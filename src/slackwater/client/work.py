@@ -20,13 +20,13 @@ from slackwater.client.errors import as_exception
 from slackwater.client.futures import Future
 from slackwater.client.holds import Lease
 from slackwater.client.results import collect
-from slackwater.client.session import UNNUMBERED, Session
+from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.client.spans import checked_name, span_name
 from slackwater.config.limits import MIB
 from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, compile_literals
 from slackwater.graph.batch import REDUCE_HANDLE, notice
 from slackwater.protocol.base import Failure
-from slackwater.protocol.clients import Options, Submit
+from slackwater.protocol.clients import Contain, Options, Submit
 from slackwater.task.worker import seceded
 
 Call = tuple[Hashable, tuple[Any, ...], dict[str, Any]]  # key, args, kwargs
@@ -73,8 +73,6 @@ class Job:
         leases = session.holds.lease(outputs.values())
         self._send(batch, list(dict.fromkeys(outputs.values())), batch.hold)
         session.holds.name(outputs, leases)
-        for lease in leases if batch.referents else ():
-            lease.referents = batch.referents
         return {
             key: Future(key, lease, session, client)
             for key, lease in zip(outputs, leases, strict=True)
@@ -83,6 +81,7 @@ class Job:
     def _send(self, batch: Batch, want: list[int], hold: list[int]) -> None:
         session, first, last = self.session, self._first_id, self.session.last_id
         older = {id for task in batch.tasks for id in task.deps if not first <= id <= last}
+        older.update(*batch.contents.values())
         self._borrowed += map(session.borrow, older)
         self._held.update(hold)
         for task in batch.tasks if session.logs else ():
@@ -105,6 +104,9 @@ class Job:
             session.send(submit, batch.uploads, self._uploading[-1][0])
         else:
             session.send(submit)
+        for key, futures in batch.contents.items():
+            for piece in pieces(futures):
+                session.send(Contain(UNNUMBERED, key, piece))
         if self.name != SET_UP:
             session.latest_job = self._number
         self._held.difference_update(batch.release)
@@ -156,10 +158,11 @@ def submit_calls(
     """Calls with equal keys, here or among the client's live futures, are run once."""
     session, options = client.session, _at_depth(client, options)
     with_key = session.holds.with_key
-    leases = [with_key(call[0]) for call in calls]
-    new = {call[0]: call for call, lease in zip(calls, leases, strict=True) if lease is None}
     name = SET_UP if options and options.sets_up else name_of_calls(function)
-    with Job(session, session.job_for_calls(name), name) as job:
+    naming = session.holds.naming({call[0] for call in calls})
+    with naming, Job(session, session.job_for_calls(name), name) as job:
+        leases = [with_key(call[0]) for call in calls]
+        new = {call[0]: call for call, lease in zip(calls, leases, strict=True) if lease is None}
         batches = compile_calls(function, [*new.values()], session.reserve, options) if new else ()
         made = job.want(batches, client)
     if len(made) == len(calls):

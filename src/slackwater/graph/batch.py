@@ -83,7 +83,7 @@ class Batch:
     # Requested keys defined here, for the client to want or hold. Aliases may share a value.
     outputs: dict[Hashable, int] = field(default_factory=dict)
     uploads: list[tuple[int, Serialized]] = field(default_factory=list)
-    referents: list[Handle] = field(default_factory=list)  # tasks get these as they are
+    contents: dict[int, list[int]] = field(default_factory=dict)  # the futures in its literals
 
 
 def split(batch: Batch) -> list[Batch]:
@@ -109,8 +109,7 @@ def split(batch: Batch) -> list[Batch]:
         last.release += [key for key in piece.hold if key not in held]
     last.hold = [key for key in _result_keys(last) if key in held]
     last.release += batch.release
-    for piece in pieces:
-        piece.referents = batch.referents
+    last.contents = batch.contents
     return pieces
 
 

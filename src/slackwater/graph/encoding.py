@@ -136,7 +136,7 @@ class Encoder:
         self._small: dict[int, tuple[Expression, Any]] = {}
         self._large: dict[int, tuple[int, Any]] = {}
         self._bodies: dict[int, tuple[Any, list[Any], Any]] = {}
-        self._referents: list[Handle] = []
+        self._futures: dict[int, None] = {}  # in the value that is being pickled
         self._new_literals: list[int] = []
         self._held_literals: list[int] = []
 
@@ -151,7 +151,7 @@ class Encoder:
     def flush(self, last: bool) -> list[Batch]:
         """Any later task may share a literal, so literals are held until the last batch."""
         batch, self.batch = self.batch, Batch()
-        batch.groups, batch.referents = list(self._groups), self._referents
+        batch.groups = list(self._groups)
         if last:
             batch.release += self._held_literals
         else:
@@ -346,7 +346,7 @@ class Encoder:
             return self._container(kind, [self.value(part, scope) for part in parts], scope)
 
     def _as_reference(self, handle: Handle) -> Any:
-        self._referents.append(handle)
+        self._futures[handle.id] = None
         return handle.as_reference()
 
     def call(
@@ -374,8 +374,10 @@ class Encoder:
     def _serialised(self, value: Any, scope: Scope, name: str, uses: int) -> Expression:
         with self._naming:
             data = serialize(hazards.guarded(value))
-        if data.size > EMBEDDED_ARGUMENT_BYTES:
+        if data.size > EMBEDDED_ARGUMENT_BYTES or self._futures:
             key = self._literal(data, name or f"{type(value).__name__}-argument", uses)
+            if self._futures:
+                self.batch.contents[key], self._futures = list(self._futures), {}
             self._large[id(value)] = key, value
             return scope.take(key)
         expression = CACHED if _is_function(value) else FRESH, data.tobytes()

@@ -138,6 +138,19 @@ class Cancel(Change):
     keys: list[int]
 
 
+class Abandon(Change):
+    """Releases these keys, and stops those of their tasks that nobody else wants."""
+
+    keys: list[int]
+
+
+class Contain(Change):
+    """A literal, or a task's result, has futures in it. They last as long as it does."""
+
+    key: Key
+    futures: list[int]
+
+
 class Detach(Change):
     """Runs these keys to their end even if they are released or the client leaves."""
 
@@ -151,7 +164,7 @@ class Retry(Change):
 
 
 class Reset(Change):
-    """Cancels this session's unfinished tasks, detached ones too, and ends all its holds."""
+    """Ends all this session's holds, detached ones too, and stops what nobody else wants."""
 
 
 class Publish(Change):
@@ -305,7 +318,9 @@ _Tasks = (
     Submit | Want | Release | Cancel | Detach | Retry | Reset | Collect | Delivered | SeenFinished
 )
 _Names = Publish | Unpublish | UploadFile | Coordinate | Settle
-FromClient = ClientHello | _Tasks | _Names | Ask | Goodbye | Ping | Confirmed | Unreadable | Part
+FromClient = (ClientHello | _Tasks | _Names | Abandon | Contain) | (
+    Ask | Goodbye | Ping | Confirmed | Unreadable | Part
+)
 ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed) | (
     Collected | Answer | Output | Ping | Refused | Stalled | Part | Retried
 )

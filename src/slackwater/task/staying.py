@@ -27,10 +27,11 @@ def keep(key: int, value: Any, error: Exception) -> Serialized:
 
 
 def keep_referents(key: int) -> None:
-    """Futures in a result must be held until it is freed."""
+    """Has the scheduler keep the futures in a result, before this process lets go of them."""
     kept.pop(key, None)  # of an earlier run
-    if worker.task is not None and worker.task.referents and not worker.task.sets_up:
-        kept[key] = b"", worker.task.referents
+    if worker.task is not None:
+        for reply in [tell(key) for tell in worker.task.at_result]:
+            reply.result()
 
 
 def iterators() -> tuple[int, ...]:

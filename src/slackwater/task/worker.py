@@ -74,7 +74,7 @@ class Task:
         self.at_end: list[Callable[[], object]] = []
         self.cancel_children: Callable[[], object] | None = None
         self.let_go: Callable[[], object] | None = None  # of its inputs, once it has loaded all
-        self.referents: list[object] = []  # the futures that it has pickled
+        self.at_result: list[Callable[[int], Any]] = []  # one for each future that it has pickled
         self.has_seceded = False  # by `secede`, and not only for one wait
         self._link = link
         self._seceded = self._blocked = 0  # threads

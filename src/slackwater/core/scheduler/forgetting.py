@@ -13,7 +13,8 @@ from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Task
 
 
 class Forgetting:
-    """A task goes when its results have no holds and no dependents left.
+    """A task goes when its results have no holds and no dependents left, and no other result has
+    a future for one of them in its value.
 
     What it has done can then no longer be redone. So if a user saw its result or was told that it
     finished, and may have kept what it wrote, its inputs count as delivered.
@@ -24,6 +25,7 @@ class Forgetting:
         self._facts = facts
         self._states = states
         self.candidates: deque[Task] = deque()  # that may have lost their last reference
+        self.contents: dict[Result, dict[Result, None]] = {}  # the futures in each result
         self._compacting: set[Result] = set()
         self._may_have_run: set[Task] = set()
 
@@ -32,6 +34,12 @@ class Forgetting:
             for task in some_of(self.candidates):
                 if task.state not in (RUNNING, FORGOTTEN) and not task.referenced:
                     self._forget(task)
+
+    def mention(self, container: Result, result: Result) -> None:
+        contents = self.contents.setdefault(container, {})
+        if result not in contents:
+            contents[result] = None
+            result.mentions += 1
 
     def restarted(self, marked: list[Task]) -> None:
         """Notes the tasks whose end a user may have heard of just before it was written down."""
@@ -106,6 +114,10 @@ class Forgetting:
             if result.waiters:
                 self.drop_waiters(result)
             result.watchers = None
+        for result in self.contents.pop(task.result, ()) if self.contents else ():
+            result.mentions -= 1
+            if not (result.refs or self._cluster.recovering):
+                self.candidates.append(result.task)
         self._cluster.remove(task)
 
     def _compact(self, result: Result, dependents: list[Task]) -> Chore:

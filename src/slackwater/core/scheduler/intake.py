@@ -96,6 +96,16 @@ class Intake:
                     if result.group.session is session:
                         failure = Failure(Cause.CANCELLED, "was cancelled")
                         self._lifecycle.cancel(result, failure)
+            case link.Abandon():
+                self._release(session, change.keys)
+                for result in self._cluster.results(change.keys):
+                    if result.group.session is session:
+                        self._lifecycle.call_off(result)
+            case link.Contain():
+                if container := self._cluster.result(change.key):
+                    for result in self._cluster.results(change.futures):
+                        if result is not container:
+                            self._holds.commit(container, Fact.CONTAINS, result.key)
             case link.Retry():
                 self._retry(list(filter(None, map(session.held.get, change.keys))))
             case link.Reset():
@@ -126,16 +136,12 @@ class Intake:
         self._failures.revived += [r for r in results if r.error or r.ready]
 
     def _reset(self, session: Session) -> None:
-        """What others hold, by a name or otherwise, is left to finish."""
+        """What others need, by a name or otherwise, is left to finish. The rest is stopped."""
         groups = [group for job in session.jobs.values() for group in job.groups.values()]
         session.reset_at = max((group.last_key for group in groups), default=0)
-        detached = self._holds.detached
-        own = [each for each in detached.values() if each.group.session is session]
-        for result in dict.fromkeys([*own, *session.held.values()]):
-            holds = (result.key in detached) + (result.key in session.held)
-            is_only_own = result.group.session is session and result.holds == holds
-            if is_only_own and not result.task.has_finished:
-                self._lifecycle.cancel(result, Failure(Cause.CANCELLED, "was cancelled by restart"))
+        for result in list(self._holds.detached.values()):
+            if result.group.session is session:
+                self._holds.commit(result, Fact.DETACHED, 0)
         self._release(session, list(session.held))
 
     def _submit(self, session: Session, submit: link.Submit) -> None:

@@ -27,7 +27,7 @@ def validate(cluster: Cluster) -> None:
     tasks = list(cluster.tasks.values())
     results = [result for task in tasks for result in task.results]
     children = Counter(dep for task in tasks for dep in task.deps)
-    users = Counter(dep for task in tasks if _keeps_inputs(task) for dep in task.deps)
+    users = Counter(dep for task in tasks if task.keeps_inputs for dep in task.deps)
     listed = {task for result in results if not result.ready for task in result.waiters or ()}
     for task in tasks:
         _check_task(task)
@@ -44,10 +44,6 @@ def validate(cluster: Cluster) -> None:
     for job in {task.group.job for task in tasks}:
         assert job.runnable == runnable[job], f"job {job.id} miscounts its runnable tasks"
     _check_workers(cluster)
-
-
-def _keeps_inputs(task: Task) -> bool:
-    return task.active or (task.state == DONE and task.exchange is not None)
 
 
 def _check_task(task: Task) -> None:

@@ -46,6 +46,7 @@ class Lifecycle:
         self._forgetting = forgetting
         self._ancestors_left = chores.INPUTS_AT_ONCE  # to activate before the next advance
         self._running_on: dict[Task, None] = {}  # started, and then no longer needed
+        self._holding: dict[Result, dict[Result, None]] = {}  # the futures in needed results
         self.chores = states.chores
 
     @property
@@ -53,11 +54,13 @@ class Lifecycle:
         states = self._states
         if states.unchecked or states.crowd or states.doomed or states.unneeded or states.wanted:
             return True
-        return bool(self._failures.spreading or self._forgetting.candidates or self.chores.pending)
+        if states.called_off or self._failures.spreading:
+            return True
+        return bool(self._forgetting.candidates or self.chores.pending)
 
     @property
     def is_letting_go(self) -> bool:
-        return bool(self._states.unneeded or self._failures.spreading)
+        return bool(self._states.unneeded or self._states.called_off or self._failures.spreading)
 
     @property
     def activating(self) -> bool:
@@ -71,6 +74,8 @@ class Lifecycle:
             return
         if states.wanted:
             self._activate_all(states.wanted)  # first, or inputs that are still here would go
+        elif states.called_off:
+            self._stop_some()  # first, or they would be left to finish
         elif states.unneeded:
             self._release_some()
         if self._failures.spreading:
@@ -109,6 +114,28 @@ class Lifecycle:
             result.refs -= 1
         if not result.refs and not self._cluster.recovering:
             self._states.unneeded.append(result)
+
+    def contain(self, container: Result, result: Result) -> None:
+        """A value has a future in it. That result is needed for as long as the value is, and after
+        that its record stays, so that it can be made again for a task that asks for it."""
+        self._forgetting.mention(container, result)
+        if not self._cluster.recovering:
+            self._hold_contents(container, [result])
+
+    def _hold_contents(self, container: Result, contents: Iterable[Result]) -> None:
+        stack = [(container, each) for each in contents] if container.refs else []
+        while stack:
+            container, result = stack.pop()
+            if result not in (held := self._holding.setdefault(container, {})):
+                held[result] = None
+                self.hold(result)
+                self.activate(result)
+                if result not in self._holding:
+                    stack += [(result, each) for each in self._forgetting.contents.get(result, ())]
+
+    def call_off(self, result: Result) -> None:
+        """Stops its task even in mid-run, unless something still needs it."""
+        self._states.called_off.append(result.task)
 
     def watch(self, result: Result, watcher: Callable[[Result], None]) -> None:
         """Tells the watcher once, when the result is ready or never will be. That may be now."""
@@ -168,6 +195,8 @@ class Lifecycle:
         self._ancestors_left = sys.maxsize
         self._inherit_failures_again([each for each in marked if each.state == FAILED])
         self.added(self._cluster.tasks.values())
+        for container, contents in reversed(self._forgetting.contents.items()):
+            self._hold_contents(container, contents)
 
     def _inherit_failures_again(self, failed: list[Task]) -> None:
         """Before anything is found needed, or a doomed task's other inputs would run again."""
@@ -265,6 +294,16 @@ class Lifecycle:
         else:
             self._states.reserve(task)
 
+    def _stop_some(self) -> None:
+        states = self._states
+        for task in some_of(states.called_off):
+            if task.keeps_inputs and not task.needed:
+                states.recall(task, stop=True)
+                states.doubt_inputs(task)
+                states.call_off_inputs(task)
+                states.idle(task)
+                states.unneeded.append(task.result)
+
     def _release_some(self) -> None:
         states, strike, inputs = self._states, self._cluster.strike, 0
         unneeded = states.unneeded
@@ -275,6 +314,8 @@ class Lifecycle:
             if result.refs:
                 continue
             task = result.task
+            for each in self._holding.pop(result, ()) if self._holding else ():
+                self.let_go(each)
             if result.ready and result.holders and not result.literal:
                 for worker in list(result.holders):
                     strike(result, worker)
@@ -308,12 +349,9 @@ class Lifecycle:
 
     def _release_running(self, task: Task, asked: bool) -> None:
         """It may be writing a file, so only a cancellation or its client's end stops it."""
-        group = task.group
-        whole_graph = group.job.declared and group.job.outcome == "cancelled"
-        cancelled = task.result.cancelled is not None or whole_graph
-        session = group.session
+        session = task.group.session
         if (
-            cancelled
+            task.result.cancelled is not None
             or task.key <= session.reset_at
             or session.number not in self._cluster.sessions
         ):

@@ -11,7 +11,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.reports import Reports
-from slackwater.core.state.records import DONE, Session, Task, Worker
+from slackwater.core.state.records import DONE, RUNNING, Session, Task, Worker
 from slackwater.core.state.stored import StoredUser
 from slackwater.protocol import questions as q
 from slackwater.protocol.base import Cause, Failure
@@ -261,8 +261,7 @@ class Questions:
 
         def cancel(tasks: list[Task]) -> None:
             for task in tasks:
-                unfinished = task.group.job is job and task.state < DONE
-                if unfinished and any(result.holds for result in task.results):
+                if task.group.job is job and task.state < DONE and _is_worth_cancelling(task):
                     self._engine.lifecycle.cancel(task.result, failure)
 
         return self._reports.scan(cancel)
@@ -286,3 +285,10 @@ class Questions:
             if not self._cluster.find_workers([name]):
                 raise OrderFailed(f"no worker is named {name!r}")
         return self._cluster.find_workers(names)
+
+
+def _is_worth_cancelling(task: Task) -> bool:
+    """The rest of a job has no future and has not begun, so it stops for want of users."""
+    if any(result.holds for result in task.results):
+        return True
+    return task.active and not task.made and (task.result.watched or task.state == RUNNING)

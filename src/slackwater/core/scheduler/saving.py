@@ -2,6 +2,7 @@
 
 A result's *lineage* is the tasks and arguments that are kept only so that it could be made again.
 In a loop that grows without end. A saved result becomes a literal, and its lineage is forgotten.
+So does one with futures in it, since a second run would give others.
 """
 
 from __future__ import annotations
@@ -10,7 +11,7 @@ from collections import deque
 from dataclasses import dataclass, field
 from itertools import chain
 
-from slackwater.config.limits import PAGE
+from slackwater.config.limits import MAX_ITEM_BYTES, PAGE
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.generations import Generations
@@ -105,13 +106,19 @@ class Saving:
         self._unsettled = generations.unsettled
         self.changed: dict[Session, Result | None] = {}  # with its latest result to have finished
         self._resting: dict[Session, float] = {}  # until when
+        self._with_futures: dict[Result, None] = {}  # that have just ended
         self._chosen: deque[Result] = deque()
         self._held: set[Result] = set()  # chosen, or being copied
         self._copying: dict[int, int] = {}  # checksums, by key
         self._strays: set[int] = set()  # keys whose files came too late to be used
 
+    def has_futures(self, result: Result) -> None:
+        self._with_futures[result] = None
+
     def tick(self) -> None:
         now = self._cluster.now
+        with_futures, self._with_futures = self._with_futures, {}
+        self._choose([each for each in with_futures if each.size <= MAX_ITEM_BYTES])
         for session in [each for each in self.changed if self._resting.get(each, 0.0) <= now]:
             latest = self.changed.pop(session)
             if session.principal.stored > _least_lineage(session.principal):
@@ -156,19 +163,21 @@ class Saving:
         newest = [latest] if latest is not None and latest.key not in session.held else []
         for page in chain([newest], session.held.pages()):
             for result in page:
-                if result.group.session is session and self._is_candidate(result):
+                is_own = result.group.session is session
+                if is_own and result.task.deps and self._is_candidate(result):
                     yield from survey.walk(result)
             if (steps := survey.steps + len(page)) > chores.TASKS_AT_ONCE:
                 yield
             survey.steps = steps
-        for result in filter(
-            self._is_candidate, survey.worth_saving(_least_lineage(session.principal))
-        ):
+        self._choose(survey.worth_saving(_least_lineage(session.principal)))
+        rest = SURVEY_REST_SECONDS + SURVEY_REST_A_TASK * survey.steps
+        self._resting[session] = self._cluster.now + rest
+
+    def _choose(self, results: list[Result]) -> None:
+        for result in filter(self._is_candidate, results):
             self._lifecycle.hold(result)
             self._held.add(result)
             self._chosen.append(result)
-        rest = SURVEY_REST_SECONDS + SURVEY_REST_A_TASK * survey.steps
-        self._resting[session] = self._cluster.now + rest
 
     def _is_candidate(self, result: Result) -> bool:
         wanted = result.watched and result.refs > 0
@@ -177,7 +186,7 @@ class Saving:
     def _can_be_saved(self, result: Result) -> bool:
         task = result.task
         plain = task.exchange is None and not (result.stays or result.cancelled)
-        return result.ready and bool(task.deps) and plain and result not in self._unsettled
+        return result.ready and not result.literal and plain and result not in self._unsettled
 
     def _let_go(self, result: Result) -> None:
         self._held.remove(result)

@@ -41,6 +41,7 @@ from slackwater.core.state.records import (
     Task,
     Worker,
 )
+from slackwater.protocol.base import Cause
 from slackwater.protocol.workers import Recall
 
 ALLOWED: dict[int, set[int]] = {
@@ -101,6 +102,7 @@ class Transitions:
         self.doomed: deque[Task] = deque()  # waiting tasks that take a cancelled result
         self.doubted: deque[Task] = deque()  # tiles with a user that will not run after all
         self.unneeded: deque[Result] = deque()  # results that may have lost their last reference
+        self.called_off: deque[Task] = deque()  # the same, through a cancellation
 
     def wait(self, task: Task, idle_inputs: list[Task]) -> None:
         """An idle task is needed. Those of its inputs that are idle too are added to the list."""
@@ -221,10 +223,18 @@ class Transitions:
     def fail(self, task: Task) -> None:
         """The caller has recorded the failure."""
         self.doubt_inputs(task)
+        if task.failure is not None and task.failure.cause is Cause.CANCELLED:
+            self.call_off_inputs(task)
         self._end(task)
         task.state = _TO[FAILED][task.state]
         for result in task.results:
             self.notify(result)
+
+    def call_off_inputs(self, task: Task) -> None:
+        """Cancelling a graph's output reaches the graph's inner tasks, which have no futures."""
+        if (job := task.group.job).declared:
+            inputs = (dep.task for dep in task.deps if not dep.watched)
+            self.called_off.extend(e for e in inputs if e.group.job is job and e.keeps_inputs)
 
     def doubt_inputs(self, task: Task) -> None:
         if task.tile is not None and task.active:
@@ -242,11 +252,10 @@ class Transitions:
             watcher(result)
 
     def _end(self, task: Task) -> None:
-        active = IDLE < task.state < DONE
         self._leave(task)
-        if active or (task.state == DONE and task.exchange is not None):
+        if task.keeps_inputs:
             self._let_inputs_go(task)
-        if active:
+        if task.active:
             self._deactivate(task)
 
     def _leave(self, task: Task) -> None:

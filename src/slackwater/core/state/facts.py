@@ -30,6 +30,7 @@ class Fact(IntEnum):
     MEMBERS = 14  # the checksum of each member of a tile, as in Done
     MADE = 15  # as a client says, though a restart has lost its checksum
     SEEN = 16  # the same, but it only counts as finished in its job's record
+    CONTAINS = 17  # its value has a future for this key in it
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | bytes) -> None:

@@ -60,6 +60,7 @@ class Result(Struct, gc=False, eq=False):
     refs: int = 0  # who needs it: its holds unless it is cancelled, and its active dependents
     holds: int = 0  # by sessions and names
     children: int = 0  # dependents that still take it
+    mentions: int = 0  # results whose values have a future for it
     reads: int = 0  # users' tasks that ever have
     dependents: list[Task] | None = None  # one with no deps has been forgotten, or saved
     waiters: list[Task] | None = None  # waiting tasks that are checked once it is ready
@@ -139,6 +140,10 @@ class Task(Struct, gc=False, eq=False):
         return IDLE < self.state < DONE
 
     @property
+    def keeps_inputs(self) -> bool:
+        return IDLE < self.state < DONE or (self.state == DONE and self.exchange is not None)
+
+    @property
     def members(self) -> int:
         return 1 if self.tile is None else self.tile.members
 
@@ -184,7 +189,7 @@ def _is_needed(result: Result) -> bool:
 
 
 def _is_referenced(result: Result) -> bool:
-    return bool(result.refs or result.holds or result.children)
+    return bool(result.refs or result.holds or result.children or result.mentions)
 
 
 # A Struct's own setter is there for the collector's sake, and makes each store three times slower.

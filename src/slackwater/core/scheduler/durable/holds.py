@@ -12,7 +12,8 @@ from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import Result, Session
 from slackwater.protocol.base import Failure
 
-_APPLIED_HERE = {Fact.HELD, Fact.WANTED, Fact.RELEASED, Fact.DETACHED, Fact.SAVED, Fact.CUT}
+_HOLDS = {Fact.HELD, Fact.WANTED, Fact.RELEASED, Fact.DETACHED, Fact.CONTAINS}
+_APPLIED_HERE = {*_HOLDS, Fact.SAVED, Fact.CUT}
 
 
 class Holds:
@@ -23,6 +24,7 @@ class Holds:
         self._lifecycle = engine.lifecycle
         self._delivery = engine.delivery
         self._quota = engine.quota
+        self._saving = engine.saving
         self._tiles = engine.tiles
         self._tiles.hold = self.hold
         engine.recovery.end_detached = self._end_finished
@@ -44,6 +46,10 @@ class Holds:
             self._quota.charge(LITERAL, result.key, result.group.session.principal.name, value)
         elif fact == Fact.CUT:
             self._tiles.apply(result.task, value)
+        elif fact == Fact.CONTAINS:
+            if inner := self._cluster.result(value):
+                self._lifecycle.contain(result, inner)
+                self._lifecycle.watch(result, self._saving.has_futures)
         elif fact != Fact.DETACHED:
             self.hold(self.session(value), result, fact == Fact.WANTED)
             self._lifecycle.activate(result)
