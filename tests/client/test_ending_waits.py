@@ -7,7 +7,7 @@ from copy import copy
 
 import pytest
 
-from slackwater import as_completed
+from slackwater import Client, LocalCluster, as_completed
 
 
 def never(client):
@@ -48,3 +48,25 @@ def test_threads_that_submit_one_key_at_once_share_one_task(client):
 
     with ThreadPoolExecutor(4) as threads:
         assert len({future.id for future in list(threads.map(submit, range(4)))}) == 1
+
+
+def test_closing_a_cluster_ends_its_clients_waits():
+    with LocalCluster(n_workers=0) as cluster:
+        client = Client(cluster, set_as_default=False)
+        future = never(client)
+    assert (future.done(), client.status) == (True, "closed")
+
+
+def test_a_group_of_exceptions_arrives_with_members_that_pickle_badly(client):
+    class Declined(Exception):
+        def __init__(self, card, reason):
+            super().__init__(f"{card}: {reason}")
+            self.lock = threading.Lock()
+
+    def pay():
+        inner = ExceptionGroup("inner", [Declined(1, "expired")])
+        raise ExceptionGroup("outer", [inner, KeyError("k")])
+
+    inner, other = client.submit(pay).exception(60).exceptions
+    (declined,) = inner.exceptions
+    assert (type(declined), str(declined), repr(other)) == (Declined, "1: expired", "KeyError('k')")

@@ -97,8 +97,10 @@ def test_chains_are_capped_and_stop_at_outputs(machine):
 
 def test_aliases_and_unneeded_keys_cost_nothing(machine):
     graph = {"a": (mix,), "b": "a", "c": Alias("c", "b"), "spare": call("spare", "absent")}
-    assert machine.get(graph, ["c", "a"]) == (mix(), mix())
+    assert machine.get(graph, ["c"]) == (mix(),)
     assert len(machine.tasks) == 1
+    assert compile_graph(graph, ["c", "a"], machine.reserve, gather=True).steps == 1
+    assert machine.get(graph, ["c", "a"]) == (mix(), mix())
 
 
 def test_batches_are_lazy_and_grow(machine):
@@ -146,7 +148,7 @@ def test_handles_are_found_wherever_they_are(machine):
         [1, 2],
         -2,
     )
-    assert compile_graph(graph, ["same"], machine.reserve).existing == {"same": one}
+    assert compile_graph(graph, ["same"], machine.reserve, gather=True).existing == {"same": one}
 
 
 def test_a_handle_inside_an_object_is_refused(machine):

@@ -11,7 +11,9 @@ from collections.abc import Callable, Generator, Mapping
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Self
 
+from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
+from slackwater.client.connection import Connection
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
 from slackwater.deploy.adaptive import Adaptive
@@ -192,6 +194,8 @@ class LocalCluster:
     def close(self, timeout: float | None = None) -> None:
         """Stops everything at once, which takes a few seconds at most whatever `timeout` is."""
         self._stop_adapting()
+        for client in [each for each in defaults.everyone if each.cluster is self]:
+            Connection.close(client)  # or it would wait for the scheduler to return
         self._supervisor.close()
         self.status = "closed"
         atexit.unregister(self.close)

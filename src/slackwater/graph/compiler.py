@@ -15,7 +15,7 @@ from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
-from slackwater.graph import bags, deals, hazards, tiles
+from slackwater.graph import aliases, bags, deals, hazards, tiles
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
@@ -83,6 +83,8 @@ def compile_graph(
         keys = keys if gathering is None else gathering.keys
         known = {} if known is None else known
         topology, teams = Topology(ensure_dict(graph), keys, known), {}
+        if not gather and (own := aliases.own_tasks(topology, keys)):
+            topology = Topology({**graph, **own}, keys, known)
         if of_kind(topology, Meeting):
             plan = Plan(topology, survey)
             topology, teams = Topology(plan.graph, keys, known), plan.teams

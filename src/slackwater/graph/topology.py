@@ -45,12 +45,12 @@ class Topology:
         self._aliases: dict[int, Hashable] = {}
         self._absent: list[int] = []
         owners, needed = self._read(graph)
-        outputs = self._numbers(list(wanted))
+        self.asked = self._numbers(list(wanted))
         aliased = self._numbers(list(self._aliases.values()))
         size = len(self.keys)
 
         self.target = self._look_through_aliases(size, aliased)
-        self.outputs: Numbers = self.target[outputs]
+        self.outputs: Numbers = self.target[self.asked]
         self.references: Numbers = self.target[needed]  # of each node, in argument order
         edges = Edges(size, owners, self.references).distinct()
         self.live = self._reachable(edges)

@@ -101,7 +101,7 @@ def _pack_alone(error: BaseException, limit: int) -> bytes:
     """The most faithful form that is within the limit and comes back with the same type."""
     kind, message = type(error), _message(error)
     for exact in (True, False):  # a message may hold an address, or quote its argument
-        for form in _forms(error):
+        for form in _forms(error, limit):
             with contextlib.suppress(Exception):
                 packed = serialize(form)
                 if packed.size <= limit:
@@ -116,8 +116,11 @@ def _agree(one: str, other: str) -> bool:
     return one[: BRIEF_ATTRIBUTE_BYTES // 2] == other[: BRIEF_ATTRIBUTE_BYTES // 2]
 
 
-def _forms(error: BaseException) -> Iterator[Any]:
+def _forms(error: BaseException, limit: int) -> Iterator[Any]:
     yield error
+    if isinstance(error, BaseExceptionGroup):
+        members = [_as_member(each, limit // len(error.exceptions)) for each in error.exceptions]
+        yield Call(_unpack_group, (type(error), error.message, members), vars(error))
     kind, message = type(error), _message(error)
     state = vars(error) | fields_of(error)
     state = {name: value for name, value in state.items() if fingerprint(value) is not None}
@@ -130,6 +133,18 @@ def _forms(error: BaseException) -> Iterator[Any]:
     yield kind, tuple(map(_shortened, error.args)), short
     yield kind, (message,), short
     yield kind, (message,), {}
+
+
+def _as_member(error: BaseException, limit: int) -> tuple[bytes, str]:
+    return _pack_alone(error, limit), describe_exception(error)
+
+
+def _unpack_group(kind: type, message: str, members: list[tuple[bytes, str]]) -> BaseException:
+    errors = [(_unpack_alone(packed), text) for packed, text in members]
+    group: BaseException = BaseExceptionGroup.__new__(
+        kind, message, [RemoteError(text) if each is None else each for each, text in errors]
+    )
+    return group
 
 
 def _shortened(value: Any) -> Any:
