@@ -1,9 +1,9 @@
 """What a task's payload means, and how a task process runs it. Nothing here imports Dask.
 
-A payload is a pickled list of steps: (name, input positions, expression), and then True if the
-step only reads. An expression is a number, string, slice or None, which stands for itself, or a
-tuple that starts with an operation. Expressions are immutable, so running a step again starts
-from the same arguments.
+A payload is a pickled list of steps: (name, input positions, expression), and then perhaps whether
+the step only reads, and whether pandas may use numexpr. An expression is a number, string, slice
+or None, which stands for itself, or a tuple that starts with an operation. Expressions are
+immutable, so running a step again starts from the same arguments.
 """
 
 from __future__ import annotations
@@ -18,6 +18,7 @@ from types import BuiltinFunctionType, CoroutineType
 from typing import Any
 
 from slackwater.serialization import Bundle, Packed, deserialize
+from slackwater.system.arithmetic import use_numexpr
 from slackwater.system.laps import Laps
 
 Expression = Any
@@ -108,14 +109,20 @@ def pickled_classes() -> list[type]:
 class Step:
     """One of the user's tasks."""
 
-    __slots__ = ("_expression", "inputs", "name", "only_reads")
+    __slots__ = ("_expression", "inputs", "name", "numexpr", "only_reads")
 
     def __init__(
-        self, name: str, inputs: Sequence[int], expression: Expression, only_reads: bool = False
+        self,
+        name: str,
+        inputs: Sequence[int],
+        expression: Expression,
+        only_reads: bool = False,
+        numexpr: bool = False,
     ) -> None:
         self.name = name
         self.inputs = inputs  # positions in TaskSpec.deps
         self.only_reads = only_reads  # it never changes an input, or hands on a view of one
+        self.numexpr = numexpr
         self._expression = expression
 
     def run(self, carried: Any, values: Mapping[int, Any]) -> Any:
@@ -123,6 +130,7 @@ class Step:
         global latest_step
         latest_step = self.name
         laps.begin(self.name)
+        use_numexpr(self.numexpr)
         return _evaluate(self._expression, carried, values)
 
     def import_code(self) -> None:

@@ -4,6 +4,9 @@ import copy
 import random
 
 import dask
+import dask.array as da
+import dask.dataframe as dd
+import joblib
 import numpy as np
 import pytest
 from dask import delayed
@@ -65,3 +68,35 @@ def test_tasks_may_seed_a_shared_generator_for_themselves(client, make):
 def test_a_random_collection_can_be_computed_again(client):
     picks = pytest.importorskip("dask.array").random.default_rng(0).choice(9, 20, chunks=5)
     assert client.compute(picks.sum()).result() == client.compute(picks + 0).result().sum()
+
+
+def test_a_generator_that_is_shared_between_computations_is_noticed(client):
+    generator, first = np.random.default_rng(0), draw(3, np.random.default_rng(0))
+    assert client.compute(delayed(draw)(3, generator)).result() == first
+    with pytest.raises(Exception, match="because they share a generator"):
+        client.compute(delayed(draw)(3, generator)).result()
+
+
+def test_blocks_with_generators_of_their_own_can_be_used_in_two_computations(client):
+    own = np.random.default_rng(0).spawn(3)
+    array = da.concatenate(
+        [da.from_delayed(delayed(np.array)(delayed(draw)(4, g)), (4,), float) for g in own]
+    )
+    assert client.compute(array.max()).result() == client.compute(array + 0).result().max()
+
+
+def test_dask_may_copy_the_task_of_a_random_choice(client):
+    picks = da.random.default_rng(0).choice(10, size=1_000, chunks=200)
+    table = dd.concat(
+        [dd.from_dask_array(picks, "a"), dd.from_dask_array(picks + 0.5, "b")], axis=1
+    )
+    got = client.compute(table).result()
+    assert (got.b == got.a + 0.5).all()
+    assert (got.a == picks.compute(scheduler="sync")).all()
+
+
+def test_joblibs_batches_each_draw_from_a_copy_as_in_its_own_processes(client):
+    generator = np.random.RandomState(0)
+    with client.as_current(), joblib.parallel_config(backend="slackwater"):
+        got = joblib.Parallel(2, batch_size=1)(joblib.delayed(draw)(2, generator) for _ in range(4))
+    assert got == [draw(2, np.random.RandomState(0))] * 4

@@ -15,7 +15,8 @@ from tests.graph import sorting_jobs as jobs
 from tests.graph.plain_dask import answers_of
 
 # One machine's seed depends on values that were unknown when a name was made.
-ONLY_STEADY = {"persisted again", "through an array"}
+UNLIKE = {"persisted again", "through an array"}
+KNOWN_BUG = pytest.mark.xfail(strict=True, reason="ties after a second persist differ")
 
 
 @pytest.fixture(scope="module")
@@ -27,14 +28,21 @@ def path(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def plain_dask(path):
-    return answers_of(jobs, sorted(jobs.JOBS.keys() - ONLY_STEADY), path)
+    return answers_of(jobs, sorted(jobs.JOBS), path)
 
 
-@pytest.mark.parametrize("name", jobs.JOBS)
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=KNOWN_BUG if name in UNLIKE else ()) for name in jobs.JOBS]
+)
 def test_ties_come_in_one_machines_order(client, plain_dask, path, name):
     with client.as_current():
-        expected = jobs.run(name, path) if name in ONLY_STEADY else plain_dask[name]
-        assert jobs.run(name, path) == expected
+        assert jobs.run(name, path) == plain_dask[name]
+
+
+@pytest.mark.parametrize("name", sorted(UNLIKE))
+def test_ties_come_in_one_order_on_every_run(client, path, name):
+    with client.as_current():
+        assert jobs.run(name, path) == jobs.run(name, path)
 
 
 def test_a_grouped_bag_is_sorted_as_on_one_machine(client):

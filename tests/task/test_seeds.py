@@ -9,6 +9,7 @@ UNSEEDED = [
     "np.random.default_rng().spawn(1)[0].random",
     "np.random.Generator(np.random.Philox()).random",
     "np.random.Generator(np.random.SFC64()).random",
+    "(used := np.random.Generator(np.random.MT19937()), used.random(100_000))[0].random",
     "np.random.RandomState().standard_normal",
     "lambda seeds=np.random.SeedSequence(): np.random.default_rng(seeds.spawn(1)[0]).random()",
     "random.Random().random",
@@ -24,6 +25,10 @@ SEEDED = [
     "np.random.RandomState(7).standard_normal",
     "(late := np.random.RandomState(), late.seed(7))[0].random",
     "(late := random.Random(), late.seed(7))[0].random",
+    *(
+        f"(bits := {kind}(), setattr(bits, 'state', {kind}(7).state))[0].random_raw"
+        for kind in ("np.random.MT19937", "np.random.SFC64", "np.random.PCG64", "np.random.Philox")
+    ),
     "random.Random(7).random",
     "copy.deepcopy(random.Random(7)).random",
     "copy.deepcopy(np.random.RandomState(7)).random",

@@ -18,6 +18,7 @@ from slackwater.client.futures import Future
 from slackwater.config.limits import MIB
 from slackwater.graph.batch import REDUCE_HANDLE, notice
 from slackwater.serialization import serialize
+from slackwater.task import worker
 from slackwater.task.worker import seceded
 
 SHARED_BYTES = MIB  # a larger argument is sent once, however many calls take it
@@ -26,6 +27,8 @@ MOST_KEPT = 8  # large lists and dicts, which take no weak reference, are kept t
 
 def run_calls(calls: list[list[Any]]) -> list[Any]:
     """A function may be given as an object and the name of its method."""
+    if worker.task is not None:  # joblib's own processes each get a copy of a generator too
+        worker.task.may_repeat_draws = True
     with parallel_config(backend="sequential"):  # a slot is one core
         return [
             (getattr(*function) if type(function) is list else function)(*args, **kwargs)

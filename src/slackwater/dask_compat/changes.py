@@ -2,7 +2,15 @@
 
 from __future__ import annotations
 
-from slackwater.dask_compat import array_locks, delayeds, expansion, mapped_files, names, seeds
+from slackwater.dask_compat import (
+    array_locks,
+    delayeds,
+    expansion,
+    mapped_files,
+    names,
+    partitions,
+    seeds,
+)
 from slackwater.dask_compat.exchanges import arrays, bags, frames
 from slackwater.system.imports import after_import
 
@@ -18,6 +26,7 @@ def install() -> None:
     after_import("dask.array.core", array_locks.install)
     after_import("dask.array.rechunk", arrays.install)
     after_import("dask.bag.core", bags.install)
+    after_import("dask.bag.core", partitions.install)
     after_import("dask.dataframe.dask_expr", frames.install)
     after_import("dask.dataframe.dask_expr", seeds.install_for_frames)
     after_import("dask.dataframe.io.io", seeds.install_for_arrays)

@@ -303,7 +303,7 @@ class Compiled:
                 expression = encoder.node(nodes[number], scope)
             except Exception as error:
                 raise unpicklable(name, error) from error
-            if self._is_bag and number == members[-1]:
+            if self._is_bag and number == members[-1] and type(keys[number]) is tuple:
                 keep = bags.listed if place in self._outputs else bags.copied
                 expression = CALL, (), encoder.value(keep, scope), expression
             steps.append((name, tuple(used), expression))

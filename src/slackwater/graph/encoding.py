@@ -63,6 +63,7 @@ from slackwater.program import (
 from slackwater.protocol.clients import Literal, Options, Roster, TaskSpec
 from slackwater.serialization import Serialized, serialize
 from slackwater.serialization.generators import Naming
+from slackwater.system.arithmetic import uses_numexpr
 
 EMBEDDED_ARGUMENT_BYTES = 4 * KIB  # a larger argument or function becomes a literal
 SHORT_TEXT = 256
@@ -97,7 +98,11 @@ def refuse_many_inputs(name: str, inputs: int) -> None:
 
 
 def _tile_payload(key: int, scope: Scope, uses: list[int], members: list[Any]) -> bytes:
-    return pickle.dumps((key, list(scope.positions), uses, members), 5)
+    return pickle.dumps((key, list(scope.positions), uses, list(map(_as_here, members))), 5)
+
+
+def _as_here(steps: list[EncodedStep]) -> list[Any]:
+    return [(*step, False, True) for step in steps] if uses_numexpr() else steps
 
 
 def _no_graph(scope: Scope, key: Hashable) -> Expression:
@@ -128,7 +133,7 @@ class Encoder:
         self.batch = Batch()
         self._reserve = reserve
         self._reader = reader
-        self._naming = Naming(one_graph=reader is not None)
+        self._naming = Naming()
         self._groups: dict[str, int] = {}
         self._room = FIRST_BATCH_TASKS
         self._bytes = self._upload_bytes = 0
@@ -175,8 +180,8 @@ class Encoder:
         refuse_many_inputs(steps[-1][0], len(scope.positions))
         if len(scope.positions) > MOST_UNPACKED:
             steps, scope = self._packed(steps, list(scope.positions), options)
-        if len(payload := pickle.dumps(steps, 5)) > MAX_PAYLOAD_BYTES:
-            payload = pickle.dumps(self._lifted(steps, scope), 5)
+        if len(payload := pickle.dumps(_as_here(steps), 5)) > MAX_PAYLOAD_BYTES:
+            payload = pickle.dumps(_as_here(self._lifted(steps, scope)), 5)
         deps, index = list(scope.positions), self._groups.setdefault(group, len(self._groups))
         self._add(TaskSpec(key, steps[-1][0], index, deps, payload, uses, len(steps), options))
 
@@ -274,6 +279,7 @@ class Encoder:
         kind = type(node)
         if kind is Task:
             resolve, small, function = scope.resolve, self._small, node.func
+            self._naming.task = node
             if entry := small.get(id(function)):
                 function = entry[0]
             elif type(function) is Template:

@@ -15,37 +15,46 @@ MOST_REMEMBERED = 1024
 
 # It is called with each generator that is loaded, and its name, or 0 if it has none.
 on_load: ContextVar[Callable[[Any, int], None] | None] = ContextVar("on_load", default=None)
-_salt: ContextVar[int | None] = ContextVar("salt", default=None)
-_sent: dict[int, tuple[Any, int]] = {}  # by id; an entry keeps its generator alive
+_naming: ContextVar[Naming | None] = ContextVar("naming", default=None)
+# By id: each generator, which its entry keeps alive, its name, and the key of its first task.
+_sent: dict[int, tuple[Any, int, Any]] = {}
 
 
 class Naming:
     """Within it, one generator has one name in all its pickles, and an equal one has another.
 
-    Dask keeps generators in its collections, which may be computed any number of times. So the
-    names that are given for `one_graph` are not used again.
+    A collection may be computed any number of times, and fusing renames its tasks. So where a
+    graph's task is given its generator again, that gets a name for this submission only.
     """
 
-    def __init__(self, one_graph: bool) -> None:
-        self._salt = _new_name() if one_graph else 0
+    def __init__(self) -> None:
+        self.task: Any = None  # of a graph: the one whose arguments are being pickled
+        self._salt = _new_name()
+        self._names: dict[int, int] = {}  # by each generator's own
 
     def __enter__(self) -> None:
-        self._before = _salt.set(self._salt)
+        self._before = _naming.set(self)
 
     def __exit__(self, *_: object) -> None:
-        _salt.reset(self._before)
+        _naming.reset(self._before)
+
+    def name_of(self, generator: Any) -> int:
+        task = self.task
+        if task is not None and getattr(task.func, "__module__", "") == "dask.array.random":
+            return 0  # Dask gives each block its own, and may copy its task under another key
+        known, key = _sent.pop(id(generator), None), task and task.key
+        _, name, first = _sent[id(generator)] = known or (generator, _new_name(), key)
+        if len(_sent) > MOST_REMEMBERED:
+            _sent.pop(next(iter(_sent)), None)
+        is_again = known and task is not None and key == first
+        return self._names.setdefault(name, name ^ self._salt if is_again else name)
 
 
 def reduce(generator: Any) -> Any:
     reduced = generator.__reduce_ex__(5)
     if len(reduced) != 3 or reduced[2] is None or not hasattr(generator, "__setstate__"):
         return NotImplemented  # a subclass that has its own way
-    name = 0
-    if (salt := _salt.get()) is not None:
-        entry = _sent[id(generator)] = _sent.pop(id(generator), (generator, _new_name()))
-        if len(_sent) > MOST_REMEMBERED:
-            _sent.pop(next(iter(_sent)), None)
-        name = entry[1] ^ salt
+    name = 0 if (naming := _naming.get()) is None else naming.name_of(generator)
     return *reduced[:2], (reduced[2], name), None, None, restore
 
 

@@ -14,6 +14,7 @@ from xxhash import xxh3_64_intdigest
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.tasks import same_numbers
 from slackwater.serialization import generators
+from slackwater.task import worker
 
 MOST_MARKS = 16  # for a task
 _WORDS = 624  # in a block of the Mersenne Twister
@@ -82,6 +83,8 @@ class Noting:
 def marks(steps: dict[Given, str], earlier_members: dict[int, str]) -> dict[int, str]:
     """Of the generators that a task's steps took, once it has ended."""
     found = dict(earlier_members)
+    if worker.task is not None and worker.task.may_repeat_draws:
+        return found
     for given, step in steps.items():
         mark = given.mark() if len(found) - len(earlier_members) < MOST_MARKS else 0
         if mark and (earlier := found.setdefault(mark, step)) != step:

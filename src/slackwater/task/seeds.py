@@ -23,6 +23,7 @@ _GLOBAL = {
 }
 _ENTROPY_BITS = 128  # that numpy asks the system for
 _FEW = 1024
+_COMPARED, _AT_ONCE, _MOST_REPLAYED = 8, 1 << 14, 1 << 26  # raw numbers; the last takes 0.5 s
 
 _unseeded: weakref.WeakValueDictionary[int, random.Random] = weakref.WeakValueDictionary()
 _entropy: dict[int, int] = {}  # by id. A SeedSequence holds the very object, and so do its children
@@ -114,7 +115,7 @@ def _unseeded_of_numpy() -> list[Any]:
         referrers = gc.get_referrers(*level) if level else []
         level = [each for each in referrers if issubclass(type(each), kind)]
         if kind is numpy.BitGenerator:
-            level = [each for each in level if _stream(each) == _stream(_restarted(each))]
+            level = [each for each in level if _comes_from_its_seed(each)]
         found += level
     gc.freeze()
     return found
@@ -124,10 +125,25 @@ def _restarted(bits: Any) -> Any:
     return type(bits)(bits.seed_seq)
 
 
+def _comes_from_its_seed(bits: Any) -> bool:
+    """False if its state was set by hand."""
+    fresh = _restarted(bits)
+    if stream := _stream(bits):
+        return stream == _stream(fresh)
+    now = _restarted(bits)
+    now.state = bits.state
+    ahead, drawn = now.random_raw(_COMPARED).tobytes(), b""
+    for _ in range(_MOST_REPLAYED // _AT_ONCE):
+        drawn = drawn[-len(ahead) :] + fresh.random_raw(_AT_ONCE).tobytes()
+        if ahead in drawn:
+            return True
+    return False
+
+
 def _stream(bits: Any) -> str:
-    """The part of its state that drawing leaves, and that setting the state by hand replaces."""
+    """The part of its state that drawing leaves, if it has one, as PCG64 and Philox do."""
     state = bits.state["state"]
-    return str((state.get("inc"), "counter" in state and state["key"]))
+    return str(state["key"] if "counter" in state else state.get("inc", ""))
 
 
 def _reseed(found: list[Any]) -> None:

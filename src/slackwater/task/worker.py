@@ -75,6 +75,7 @@ class Task:
         self.cancel_children: Callable[[], object] | None = None
         self.let_go: Callable[[], object] | None = None  # of its inputs, once it has loaded all
         self.at_result: list[Callable[[int], Any]] = []  # one for each future that it has pickled
+        self.may_repeat_draws = False  # of another task that was given the same generator
         self.has_seceded = False  # by `secede`, and not only for one wait
         self._link = link
         self._seceded = self._blocked = 0  # threads
