@@ -1,0 +1,14 @@
+# A spill disk that stops answering hangs every worker that reads from it
+
+Status: open
+
+- **Found by:** an independent test of the core under faults
+- **Showed as:** One worker's spill disk stops answering. After 150 s, 15 of 90 tasks still waited
+  for inputs that take 0.02 s to make. The three healthy workers each had their only slot waiting
+  too. `status` showed all as running, and named no disk.
+- **Cause:** A read has no deadline, and is timed only when it ends, so the disk never counts as
+  slow or failing. `send_slowly` tells readers for ever that the answer is on its way, so nobody
+  finds the holder unreadable.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_hung_disk_hangs_readers.py::test_a_job_goes_on_without_a_hung_disk`

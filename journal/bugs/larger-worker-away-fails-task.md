@@ -1,0 +1,15 @@
+# A pause or restart of the largest worker fails the tasks that only it can hold
+
+Status: open
+
+- **Found by:** an independent test of the core under faults
+- **Showed as:** A 400 MiB task runs on the only 1 GiB worker, beside one of 256 MiB. The large
+  worker is frozen for 6 s, or killed and started again. The task moves to the small worker, and
+  fails for good with `TaskMemoryError`.
+- **Cause:** `Outcomes._may_retry` looks for a larger worker only among those that are connected at
+  that moment, and not retiring. By the code, `Exchanges._finish` and `_check_fit` in `orders.py`
+  judge sizes the same way.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:**
+  `tests/found/test_larger_worker_away_fails_task.py::test_a_large_task_waits_for_the_large_worker_to_return`

@@ -1,0 +1,28 @@
+"""What lies on a disk that has stopped answering must be made again, where that is possible."""
+
+import os
+import zlib
+
+import pytest
+
+from slackwater import wait
+from tests.cluster.fleet import TESTS
+
+
+@pytest.mark.xfail(strict=True, reason="tasks wait for ever for a read from a hung disk")
+@pytest.mark.parametrize("fault", ["hang"])
+def test_a_job_goes_on_without_a_hung_disk(fleet, fault):
+    (disk := fleet.folder / "disk").touch()
+    healthy = dict(fleet.environment)
+    fleet.environment["PYTHONPATH"] += os.pathsep + str(TESTS / "found" / "sick_disk")
+    fleet.environment["SICK_DISK"] = str(disk)
+    client = fleet.start(1, cap="128MiB")
+    parts = client.map(lambda number: bytes([number]) * (8 << 20), range(20))
+    wait(parts)
+    disk.write_text(fault)
+    fleet.environment = healthy
+    fleet.worker("w1", cap="512MiB", machine=1)
+    client.wait_for_workers(2, timeout=120)
+    sums = client.map(zlib.crc32, parts)
+    wait(sums, timeout=35)
+    assert client.gather(sums) == [zlib.crc32(bytes([n]) * (8 << 20)) for n in range(20)]

@@ -1,0 +1,38 @@
+"""Work that only the largest worker can hold must outlast that worker's pause or restart."""
+
+import contextlib
+import time
+
+import pytest
+
+from slackwater import wait
+from tests.cluster.fleet import given_up
+
+
+@pytest.mark.xfail(strict=True, reason="a task is too large if the large worker is away just then")
+@pytest.mark.parametrize("fault", ["freeze", "kill"])
+def test_a_large_task_waits_for_the_large_worker_to_return(fleet, fault):
+    client = fleet.start(1)
+    fleet.worker("large", cap="1GiB", machine=1)
+    client.wait_for_workers(2, timeout=120)
+    started, gate = fleet.folder / "started", fleet.folder / "gate"
+
+    def fit():
+        scratch = b"x" * (400 << 20)
+        started.touch()
+        while not gate.exists():
+            time.sleep(0.02)
+        return len(scratch)
+
+    future = client.submit(fit)
+    while not started.exists():
+        assert not future.done()
+        time.sleep(0.02)
+    if fault != "none":
+        getattr(fleet, fault)("large")
+        given_up(client, "large")
+        with contextlib.suppress(TimeoutError):
+            wait(future, timeout=2)
+        (fleet.thaw if fault == "freeze" else fleet.restart)("large")
+    gate.touch()
+    assert future.result(60) == 400 << 20

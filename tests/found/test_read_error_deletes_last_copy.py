@@ -1,0 +1,26 @@
+"""A read that fails says nothing of the bytes, so it must not cost a result its last copy."""
+
+import contextlib
+import os
+import zlib
+
+import pytest
+
+from slackwater import wait
+from tests.cluster.fleet import TESTS
+
+
+@pytest.mark.xfail(strict=True, reason="one failed read of the spill disk deletes the copy")
+@pytest.mark.parametrize("fault", ["fail"])
+def test_spilled_results_outlast_a_moment_of_read_errors(fleet, fault):
+    (disk := fleet.folder / "disk").touch()
+    fleet.environment["PYTHONPATH"] += os.pathsep + str(TESTS / "found" / "sick_disk")
+    fleet.environment["SICK_DISK"] = str(disk)
+    client = fleet.start(1, cap="128MiB")
+    parts = [client.submit(os.urandom, 8 << 20, pure=False) for _ in range(20)]
+    sums = client.gather(client.map(zlib.crc32, parts, pure=False))
+    disk.write_text(fault)
+    with contextlib.suppress(TimeoutError):
+        wait(client.map(zlib.crc32, parts, pure=False), timeout=2)
+    disk.write_text("")
+    assert client.gather(client.map(zlib.crc32, parts, pure=False)) == sums
