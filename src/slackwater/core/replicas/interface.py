@@ -125,7 +125,9 @@ class Result:
 
     @property
     def copies(self) -> int:
-        return len(self._record.holders or ())
+        """As `holders` counts them."""
+        record, dropping = self._record, self._arbiter.dropping.get(self._record.key, ())
+        return sum(1 for _ in self.holders()) if dropping else len(record.holders or ())
 
     @property
     def coming(self) -> int:
@@ -133,7 +135,9 @@ class Result:
         return len(self._arbiter.coming.get(self._record.key, ()))
 
     def holders(self) -> Iterator[Node]:
-        return (Node(worker, self._arbiter) for worker in self._record.holders or ())
+        """Without those whose drop is under way."""
+        dropping = self._arbiter.dropping.get(self._record.key, ())
+        return (Node(w, self._arbiter) for w in self._record.holders or () if w not in dropping)
 
 
 class View:
@@ -185,6 +189,7 @@ class Add:
     result: Result
     node: Node
     reason: str
+    to_disk: bool = False  # the node is to take it even if it must spill for that
 
 
 @dataclass(frozen=True, slots=True)

@@ -18,7 +18,8 @@ from slackwater.protocol.workers import Keep, Offer
 
 # Makes each call into a policy. The real scheduler's interrupts one that overruns.
 Guard = Callable[[Callable[[], None]], None]
-_Decision = tuple[records.Result, Worker | None, Worker | None, str]  # with its source and target
+# A result, its source and target, the reason, and whether the target may spill for it.
+_Decision = tuple[records.Result, Worker | None, Worker | None, str, bool]
 
 
 class Manager:
@@ -45,10 +46,10 @@ class Manager:
         for policy in self._available():
             decisions: list[_Decision] = []
             self._contain(policy, partial(self._ask, policy, view, decisions))
-            for record, source, target, reason in decisions:
+            for record, source, target, reason, to_disk in decisions:
                 if target is not None:
                     # Any other disk is a better place to spill than a slow one.
-                    to_disk = bool(source and source.slow and source.slow.disk > 1)
+                    to_disk |= bool(source and source.slow and source.slow.disk > 1)
                     arbiter.add(record, target, reason, instead_of=source, to_disk=to_disk)
                 elif source is not None:
                     arbiter.drop(record, source, reason)
@@ -90,10 +91,10 @@ class Manager:
     @staticmethod
     def _unwrap(suggestion: object) -> _Decision:
         match suggestion:
-            case Add(Result(record), Node(target), reason):
-                return record, None, target, str(reason)
+            case Add(Result(record), Node(target), reason, to_disk):
+                return record, None, target, str(reason), bool(to_disk)
             case Drop(Result(record), Node(source), reason):
-                return record, source, None, str(reason)
+                return record, source, None, str(reason), False
             case Move(Result(record), Node(source), Node(target), reason):
-                return record, source, target, str(reason)
+                return record, source, target, str(reason), False
         raise TypeError(f"{suggestion!r} is not an Add, Drop or Move of a result on a node")

@@ -82,6 +82,8 @@ class Orders:
         self._cluster = cluster
         self._arbiter = arbiter
         self._short: dict[int, Result] = {}  # results with fewer copies than a user asked for
+        self._everywhere: set[int] = set()  # short only until another worker joins
+        self._workers = 0
         self._stopped: set[Worker] = set()
         self._progress: dict[Worker, tuple[int, float]] = {}  # results left, and since when
 
@@ -89,13 +91,21 @@ class Orders:
         """Restores lost copies that users asked for, and drains retiring workers."""
         cluster = self._cluster
         self._short.update((t.key, t) for t in weakened if t.key in cluster.requested_copies)
+        if len(cluster.workers) > self._workers:
+            self._short.update((each.key, each) for each in cluster.results(self._everywhere))
+            self._everywhere.clear()
+        elif len(self._everywhere) > 2 * len(cluster.requested_copies):
+            self._everywhere &= cluster.requested_copies.keys()
+        self._workers = len(cluster.workers)
         if not self._short and not cluster.retiring:
             return
         targets = _Targets(cluster.workers.values())
         for result in list(islice(self._short.values(), ORDERED_AT_ONCE)):
             del self._short[result.key]
             wanted = cluster.requested_copies.get(result.key, 0)
-            if result.refs and len(result.holders or ()) < wanted:
+            if len(cluster.workers) <= len(result.holders or ()) < wanted:
+                self._everywhere.add(result.key)
+            elif result.refs and len(result.holders or ()) < wanted:
                 self._short[result.key] = result
                 self._top_up(result, wanted, targets, "a copy that a user asked for was lost")
             elif result.refs and wanted > 1 and len(cluster.hosts) > 1:

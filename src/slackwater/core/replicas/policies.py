@@ -12,6 +12,7 @@ from slackwater.core.replicas.tuning import (
     ASSUMED_DISK_RATE,
     COSTLY_SECONDS,
     FEW_SIBLINGS,
+    GUARDED_AT_ONCE,
     HOT_RESULTS,
     MOST_NODES,
 )
@@ -69,31 +70,32 @@ class Safeguard(Policy):
     """Keeps hot and costly results on two machines, so that losing one costs little."""
 
     def __init__(self) -> None:
-        self._unsafe: dict[Result, None] = {}
+        self._guarded: dict[Result, None] = {}  # looked at in turn, since any may lose a copy
 
     def suggest(self, view: View) -> Iterator[Suggestion]:
-        if view.machines < 2:
+        new = [each for each in view.changed(COSTLY_SECONDS) if _is_precious(each, view)]
+        self._guarded.update(dict.fromkeys(new))
+        in_turn = list(islice(self._guarded, GUARDED_AT_ONCE))
+        for result in in_turn:
+            del self._guarded[result]
+        candidates = chain(new[-GUARDED_AT_ONCE:], in_turn, islice(view.hot(), HOT_RESULTS))
+        precious = dict.fromkeys(e for e in candidates if e.copies and _is_precious(e, view))
+        self._guarded.update(precious)
+        unsafe = [each for each in precious if not (each.coming or _on_several_machines(each))]
+        if view.machines < 2 or not unsafe:
             return
-        precious = [each for each in view.changed(COSTLY_SECONDS) if _is_precious(each, view)]
-        candidates = [*self._unsafe, *precious, *islice(view.hot(), HOT_RESULTS)]
-        self._unsafe = dict.fromkeys(
-            each
-            for each in candidates[-4 * HOT_RESULTS :]
-            if each.copies and _is_precious(each, view) and not _on_several_machines(each)
-        )
-        if not self._unsafe:
-            return
-        roomy: dict[str, Node] = {}  # the emptiest of each machine
-        for node in _roomy(view, below=0.7):
-            roomy.setdefault(node.machine, node)
-            if len(roomy) == MOST_NODES:
+        targets: dict[str, Node] = {}  # the emptiest of each machine
+        for node in (each for each in _roomy(view, below=inf) if not each.disk_full):
+            targets.setdefault(node.machine, node)
+            if len(targets) == min(MOST_NODES, view.machines):
                 break
-        for result in self._unsafe:
+        for result in unsafe:
             home = next(result.holders()).machine
-            target = next((node for machine, node in roomy.items() if machine != home), None)
-            if target and not result.coming and result.size < (0.8 - target.load) * target.room:
-                del roomy[target.machine]
-                yield Add(result, target, "it is hot or costly, and on one machine only")
+            able = (n for m, n in targets.items() if m != home and result.size < n.room)
+            if target := next(able, None):
+                del targets[target.machine]
+                reason = "it is hot or costly, and on one machine only"
+                yield Add(result, target, reason, to_disk=True)
 
 
 class DropOnDemand(Policy):

@@ -111,7 +111,8 @@ class Transfers:
         tree, cluster = self._trees.get(result.key), self._cluster
         if self._followed[worker] >= MOST_FOLLOWED and not (tree and worker in tree.turns):
             return None
-        if tree is None and result.size >= TREE_BYTES and (result.hot or result.refs > RECEIVERS):
+        wanted = max(result.refs, cluster.requested_copies.get(result.key, 0))
+        if tree is None and result.size >= TREE_BYTES and (result.hot or wanted > RECEIVERS):
             # A chain takes one copy's time and all its hops; a tree takes two copies' time.
             hop = HOP_SECONDS + PIECE_BYTES / cluster.network_rate
             is_chain = len(cluster.hosts) * hop < result.size / cluster.network_rate

@@ -26,6 +26,7 @@ MOST_SUGGESTIONS = 2_000  # from one policy in one cycle
 MOST_CHANGED = 20_000  # results that are shown as new in one cycle; the latest are kept
 SUSPENDED_SECONDS = 5.0  # for which a policy that raised or overran is left out
 HOT_RESULTS = 32  # looked at in one cycle
+GUARDED_AT_ONCE = 128  # hot or costly results whose copies are counted in one cycle
 MOST_NODES = 128  # that give, and that take, in one cycle
 COSTLY_SECONDS = 2.0  # to make; a result that took longer may be worth a second copy
 FEW_SIBLINGS = 16  # with more, a second copy of each would double a collection

@@ -173,7 +173,9 @@ class Engine:
         self.arbiter.answered(worker, end.key)
 
     def _locate(self, worker: Worker, locate: workers.Locate) -> None:
-        if not self.exchanges.locate(worker, locate):
+        if not (
+            self.reachability.gives_up(worker, locate) or self.exchanges.locate(worker, locate)
+        ):
             self.reachability.locate(worker, locate)
 
     def advance(self, behind: bool = False) -> None:

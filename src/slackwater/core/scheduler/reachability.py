@@ -51,19 +51,29 @@ class Reachability:
         self._holders_suspect_until = cluster.now
 
     def locate(self, worker: Worker, locate: link.Locate) -> None:
+        if locate.lagging:
+            self._transfers.lagging(worker, locate.key, locate.lagging, locate.silent)
+        else:
+            self._transfers.locate(worker, locate.key, locate.checksum, locate.failed)
+
+    def gives_up(self, worker: Worker, locate: link.Locate) -> bool:
         """A worker that can't fetch even from the scheduler is told to give up, and is shunned."""
         cluster, key = self._cluster, locate.key
-        if locate.lagging:
-            self._transfers.lagging(worker, key, locate.lagging, locate.silent)
-            return
-        if locate.failed == SCHEDULER and cluster.now >= self._holders_suspect_until:
-            since = self._unfetched.setdefault((worker, key), cluster.now)
-            if cluster.now - since >= FAILED_RELAY_SECONDS:
-                self._transfers.end(worker, key)
-                cluster.tell(worker, link.Source(key, None))
-                self._membership.shun(worker)
-                return
-        self._transfers.locate(worker, key, locate.checksum, locate.failed)
+        if locate.failed is None or locate.lagging:
+            if self._unfetched and not locate.lagging:
+                self._unfetched.pop((worker, key), None)
+            return False
+        is_section = (result := cluster.result(key)) and result.task.exchange is not None
+        relay_failed = is_section or locate.failed == SCHEDULER  # gathering tries that by itself
+        if not relay_failed or cluster.now < self._holders_suspect_until:
+            return False
+        since = self._unfetched.setdefault((worker, key), cluster.now)
+        if cluster.now - since < FAILED_RELAY_SECONDS:
+            return False
+        self._transfers.end(worker, key)
+        cluster.tell(worker, link.Source(key, None))
+        self._membership.shun(worker)
+        return True
 
     def unreadable(self, worker: Worker, key: int) -> None:
         """The scheduler could not read a copy from a worker that is otherwise alive."""
@@ -86,7 +96,7 @@ class Reachability:
 
     def tick(self) -> None:
         lately = self._cluster.now - FAILED_RELAY_SECONDS - STALL_SECONDS
-        self._unfetched = {(w, k): at for (w, k), at in self._unfetched.items() if k in w.incoming}
+        self._unfetched = {each: at for each, at in self._unfetched.items() if _awaits(*each)}
         for worker, copies in list(self._failing.items()):
             for key, failing in list(copies.items()):
                 if (result := worker.held.get(key)) is not None and not result.ready:
@@ -120,6 +130,11 @@ class Reachability:
         for task in list(result.dependents or ()) if _is_out_of_reach(result) else ():
             if task.state == RUNNING and task.worker and result.key not in task.worker.held:
                 self._lifecycle.fail(task, Failure(Cause.LOST, text))
+
+
+def _awaits(worker: Worker, key: int) -> bool:
+    taken = (dep for task in worker.assigned.values() for dep in task.deps if dep.task.exchange)
+    return key in worker.incoming or any(dep.key == key for dep in taken)
 
 
 def _is_out_of_reach(result: Result) -> bool:

@@ -9,7 +9,7 @@ from itertools import islice
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
-from slackwater.core.scheduler.placement.teams import leaving_seconds
+from slackwater.core.scheduler.placement.teams import has_team, is_held_up, leaving_seconds
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_GAIN,
     LEAST_STUCK_SECONDS,
@@ -74,6 +74,25 @@ class Stealing:
                 if keys and worker not in earlier:
                     cluster.tell(worker, Recall(keys))
 
+    def relieve_teams(self) -> list[Task]:
+        """Takes teams' tasks from members that other work holds up, even if no worker is idle.
+
+        Returns those that had not been sent, to be placed again.
+        """
+        cluster, unsent = self._cluster, []
+
+        def must_leave(task: Task, worker: Worker) -> bool:
+            return has_team(task) and not task.reserves and is_held_up(cluster, task, worker)
+
+        for worker in self._backlogs.long:
+            queued = islice(worker.assigned.values(), worker.slots, None)
+            if keys := [task.key for task in queued if must_leave(task, worker)]:
+                cluster.tell(worker, Recall(keys))
+            heads = (queue.first() for queue in self._backlogs[worker].queues.values())
+            if any(task and must_leave(task, worker) for task in heads):
+                unsent += self._backlogs.empty(worker)
+        return unsent
+
     def thief_of(self, task: Task) -> Worker | None:
         """The worker that a task was recalled for, if it can still take it."""
         victim, thief = self.recalled.pop(task.key, (None, None))
@@ -106,7 +125,7 @@ class Stealing:
                 return True
         for ahead in range(len(sent) - 1, victim.slots - 1, -1):
             task = sent[ahead]
-            if victim.open and _gathers(task):
+            if victim.open and _gathers(task) and not is_held_up(self._cluster, task, victim):
                 continue
             if task.key not in self.recalled and self._book(task, victim, thief, ahead, 0):
                 self.recalled[task.key] = victim, thief

@@ -10,6 +10,8 @@ from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.queues import priority
 from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.tuning import (
+    HELD_UP_SECONDS,
+    HELD_UP_TIMES,
     LEAST_LEAVING_SECONDS,
     LINK_SHARE,
     MEMBERS_COMPARED,
@@ -49,9 +51,22 @@ def _is_in_strand(task: Task) -> bool:
     return has_team(task) and any(has_team(each) and each.exchange is None for each in near)
 
 
+def is_held_up(cluster: Cluster, task: Task, worker: Worker) -> bool:
+    """Whether all of a worker's slots are taken by other work, which is not about to end."""
+    if len(worker.assigned) < worker.slots:
+        return False
+    long = max(HELD_UP_SECONDS, HELD_UP_TIMES * task.group.seconds)
+    for running in islice(worker.assigned.values(), worker.slots):
+        is_fellow = has_team(running) and running.group.job is task.group.job
+        is_due = abs(worker.busy_since + running.group.seconds - cluster.now) < long
+        if is_fellow or is_due or running.group is task.group:
+            return False
+    return True
+
+
 def leaving_seconds(cluster: Cluster, task: Task, victim: Worker, thief: Worker) -> float:
     """What it costs the rest of a team if a task is stolen. journal/exchange.md has the figures."""
-    if not has_team(task):
+    if not has_team(task) or is_held_up(cluster, task, victim):
         return 0.0
     if task.group.job.received < task.group.job.declared:
         return inf  # the thief's own part may be yet to arrive
@@ -111,19 +126,19 @@ class Teams:
         options, layout = task.options, self._lay_out()
         assert options is not None and options.team is not None
         if not options.source_group:
-            return self._least_loaded(layout.slots, *options.team)
+            return self._least_loaded(task, layout.slots, *options.team)
         key = task.group.job, options.source_group
         if options.regroups:  # where most blocks are, since sources may have followed their inputs
             self._takers.pop(key, None)
             blocks = task.deps[0].task.deps if task.deps else ()
             some = blocks[:: len(blocks) // SAMPLE + 1]
             site = layout.site_of_most(chain.from_iterable(each.holders or () for each in some))
-            return self._least_loaded(site, *options.team) if site else None
+            return self._least_loaded(task, site, *options.team) if site else None
         if (first := self._takers.get(key)) not in layout.sites:
             if taker is not None:
                 self._takers[key] = taker
             return taker
-        return self._least_loaded(layout.sites[first], 0, 1)
+        return self._least_loaded(task, layout.sites[first], 0, 1)
 
     def is_behind(self, worker: Worker, source: Task, share: Share) -> bool:
         """Whether a worker's site has too many other groups' tasks to take this source's group.
@@ -142,10 +157,13 @@ class Teams:
         self._weights = self._layout.weights
         return self._layout
 
-    def _least_loaded(self, slots: Slots, index: int, count: int) -> Worker | None:
+    def _least_loaded(self, task: Task, slots: Slots, index: int, count: int) -> Worker | None:
         """Of the next few members that take work."""
         if (members := self._members.get(key := (id(slots), index, count))) is None:
             members = self._members[key] = deque(part(slots, index, count))
         members.rotate(-1)
-        sample = islice((each for each in members if each.worth_waiting_for), MEMBERS_COMPARED)
+        able = (
+            w for w in members if w.worth_waiting_for and not is_held_up(self._cluster, task, w)
+        )
+        sample = islice(able, MEMBERS_COMPARED)
         return min(sample, key=lambda w: self._backlogs[w].queued_and_sent / w.slots, default=None)

@@ -89,6 +89,8 @@ SICK_DISK, LEAST_STRANDED_SECONDS = 16, 5.0
 MOST_REMADE = 16  # tasks, for one result
 # A worker that has finished nothing for so many times its task's longest sibling is stuck on it.
 STUCK_TIMES, LEAST_STUCK_SECONDS = 10, 1.0
+# Waiting this long for other work, and so many times its own time, costs more than leaving a team.
+HELD_UP_SECONDS, HELD_UP_TIMES = 2.0, 4
 
 # --- Turns
 

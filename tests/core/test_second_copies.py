@@ -1,0 +1,86 @@
+"""Hot, costly and replicated results keep their copies, and get them at no needless cost."""
+
+from slackwater.config.limits import GIB, MIB
+from slackwater.core.replicas import orders
+from slackwater.core.replicas.policies import DropOnDemand, Safeguard
+from slackwater.protocol import workers
+from tests.core.graph_rig import Rig, holders, sent
+
+
+def rig_with(*names, size=8 * MIB):
+    rig = Rig(*names)
+    rig.engine.manager.policies += [Safeguard(), DropOnDemand()]
+    result = rig.submit(on=names[0])
+    rig.finish(result, size=size)
+    return rig, result
+
+
+def give_copy(rig, result, worker):
+    rig.say(worker, workers.Fetched(result.key, 1, result.checksum, result.size))
+
+
+def answer_acquires(rig, result):
+    for worker in list(rig.engine.arbiter.coming.get(result.key, ())):
+        give_copy(rig, result, worker)
+
+
+def test_a_hot_result_stays_on_two_machines_when_all_offer_it_at_once():
+    rig, table = rig_with(*"abcdef")
+    rig.cluster.mark_hot(table)
+    everyone = list(rig.cluster.workers.values())
+    for worker in everyone[1:]:
+        give_copy(rig, table, worker)
+    for worker in everyone:
+        rig.say(worker, workers.Offer(table.key, 1))
+    assert len(everyone) - len(rig.engine.arbiter.dropping[table.key]) == 2
+
+
+def test_a_hot_result_gets_a_second_copy_though_every_worker_is_full():
+    rig, table = rig_with("a", "b")
+    rig.finish(rig.submit(on="b"), size=GIB - MIB)
+    rig.cluster.mark_hot(table)
+    rig.pass_time(1)
+    answer_acquires(rig, table)
+    assert holders(table) == {"a", "b"}
+
+
+def test_a_costly_result_gets_a_second_copy_each_time_that_it_loses_one():
+    rig, model = rig_with(*"abcd")
+    model.group.seconds = 30.0
+    for _ in range(3):
+        rig.pass_time(1)
+        answer_acquires(rig, model)
+        assert len(holders(model)) == 2
+        rig.kill(min(holders(model)))
+
+
+def replicated(rig, result):
+    order = rig.engine.orders.replicate([result], None, None, None)
+    next(order)
+    return order
+
+
+def test_a_replicated_result_is_passed_on_from_worker_to_worker():
+    rig, table = rig_with(*"abcdefgh", size=256 * MIB)
+    replicated(rig, table)
+    _, *others = rig.cluster.workers.values()
+    for worker in others:
+        rig.say(worker, workers.Locate(table.key, table.checksum, None))
+    sources = [sent(worker, workers.Source)[-1].address for worker in others]
+    assert sources.count("a:1") <= 2
+
+
+def test_no_search_goes_on_for_a_copy_that_no_worker_could_take(monkeypatch):
+    rig, table = rig_with(*"abc")
+    order = replicated(rig, table)
+    answer_acquires(rig, table)
+    list(order)
+    rig.kill("c")
+    rig.pass_time(1)
+    with monkeypatch.context() as patched:
+        patched.delattr(orders, "_Targets")
+        rig.pass_time(1)
+    rig.join("d")
+    rig.pass_time(1)
+    answer_acquires(rig, table)
+    assert holders(table) == {"a", "b", "d"}
