@@ -50,6 +50,7 @@ def test_a_costly_result_gets_a_second_copy_each_time_that_it_loses_one():
     for _ in range(3):
         rig.pass_time(1)
         answer_acquires(rig, model)
+        rig.pass_time(1)
         assert len(holders(model)) == 2
         rig.kill(min(holders(model)))
 
