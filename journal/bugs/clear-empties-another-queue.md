@@ -1,0 +1,13 @@
+# `shared --clear` empties another queue than the one named
+
+Status: open
+
+- **Found by:** an independent test of the operator's tools
+- **Showed as:** With `Queue('2027')` and `Queue(2027)` in use, `slackwater shared --clear 'queue
+  2027'`, exactly as listed, deletes the values of the other one. Names that differ only in quotes
+  do the same.
+- **Cause:** `cli/shared.py` compares names without their quotes, and takes the first match, even if
+  a later one is exact.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_clear_empties_another_queue.py::test_clear_takes_the_exact_name`

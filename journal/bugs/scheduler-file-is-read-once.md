@@ -1,0 +1,13 @@
+# Workers never read a scheduler file again
+
+Status: open
+
+- **Found by:** an independent test of the operator's tools
+- **Showed as:** A killed scheduler leaves its `--scheduler-file` behind. A worker that starts
+  before the next scheduler (on `--port 0`, or on another machine) reads it, and calls the dead
+  address for ever, with an empty log, though the file has been rewritten. So do
+  workers that were connected.
+- **Cause:** `cli/locate.py` reads the file once, before `runtime/worker.py` begins to call.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_scheduler_file_is_read_once.py::test_a_worker_follows_a_rewritten_scheduler_file`

@@ -1,0 +1,23 @@
+"""A killed scheduler's file names an address at which the next one does not listen."""
+
+import pytest
+
+from slackwater import Client
+from tests.deploy.processes import eventually, free_port
+
+
+@pytest.mark.xfail(strict=True, reason="a worker reads its scheduler file only once")
+def test_a_worker_follows_a_rewritten_scheduler_file(fleet):
+    file = fleet.folder / "scheduler.json"
+    flag = f"--scheduler-file={file}"
+    fleet.scheduler(flag)
+    eventually(file.exists)
+    fleet.spawn("w0", "worker", flag, "--memory-limit=256MiB", "--spill-dir=spill")
+    with fleet.client() as client:
+        client.wait_for_workers(1, timeout=60)
+    fleet.kill("scheduler")
+    stale = file.read_text()
+    fleet.scheduler(flag, f"--port={free_port()}")
+    eventually(lambda: file.read_text() != stale)
+    with Client(scheduler_file=file, timeout=60, set_as_default=False) as client:
+        client.wait_for_workers(1, timeout=20)
