@@ -1,6 +1,7 @@
-"""Stands in for a spill disk whose reads fail or hang, where this folder is on the path.
+"""Stands in for a spill disk that is full, or whose reads fail or hang.
 
-The file that SICK_DISK names says how: it is empty, "fail" or "hang".
+It acts in each process with this folder on its path. The file that SICK_DISK names says how: it is
+empty, "fail", "hang" or "full". A full disk only refuses to set room aside.
 """
 
 import errno
@@ -19,4 +20,11 @@ def _preadv(descriptor, *more, real=os.preadv):
     return real(descriptor, *more)
 
 
-os.preadv = _preadv
+def _posix_fallocate(*arguments, real=os.posix_fallocate):
+    if (state := Path(os.environ["SICK_DISK"])).read_text() == "full":
+        state.with_name("refused").touch()
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    return real(*arguments)
+
+
+os.preadv, os.posix_fallocate = _preadv, _posix_fallocate
