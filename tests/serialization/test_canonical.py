@@ -16,6 +16,7 @@ from slackwater.serialization import (
     pack_exception,
     pickle_bytes,
     serialize,
+    serialize_result,
     tables,
     unpack_exception,
 )
@@ -109,13 +110,13 @@ def test_data_under_a_mask_is_kept_but_has_no_meaning():
         array[::2] = value
         return {"array": array}
 
-    one, other, different = map(serialize, (masked(1), masked(2), masked(1, 2.5)))
+    one, other, different = map(serialize_result, (masked(1), masked(2), masked(1, 2.5)))
     assert one.checksum() != other.checksum()
     assert 0 != one.meaning == other.meaning != different.meaning
     assert round_trip(masked(1))["array"].data.tobytes() == masked(1)["array"].data.tobytes()
-    assert serialize(POINTS).meaning == 0
+    assert serialize_result(POINTS).meaning == 0
     for odd in (np.ma.masked, np.ma.array(records(1), mask=True)[0], np.ma.array([{}], mask=[1])):
-        assert serialize(odd).meaning
+        assert serialize_result(odd).meaning
 
 
 def test_slices_and_broadcasts_are_stored_at_their_own_size():

@@ -17,13 +17,13 @@ from slackwater.exchange.rows import (
     Chunks,
     Rows,
     Words,
-    chunks,
     chunks_of,
     offsets_of,
+    pickled,
     spans_of,
     words,
 )
-from slackwater.serialization import deserialize, dtype_code, serialize
+from slackwater.serialization import deserialize, dtype_code
 
 Runs = tuple[tuple[int, int], ...]
 Span = tuple[int, int, Runs, int, int]  # see `Axis`
@@ -47,7 +47,7 @@ def cut(block: Any, *spans: Span) -> Rows:
     code = dtype_code(block.dtype) if type(block) is np.ndarray else None
     if code is None or block.shape != tuple(axis.length for axis in axes):
         slices = product(*(slices_of(axis.widths, axis.start) for axis in axes))
-        return chunks(labels, (serialize(block[at]).tobytes() for at in slices))
+        return pickled(labels, (block[at] for at in slices))
     if block.strides[-1] != block.itemsize:  # or it would be copied an item at a time
         block = np.ascontiguousarray(block)
     return Rows(len(labels), [Chunks(Boxes(block, edges))], labels, code.encode())

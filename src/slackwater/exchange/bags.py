@@ -8,8 +8,8 @@ from typing import Any
 
 from dask.tokenize import tokenize
 
-from slackwater.exchange.rows import Rows, chunks, chunks_of
-from slackwater.serialization import deserialize, serialize
+from slackwater.exchange.rows import Rows, chunks_of, pickled
+from slackwater.serialization import deserialize
 
 _EXACT = frozenset({str, int, bytes})  # equal keys of these types have the same token
 
@@ -24,7 +24,7 @@ def cut(items: Iterable[Any], grouper: Callable[[Any], Any], count: int) -> Rows
             if is_exact:
                 known[key] = piece
         piece.append(item)
-    return chunks(pieces, (serialize(piece).tobytes() for piece in pieces.values()))
+    return pickled(pieces, pieces.values())
 
 
 def join(runs: list[Rows], grouper: Callable[[Any], Any]) -> list[tuple[Any, list[Any]]]:

@@ -30,7 +30,7 @@ Survey = list[tuple[tuple[Step, ...], dict[Place, Any]]]  # each step's axes, an
 
 def cut(block: Any, *spans: arrays.Span) -> Rows:
     rows = arrays.cut(block, *spans)
-    rows.note = serialize(block[(slice(0),) * len(spans)]).tobytes()
+    rows.note = serialize(block[(slice(0),) * len(spans)], dense=True).tobytes()
     return rows
 
 

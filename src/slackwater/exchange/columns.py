@@ -15,6 +15,7 @@ import pandas as pd
 
 from slackwater.exchange import sharing
 from slackwater.exchange.rows import Column, Fixed, Objects, Rows, Text
+from slackwater.serialization import canonical
 
 _MASKED = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
 _TIMES = (pd.arrays.DatetimeArray, pd.arrays.TimedeltaArray, pd.arrays.PeriodArray)
@@ -80,12 +81,17 @@ def rebuild(
     frame.columns = form.columns
     if levels is not None:
         indexes = [
-            pd.Index(_unflatten(columns, each.array, count), dtype=each.dtype, copy=False)
+            pd.Index(_unflatten(columns, each.array, count), each.dtype, False, tupleize_cols=False)
             for _, each in levels.items()
         ]
-        # Only blocks that version 0.2 stored have several levels.
-        index = indexes[0] if len(indexes) == 1 else pd.MultiIndex.from_arrays(indexes)
+        # Only blocks that version 0.2 stored have a MultiIndex or objects here.
+        several = isinstance(form.index, pd.MultiIndex)
+        index = pd.MultiIndex.from_arrays(indexes) if several else indexes[0]
+        if is_joined and not several and is_inferred(index):
+            index = index.append([])
         frame.index = index.set_names(form.index.names)
+    if run.columns:
+        raise ValueError("a piece has more columns than its form promises")
     return frame
 
 
@@ -120,11 +126,21 @@ def _form(frame: Any, with_index: bool) -> tuple[Any, Any]:
         return empty.reset_index(drop=True), None
     if is_inferred(empty.index):
         return empty, None
-    return empty, pd.DataFrame({0: pd.Series(empty.index.array, dtype=empty.index.dtype)})
+    return empty, pd.DataFrame({0: _as_column(empty.index)})
 
 
 def _read_form(layout: bytes, meta: Any, with_index: bool) -> tuple[Any, Any]:
-    return pickle.loads(layout) if layout else _form(meta, with_index)
+    if layout:
+        return pickle.loads(layout)  # type: ignore[no-any-return]
+    empty, levels = _form(meta, with_index)
+    if with_index and levels is None:  # version 0.2 sent every level of any index flat
+        indexes = map(empty.index.get_level_values, range(empty.index.nlevels))
+        levels = pd.DataFrame(dict(enumerate(map(_as_column, indexes))))
+    return empty, levels
+
+
+def _as_column(index: Any) -> Any:
+    return pd.Series(index.array, dtype=index.dtype)
 
 
 def same_dtype(one: Any, other: Any) -> bool:
@@ -210,12 +226,31 @@ def _unflatten(columns: Iterator[Any], empty: Any, count: int) -> Any:
 def _unflatten_arrow(column: Any, missing: Any, empty: Any, count: int) -> Any:
     import pyarrow as pa
 
+    def valid(rows: slice) -> Any:
+        bits = np.packbits(~missing[rows], bitorder="little")
+        return pa.py_buffer(bits) if missing[rows].any() else None
+
     kind = empty.__arrow_array__().type
-    valid = pa.py_buffer(np.packbits(~missing, bitorder="little")) if missing.any() else None
     if isinstance(column, Fixed):
-        values = pa.Array.from_buffers(kind, count, [valid, pa.py_buffer(column.view(np.uint8))])
+        buffers = [valid(slice(count)), pa.py_buffer(column.view(np.uint8))]
+        chunks = [pa.Array.from_buffers(kind, count, buffers)]
     else:
-        wide = pa.large_string() if "string" in str(kind) else pa.large_binary()
-        buffers = [valid, pa.py_buffer(column.offsets), pa.py_buffer(column.data)]
-        values = pa.Array.from_buffers(wide, count, buffers).cast(kind)
-    return empty.dtype.__from_arrow__(pa.chunked_array([values]))
+        wide, chunks = pa.large_string() if "string" in str(kind) else pa.large_binary(), []
+        for rows in [slice(0, count)] if kind == wide else _short_runs(column.offsets):
+            offsets = column.offsets[rows.start : rows.stop + 1]
+            data = pa.py_buffer(column.data[offsets[0] : offsets[-1]])
+            buffers = [valid(rows), pa.py_buffer(offsets - offsets[0] if rows.start else offsets)]
+            chunks.append(
+                pa.Array.from_buffers(wide, len(offsets) - 1, [*buffers, data]).cast(kind)
+            )
+    return empty.dtype.__from_arrow__(pa.chunked_array(chunks))
+
+
+def _short_runs(offsets: Any) -> Iterator[slice]:
+    """Rows whose text fits one chunk with 32-bit offsets."""
+    start, count = 0, len(offsets) - 1
+    while (
+        stop := offsets.searchsorted(offsets[start] + canonical.MOST_IN_CHUNK, "right") - 1
+    ) < count:
+        yield slice(start, start := max(stop, start + 1))
+    yield slice(start, count)

@@ -16,11 +16,12 @@ import numpy as np
 import pandas as pd
 
 from slackwater.exchange import columns, notes, sharing, surveys
-from slackwater.exchange.rows import Numbers, Rows, chunks, chunks_of
-from slackwater.serialization import deserialize, serialize
+from slackwater.exchange.rows import Numbers, Rows, chunks, chunks_of, pickled
+from slackwater.serialization import deserialize, meaning_of, serialize
 
 KEPT, DROPPED = -1, 0  # what becomes of the index
 PICKLED = b"pickled"  # as a layout
+_CELL_BYTES = 64  # about the most that a usual one takes
 
 
 def cut(
@@ -54,7 +55,7 @@ def cut(
         rows.layout = layout
     if route is not None:
         rows.note = notes.write(route, layout, labels, frame.index if index == KEPT else None)
-    return rows
+    return _with_meaning(rows, frame)
 
 
 def cut_by_digit(
@@ -64,8 +65,9 @@ def cut_by_digit(
     frame, meta = _with_pieces(frame, index, piece), _with_pieces(meta, index, 0)
     labels = np.asarray(frame[by], np.intp) % modulus // step % base
     if not columns.is_flat(frame, True) or _stays_spaced(frame.index, labels):
-        return _pickled(frame, labels, None, 0 if piece else base)
-    return Rows(len(frame), columns.flatten(frame, None, True), labels, _layout(frame, meta, True))
+        return _with_meaning(_pickled(frame, labels, None, 0 if piece else base), frame)
+    rows = Rows(len(frame), columns.flatten(frame, None, True), labels, _layout(frame, meta, True))
+    return _with_meaning(rows, frame)
 
 
 def join(
@@ -110,11 +112,23 @@ def join(
 
 def cut_evenly(frame: Any, count: int) -> Rows:
     ends = pairwise(np.linspace(0, len(frame), count + 1).astype(int))
-    return chunks(range(count), (serialize(frame.iloc[start:end]).tobytes() for start, end in ends))
+    return pickled(range(count), (frame.iloc[start:end] for start, end in ends))
 
 
 def open_piece(runs: list[Rows]) -> Any:
     return deserialize(next(chunks_of(runs)), copy=True)
+
+
+def _with_meaning(rows: Rows, frame: Any) -> Rows:
+    """Layouts, notes and objects are pickles, and a column may have bytes that were never set."""
+    rows.meaning = meaning_of(frame, _CELL_BYTES * (frame.size + len(frame)), _has_sets(frame))
+    return rows
+
+
+def _has_sets(frame: Any) -> bool:
+    """Whether its first row has a set, whose order may be by address."""
+    objects = (each.values for each in frame._mgr.blocks if each.dtype == object)
+    return any(isinstance(cell, set | frozenset) for each in objects for cell in each[:, :1].flat)
 
 
 def _layout(frame: Any, meta: Any, with_index: bool) -> bytes:
@@ -153,6 +167,7 @@ def _pickled(frame: Any, labels: Any, only: list[int] | None, blanks: int) -> Ro
     outputs = np.union1d(labels, np.arange(blanks)).astype(np.intp)
     outputs = outputs if only is None else np.intersect1d(outputs, only)
     ends = zip(labels.searchsorted(outputs), labels.searchsorted(outputs, "right"), strict=True)
-    rows = chunks(outputs, (serialize(taken.iloc[start:end]).tobytes() for start, end in ends))
+    pieces = (serialize(taken.iloc[start:end], dense=True).tobytes() for start, end in ends)
+    rows = chunks(outputs, pieces)
     rows.layout = PICKLED
     return rows

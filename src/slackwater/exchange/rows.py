@@ -16,7 +16,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slackwater.exchange.native import call
-from slackwater.serialization import deserialize, serialize
+from slackwater.protocol.base import basis_of
+from slackwater.serialization import deserialize, serialize, serialize_result
 
 Numbers = NDArray[np.integer[Any]]
 Words = NDArray[np.int64]
@@ -254,7 +255,7 @@ class Objects:
         sections = division.sections.astype(np.min_scalar_type(division.count))  # for a radix sort
         taken = self.values.take(np.argsort(sections, kind="stable")).tolist()
         ends = (each for each in pairwise(offsets_of(division.rows).tolist()) if each[0] < each[1])
-        pickles = [serialize(taken[start:end]).tobytes() for start, end in ends]
+        pickles = [serialize(taken[start:end], dense=True).tobytes() for start, end in ends]
         return [Division(np.flatnonzero(division.rows), division.count).items(pickles)]
 
     @classmethod
@@ -288,6 +289,7 @@ class Rows:
     note: bytes = b""  # a source's, for the exchange's last output
     pieces: tuple[Any, Any] = (), ()  # once joined, their sources and lengths
     origins: Spans | None = None
+    meaning: int = 0  # a source's, as a result's: 0 if equal rows always have equal bytes
 
     def sources(self) -> Numbers:
         """Each row's source, once the rows have been joined."""
@@ -301,6 +303,18 @@ def chunks(labels: Iterable[int], items: Iterable[Any]) -> Rows:
     """Rows of one opaque chunk each. A chunk is any contiguous buffer."""
     views = [each if type(each) is bytes else pickle.PickleBuffer(each).raw() for each in items]
     return Rows(len(views), [Chunks(views)], np.fromiter(labels, np.intp, len(views)))
+
+
+def pickled(labels: Iterable[int], pieces: Iterable[Any]) -> Rows:
+    """Rows of one serialised value each."""
+    items, meanings = [], []
+    for piece in pieces:
+        stored = serialize_result(piece, dense=True)
+        items.append(stored.tobytes())
+        meanings.append(stored.meaning or stored.checksum())
+    rows = chunks(labels, items)
+    rows.meaning = basis_of([*meanings, *rows.labels.tolist()]) or 1
+    return rows
 
 
 def spans_of(run: Rows) -> Spans:

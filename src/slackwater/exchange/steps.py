@@ -13,7 +13,7 @@ import numpy as np
 from slackwater.exchange import blocks
 from slackwater.exchange.pieces import from_sections, to_block
 from slackwater.exchange.rows import NOTES, ORIGIN, Fixed, Origins, Rows, chunks
-from slackwater.serialization import Packed
+from slackwater.serialization import FOLLOWS_FROM_INPUTS, Packed
 
 
 def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
@@ -29,7 +29,7 @@ def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
     for at, run in enumerate(runs if teams else ()):
         within, sections[at] = np.divmod(run.labels.astype(np.uint32), np.uint32(teams))
         run.columns.append(Fixed(within.astype(np.min_scalar_type(-(-count // teams)))))
-    return _block(runs, sections, teams or count)
+    return _block(runs, sections, teams or count, rows.meaning)
 
 
 def regroup(sections: Any, count: int) -> Packed:
@@ -39,7 +39,8 @@ def regroup(sections: Any, count: int) -> Packed:
     for run in runs:
         offsets = (run.pieces[0] - run.source).astype(ORIGIN)
         run.columns.append(Origins(np.repeat(offsets, run.pieces[1])))
-    return _block(runs, [each.values for each in labels if isinstance(each, Fixed)], count)
+    sections = [each.values for each in labels if isinstance(each, Fixed)]
+    return _block(runs, sections, count, FOLLOWS_FROM_INPUTS)
 
 
 def join(function: Callable[..., Any], sections: Any, *arguments: Any) -> Any:
@@ -57,6 +58,8 @@ def section(met: list[bytes], number: int) -> bytes:
     return b"".join(block[slice(*blocks.find(block, number)[:2])] for block in met)
 
 
-def _block(runs: list[Rows], sections: list[Any], count: int) -> Packed:
+def _block(runs: list[Rows], sections: list[Any], count: int, meaning: int) -> Packed:
     block = to_block(runs, sections, count)
-    return Packed([block.data], len(block))
+    packed = Packed([block.data], len(block))
+    packed.meaning = meaning
+    return packed

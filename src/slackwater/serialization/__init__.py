@@ -7,6 +7,7 @@ from slackwater.serialization.exceptions import (
     pack_exception,
     unpack_exception,
 )
+from slackwater.serialization.meanings import FOLLOWS_FROM_INPUTS, meaning_of, serialize_result
 from slackwater.serialization.values import (
     Bundle,
     Packed,
@@ -15,12 +16,14 @@ from slackwater.serialization.values import (
     deserialize,
     dtype_code,
     fingerprint,
+    in_former_way,
     is_plain_data,
     pickle_bytes,
     serialize,
 )
 
 __all__ = [
+    "FOLLOWS_FROM_INPUTS",
     "Bundle",
     "Packed",
     "RemoteError",
@@ -31,9 +34,12 @@ __all__ = [
     "dtype_code",
     "exception_chain",
     "fingerprint",
+    "in_former_way",
     "is_plain_data",
+    "meaning_of",
     "pack_exception",
     "pickle_bytes",
     "serialize",
+    "serialize_result",
     "unpack_exception",
 ]

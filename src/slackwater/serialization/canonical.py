@@ -2,7 +2,7 @@
 
 Bytes that a computation never set differ from run to run, which would make a recomputed result
 look like a different one. Where no user can see them they are zeroed. Where one can, as under a
-numpy mask, they are stored as they are and only left out of the value's `meaning`.
+numpy mask, they are stored as they are and only left out of the value's meaning: see `meanings`.
 
 A library is imported here only when one of its objects is at hand.
 """
@@ -16,11 +16,13 @@ import pickle
 from collections.abc import Callable
 from typing import Any
 
-from slackwater.serialization import generators
+from slackwater.serialization import generators, masks
 from slackwater.serialization.fields import reduce_exception
 from slackwater.serialization.locks import reduce_lock
 
 Reducer = Callable[[Any], Any]  # as `Pickler.reducer_override`
+
+MOST_IN_CHUNK = 2**31 - 1  # bytes of Arrow text whose offsets have 32 bits
 
 _X87_MANTISSA_BITS = 63
 _X87_BYTES = 10  # of the 12 or 16 that such a long double takes
@@ -39,13 +41,16 @@ class Call:
         return self._call
 
 
+def names_of(kind: type) -> set[tuple[str, str]]:
+    """The package and name of a class and of each of its bases."""
+    return {(str(base.__module__).partition(".")[0], base.__name__) for base in kind.__mro__}
+
+
 @functools.lru_cache(maxsize=1024)
-def reducers_for(kind: type) -> tuple[Reducer | None, Reducer | None]:
-    """How to store an object of this type, and how to pickle only its meaning. None: as usual."""
-    names = {(str(base.__module__).partition(".")[0], base.__name__) for base in kind.__mro__}
-    if meant := next((reducer for name, reducer in _MEANT.items() if name in names), None):
-        return None, meant
-    return next((reducer for name, reducer in _STORED.items() if name in names), None), None
+def reducer_for(kind: type) -> Reducer | None:
+    """How to store an object of this type. None: as usual."""
+    names = names_of(kind)
+    return next((reducer for name, reducer in _STORED.items() if name in names), None)
 
 
 def is_padded(dtype: Any) -> bool:
@@ -57,16 +62,6 @@ def without_padding(data: Any, dtype: Any) -> Any:
     import numpy as np
 
     return (np.frombuffer(data, "B").reshape(-1, dtype.itemsize) & _byte_mask(dtype)).ravel()
-
-
-def reduce_broadcast(array: Any) -> Any:
-    """Stores each repeated item once. It is loaded whole, so that a task may write to it."""
-    import numpy as np
-
-    core = array[tuple(slice(None if stride else 1) for stride in array.strides)]
-    if core.size == array.size:
-        return NotImplemented
-    return np.ndarray.copy, (Call(np.broadcast_to, (core, array.shape)),)
 
 
 @functools.lru_cache(maxsize=256)
@@ -130,6 +125,15 @@ def _nullable_column(column: Any) -> Any:
     return type(column)(data, column._mask).__reduce_ex__(5)
 
 
+def _arrow_column(column: Any) -> Any:
+    """pandas would join its chunks into one."""
+    if column.__arrow_array__().get_total_buffer_size() <= MOST_IN_CHUNK:
+        return NotImplemented
+    if str(getattr(column.dtype, "pyarrow_dtype", "")) not in ("string", "binary"):
+        return NotImplemented
+    return type(column), (column.__arrow_array__(),)
+
+
 def _arrow_array(array: Any) -> Any:
     """Arrow pickles all the buffers that a slice points into."""
     import pyarrow as pa
@@ -140,15 +144,6 @@ def _arrow_array(array: Any) -> Any:
         return pa.concat_arrays([array]).__reduce_ex__(5)
     except (pa.ArrowNotImplementedError, pa.ArrowTypeError):  # a type that it can't measure
         return NotImplemented
-
-
-def _masked_meaning(array: Any) -> Any:
-    import numpy as np
-
-    if array.dtype.hasobject or type(array).__name__ != "MaskedArray":
-        return NotImplemented
-    shown = np.asarray(array.filled(np.zeros((), array.dtype)))
-    return type(array), (shown, array.mask, array._fill_value)
 
 
 def bytes_of_storage(storage: Any) -> Any:
@@ -184,15 +179,14 @@ _STORED: dict[tuple[str, str], Reducer] = {
     ("numpy", "longdouble"): _numpy_scalar,
     ("numpy", "clongdouble"): _numpy_scalar,
     ("numpy", "void"): _numpy_scalar,
+    ("numpy", "MaskedArray"): masks.reduce,
     ("numpy", "ndarray"): _array_subclass,
     ("numpy", "BitGenerator"): generators.reduce,
     ("random", "Random"): generators.reduce,
     ("pandas", "BaseMaskedArray"): _nullable_column,
+    ("pandas", "ArrowExtensionArray"): _arrow_column,
     ("pyarrow", "Array"): _arrow_array,
     ("scipy", "cKDTree"): _kd_tree,
     ("torch", "TypedStorage"): _torch_storage,
     ("torch", "UntypedStorage"): _torch_storage,
-}
-_MEANT: dict[tuple[str, str], Reducer] = {
-    ("numpy", "MaskedArray"): _masked_meaning,
 }

@@ -64,6 +64,22 @@ def share_with_cluster(module: Any, in_task: Callable[[], bool]) -> None:
             self.lock = kind._locks[token] = ClusterLock(token)
 
     kind.__init__ = initialise
+    if hasattr(module, "CombinedLock"):
+        _take_in_one_order(module.CombinedLock)
+
+
+def _take_in_one_order(kind: Any) -> None:
+    """xarray orders a combination's locks by address, which differs from process to process."""
+    original = kind.__init__
+
+    def name(lock: Any) -> str:
+        return str(lock.token) if isinstance(getattr(lock, "lock", None), ClusterLock) else ""
+
+    def initialise(self: Any, locks: Any) -> None:
+        original(self, locks)
+        self.locks = tuple(sorted(self.locks, key=name))
+
+    kind.__init__ = initialise
 
 
 def for_one_process(kind: Any, token: Hashable | None = None) -> Any:

@@ -37,17 +37,15 @@ def _sort_key(member: Any) -> str:
     raise TypeError
 
 
-def _sorted_if_unstable(members: Any) -> list[Any] | None:
+def sorted_if_unstable(members: Any) -> list[Any] | None:
     """None, NaN and classes hash by address, so sets that hold them vary between processes.
 
     Other sets are left in their own order, which is the one that a single machine would see.
+    Raises TypeError for members of unknown kinds.
     """
     if set(map(type, members)) <= {str, bytes, int, bool}:
         return None
-    try:
-        keys = list(map(_sort_key, members))
-    except TypeError:
-        return None
+    keys = list(map(_sort_key, members))
     if not any(word in key for key in keys for word in ("None", "nan", "NaN", "NaT", "<class")):
         return None
     return [member for _, member in sorted(zip(keys, members, strict=True), key=itemgetter(0))]
@@ -65,7 +63,7 @@ def sorting(base: Any) -> Any:
             if kind is not set and kind is not frozenset:
                 return None
             if id(value) not in self.sets:
-                members = _sorted_if_unstable(value)
+                members = self.output.order(value)
                 stand_in = (len(self.sets), kind is set, members) if members else None
                 self.sets[id(value)] = (value, stand_in)
             return self.sets[id(value)][1]

@@ -8,23 +8,30 @@ only once a value needs it.
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import functools
 import pickle
 import struct
 import sys
 from collections.abc import Callable
+from contextvars import ContextVar
 from types import FunctionType
-from typing import Any
+from typing import Any, TypeVar
 
 from xxhash import xxh3_64
 
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
-from slackwater.serialization import canonical, sets, tables
+from slackwater.serialization import canonical, masks, sets, tables, views
 
 VERSION = 1
 ALIGNMENT = 64
+SCALARS = tables.SCALARS
+
+# State folders 1 to 3 have the checksums of values whose views lost their gaps, and whose masked
+# arrays were left to NumPy's pickle. A task from such a folder still stores its result in that way.
+in_former_way = ContextVar("in_former_way", default=False)
 
 _HEADER = struct.Struct("<BBIQ")
 _SORTED_SETS = 1  # a flag: the pickle holds sets as persistent ids
@@ -40,16 +47,17 @@ _WRITABLE = bytearray()
 class Serialized:
     """A value's bytes, in parts that may be views of the value itself.
 
-    `meaning` is 0, unless some of the bytes may never have been set. Then it is a digest of all
-    the others, so two runs of a task made the same value if their meanings are equal.
+    Two runs of a task made the same value if their bytes are equal, or their `meaning` is and is
+    not 0. Only a task's result is given one: see `meanings`.
     """
 
-    __slots__ = ("meaning", "parts", "size")
+    __slots__ = ("has_sets", "meaning", "parts", "size")
 
     def __init__(self, parts: list[memoryview], size: int) -> None:
         self.parts = parts
         self.size = size
         self.meaning = 0
+        self.has_sets = False
 
     def checksum(self) -> int:
         digest = xxh3_64()
@@ -71,9 +79,10 @@ class Packed(Serialized):
     __slots__ = ()
 
 
-def serialize(value: Any) -> Serialized:
+def serialize(value: Any, dense: bool = False) -> Serialized:
+    """Views are made `dense` for a piece that is only to be copied into a whole."""
     kind: Any = type(value)
-    is_scalar = kind in tables.SCALARS and (kind not in (str, bytes) or len(value) < KIB)
+    is_scalar = kind in SCALARS and (kind not in (str, bytes) or len(value) < KIB)
     if is_scalar or goes_by_name(value):
         stream = pickle.dumps(value, 5)
         whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
@@ -84,7 +93,7 @@ def serialize(value: Any) -> Serialized:
         return _assemble(_BUNDLE, [], [serialize(member).parts for member in value])
     if kind is str and len(value) >= _LONG_TEXT and value.isascii():
         return _assemble(0, _pickled_in_place(value), [])
-    if _is_array(kind) and value.nbytes > _IN_BAND_BYTES and value.flags.c_contiguous:
+    if is_array(kind) and value.nbytes > _IN_BAND_BYTES and value.flags.c_contiguous:
         code = dtype_code(value.dtype)
         if code is not None:
             head = _array_head(kind, code, value.shape)
@@ -92,14 +101,19 @@ def serialize(value: Any) -> Serialized:
     if kind is dict and len(value) >= _LONG_TABLE and (pieces := tables.pickled(value)):
         return _assemble(0, pieces, [])
     chunks: list[Any] = []
-    output = _dump(value, chunks.append, chunks.clear)
-    if sort := sets.may_be_in(chunks):
+
+    def start() -> _Storing:
         chunks.clear()
+        return _Storing(chunks.append, dense)
+
+    output = dump(value, start)
+    if sort := sets.may_be_in(chunks):
         output.buffers.clear()
-        output = _dump(value, chunks.append, chunks.clear, sort)
+        output = dump(value, start, sort)
     result = _assemble(_SORTED_SETS if sort else 0, chunks, [[each] for each in output.buffers])
-    if output.has_unset_bytes:
-        result.meaning = as_checksum(_digest(value, sort, only_meaning=True))
+    result.has_sets = sort
+    if output.has_former_meaning:
+        result.meaning = as_checksum(_digest(value, sort, masks.former_meaning))
     return result
 
 
@@ -177,9 +191,14 @@ def fingerprint(value: Any) -> int | None:
         return None
 
 
-def _digest(value: Any, sort: bool = False, only_meaning: bool = False) -> int:
+def _digest(value: Any, sort: bool = False, masked: canonical.Reducer | None = None) -> int:
     digest = xxh3_64()
-    for buffer in _dump(value, digest.update, digest.reset, sort, only_meaning).buffers:
+
+    def start() -> _Storing:
+        digest.reset()
+        return _Storing(digest.update, False, masked)
+
+    for buffer in dump(value, start, sort).buffers:
         digest.update(buffer)
     return digest.intdigest()
 
@@ -214,7 +233,7 @@ def _pickled_in_place(text: str) -> list[Any]:
     return [head, memoryview(characters).toreadonly(), pickle.STOP]
 
 
-def _is_array(kind: type) -> bool:
+def is_array(kind: type) -> bool:
     return kind.__name__ == "ndarray" and kind.__module__ == "numpy"
 
 
@@ -242,38 +261,62 @@ def _array_head(ndarray: Any, code: str, shape: tuple[int, ...]) -> memoryview:
     return memoryview(head + bytes(-len(head) % ALIGNMENT))
 
 
-class _Output:
-    """The file that a pickler writes to, and the buffers that it leaves out of band."""
+class Output:
+    """The file that a pickler writes to, which also tells it how to treat what it meets."""
 
-    __slots__ = ("arrays", "buffers", "has_unset_bytes", "only_meaning", "write")
+    repeats_objects = False  # an object is pickled again each time that it is met
 
-    def __init__(self, write: Callable[[Any], object], only_meaning: bool) -> None:
-        self.write = write
-        self.only_meaning = only_meaning  # the pickle is to be hashed, and never loaded
-        self.has_unset_bytes = False
-        self.buffers: list[memoryview] = []
-        self.arrays: dict[int, memoryview] = {}  # by the id of the buffer that stands in
+    def write(self, data: Any) -> None:
+        raise NotImplementedError
 
     def take(self, buffer: pickle.PickleBuffer) -> None:
-        view = self.arrays.pop(id(buffer), None)
+        """Is given each buffer that is left out of band."""
+        raise NotImplementedError
+
+    def order(self, members: Any) -> list[Any] | None:
+        """What to write for a set. None leaves it in its own order."""
+        with contextlib.suppress(TypeError):
+            return sets.sorted_if_unstable(members)
+        return None
+
+    def reduce(self, value: Any, usual: canonical.Reducer) -> Any:
+        """As `Pickler.reducer_override`, of which `usual` is the pickler's own."""
+        raise NotImplementedError
+
+
+class _Storing(Output):
+    def __init__(
+        self, write: Callable[[Any], object], dense: bool, masked: canonical.Reducer | None = None
+    ) -> None:
+        self._write = write
+        self.buffers: list[memoryview] = []
+        self.has_former_meaning = False
+        self._is_former, self._dense, self._masked = in_former_way.get(), dense, masked
+        self._arrays: dict[int, memoryview] = {}  # by the id of the buffer that stands in
+
+    def write(self, data: Any) -> None:
+        self._write(data)
+
+    def take(self, buffer: pickle.PickleBuffer) -> None:
+        view = self._arrays.pop(id(buffer), None)
         self.buffers.append(buffer.raw() if view is None else view)
 
-    def reduce(self, value: Any) -> Any:
+    def reduce(self, value: Any, usual: canonical.Reducer) -> Any:
         kind: Any = type(value)
-        if _is_array(kind):
-            return self._reduce_array(value)
-        stored, meant = canonical.reducers_for(kind)
-        if meant is not None:
-            self.has_unset_bytes = True
-            if self.only_meaning:
-                return meant(value)
-        return NotImplemented if stored is None else stored(value)
+        reducer = self._reduce_array if is_array(kind) else canonical.reducer_for(kind)
+        if self._is_former and reducer is masks.reduce:
+            self.has_former_meaning, reducer = True, self._masked
+        reduced = NotImplemented if reducer is None else reducer(value)
+        return usual(value) if reduced is NotImplemented else reduced
 
     def _reduce_array(self, array: Any) -> Any:
-        if array.nbytes > _IN_BAND_BYTES and not all(array.strides):
-            reduced = canonical.reduce_broadcast(array)
-            if reduced is not NotImplemented:
-                return reduced
+        reduced = NotImplemented
+        if not (self._is_former or self._dense or array.flags.c_contiguous):
+            reduced = views.reduce_view(array)
+        if reduced is NotImplemented and array.nbytes > _IN_BAND_BYTES and not all(array.strides):
+            reduced = views.reduce_broadcast(array)
+        if reduced is not NotImplemented:
+            return reduced
         if array.dtype.hasobject or not array.dtype.itemsize:
             return NotImplemented
         dense, strides = array, None
@@ -293,18 +336,22 @@ class _Output:
         else:
             # Pickle marks read-only buffers as such, so it is shown a writable stand-in.
             data = pickle.PickleBuffer(_WRITABLE)
-            self.arrays[id(data)] = _bytes_of(dense)
+            self._arrays[id(data)] = _bytes_of(dense)
         dtype = dtype_code(array.dtype) or array.dtype
         return type(array), (array.shape, dtype, data, 0, strides)
 
 
 class _PlainPickler(pickle.Pickler):
-    output: _Output
+    output: Output
 
     def reducer_override(self, value: Any) -> Any:
         if getattr(value, "__module__", None) == "__main__":
             raise pickle.PicklingError("another process has another __main__")
-        return self.output.reduce(value)
+        return self.output.reduce(value, _as_pickle_does)
+
+
+def _as_pickle_does(_: Any) -> Any:
+    return NotImplemented
 
 
 @functools.cache
@@ -312,28 +359,24 @@ def _cloud_pickler() -> Any:
     import cloudpickle
 
     class CloudPickler(cloudpickle.Pickler):  # type: ignore[misc]
-        output: _Output
+        output: Output
 
         def reducer_override(self, value: Any) -> Any:
-            reduced = self.output.reduce(value)
-            return super().reducer_override(value) if reduced is NotImplemented else reduced
+            return self.output.reduce(value, super().reducer_override)
 
     return CloudPickler
 
 
-def _dump(
-    value: Any,
-    write: Callable[[Any], object],
-    rewind: Callable[[], object],
-    sort: bool = False,
-    only_meaning: bool = False,
-) -> _Output:
-    """Writes a pickle, with plain pickle if that is safe."""
+_Output = TypeVar("_Output", bound=Output)
+
+
+def dump(value: Any, start: Callable[[], _Output], sort: bool = False) -> _Output:
+    """Writes a pickle, with plain pickle if that is safe. Each attempt has a new `start`."""
 
     def attempt(kind: Any) -> _Output:
-        output = _Output(write, only_meaning)
+        output = start()
         pickler = (sets.sorting(kind) if sort else kind)(output, 5, buffer_callback=output.take)
-        pickler.output = output
+        pickler.output, pickler.fast = output, output.repeats_objects
         if sort:
             pickler.sets = {}
         pickler.dump(value)
@@ -345,5 +388,5 @@ def _dump(
         except MemoryError:
             raise
         except Exception:
-            rewind()
+            pass
     return attempt(_cloud_pickler())

@@ -23,6 +23,7 @@ from slackwater.serialization import (
     exception_chain,
     pack_exception,
     serialize,
+    serialize_result,
 )
 from slackwater.system.pages import LEAST_HUGE
 from slackwater.task import draws, staying, worker
@@ -134,7 +135,7 @@ class Execution:
             self._given.clear()
         self._doing = "the task's result can't be pickled"
         try:
-            return serialize(self._carried)
+            return serialize_result(self._carried)
         except Exception as error:
             if self._order.sets_up or any(map(_is_refusal, exception_chain(error))):
                 raise

@@ -1,0 +1,87 @@
+"""Stores a numpy view so that it comes back a view of the same kind, and takes little room.
+
+NumPy adds floats in an order that follows from the strides: which axes run end to end, which step
+over other items, and which go backwards. A stored view of floats keeps all of that, with each gap
+cut down to one item. A view that repeats items, as a broadcast or a sliding window does, is stored
+with each item once.
+
+numpy is imported only when an array is at hand.
+"""
+
+from __future__ import annotations
+
+import math
+from typing import Any, NamedTuple
+
+from slackwater.serialization.canonical import Call
+
+
+class Core(NamedTuple):
+    """The items of a view, each once. Its last axis has the shortest stride."""
+
+    items: Any
+    places: list[tuple[int, int]]  # for each of the view's axes: its own axis, and the step on it
+
+
+def core_of(array: Any) -> Core:
+    """Axes that run end to end or overlap become one. The array must not be empty."""
+    from numpy.lib.stride_tricks import as_strided
+
+    counts: list[int] = []
+    units: list[int] = []
+    places = [(-1, 0)] * array.ndim
+    moving = (at for at in range(array.ndim) if array.strides[at] and array.shape[at] > 1)
+    for axis in sorted(moving, key=lambda at: abs(array.strides[at])):
+        stride = abs(array.strides[axis])
+        if not units or stride % units[0] or stride > units[0] * counts[0]:
+            units.insert(0, stride)
+            counts.insert(0, 1)
+        counts[0] += stride // units[0] * (array.shape[axis] - 1)
+        places[axis] = -len(units), array.strides[axis] // units[0]
+    forwards = array[tuple(slice(None, None, -1 if each < 0 else 1) for each in array.strides)]
+    return Core(as_strided(forwards, counts or [1], units or [array.itemsize]), places)
+
+
+def reduce_view(array: Any) -> Any:
+    """NotImplemented if a dense copy with the same order of axes would act the same."""
+    import numpy as np
+
+    if array.size < 2 or array.dtype.kind == "T":  # whose items point into their own array
+        return NotImplemented
+    items, places = core_of(array)
+    repeats, has_gaps = items.size < array.size, array.dtype.kind in "fc"
+    unrepeated = math.prod(n for n, step in zip(array.shape, array.strides, strict=True) if step)
+    if repeats and items.size == unrepeated and (items.size == 1 or not has_gaps):
+        return NotImplemented  # see `reduce_broadcast`
+    is_dense = items.flags.c_contiguous and all(step >= 0 for _, step in places)
+    if not repeats and (is_dense or not has_gaps):
+        return NotImplemented
+    if items.flags.c_contiguous:
+        base, units = items.reshape(-1), [each // array.itemsize for each in items.strides]
+    else:
+        units = [1 + (has_gaps and items.strides[-1] != array.itemsize)]
+        for count in items.shape[:0:-1]:
+            units.insert(0, units[0] * (count + has_gaps))
+        base = np.zeros(units[0] * (len(items) - (items.ndim == 1)) + 1, array.dtype)
+        load_view(base, items.shape, 0, units, True)[...] = items
+    steps = [units[axis] * step for axis, step in places]
+    start = sum(-step * (n - 1) for step, n in zip(steps, array.shape, strict=True) if step < 0)
+    return load_view, (base, array.shape, start, steps, array.flags.writeable or not repeats)
+
+
+def load_view(base: Any, shape: Any, start: int, steps: list[int], writeable: bool) -> Any:
+    """Stored results name this function."""
+    from numpy.lib.stride_tricks import as_strided
+
+    strides = [step * base.itemsize for step in steps]
+    return as_strided(base[start:], shape, strides, writeable=writeable)
+
+
+def reduce_broadcast(array: Any) -> Any:
+    """Stores each repeated item once. It is loaded whole, so that a task may write to it."""
+    import numpy as np
+
+    core = array[tuple(slice(None if stride else 1) for stride in array.strides)]
+    if core.size == array.size:
+        return NotImplemented
+    return np.ndarray.copy, (Call(np.broadcast_to, (core, array.shape)),)

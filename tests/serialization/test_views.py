@@ -1,0 +1,103 @@
+"""A stored view or masked array acts as it did before it was stored."""
+
+import numpy as np
+import pytest
+from numpy.lib.stride_tricks import sliding_window_view
+
+from slackwater.config.limits import KIB
+from slackwater.serialization import deserialize, in_former_way, serialize
+
+
+def round_trip(value):
+    return deserialize(memoryview(bytearray(serialize(value).tobytes())))
+
+
+def random_view(rng, dtype):
+    shape = rng.integers(1, [30_000, 300, 40][ndim := rng.integers(3)], ndim + 1)
+    view = (rng.normal(size=shape) * 1000).astype(dtype)
+    for _ in range(rng.integers(1, 4)):
+        axis = rng.integers(view.ndim)
+        match rng.integers(6):
+            case 0:
+                view = view.transpose(rng.permutation(view.ndim))
+            case 1 if view.size < 50_000:
+                width = rng.integers(1, min(view.shape[axis], 9) + 1)
+                view = sliding_window_view(view, width, axis)
+            case 2 if view.size < 50_000:
+                view = np.broadcast_to(view, (3, *view.shape))
+            case _:
+                edge = min(int(rng.integers(3)), view.shape[axis] - 1)
+                cut = slice(edge, None), slice(None, None, rng.choice([1, 1, 2, 3, -1, -2]))
+                for each in cut:
+                    view = view[(slice(None),) * axis + (each,)]
+    return view
+
+
+@pytest.mark.parametrize("dtype", ["f8", "f4", "c16", "g", ">f8"])
+def test_totals_of_a_view_keep_their_last_bits(dtype):
+    rng = np.random.default_rng(0)
+    for _ in range(200):
+        view = random_view(rng, dtype)
+        copy = round_trip(view)
+        assert copy.dtype == view.dtype and np.array_equal(copy, view)
+        for axis in (None, *range(view.ndim)):
+            assert np.array_equal(copy.sum(axis), view.sum(axis)), (view.shape, view.strides)
+        assert serialize(copy).checksum() == serialize(view).checksum()
+
+
+@pytest.mark.parametrize("dtype", ["i2", "M8[s]", "U5", object, np.dtypes.StringDType()])
+def test_views_of_other_types_keep_their_items(dtype):
+    rng = np.random.default_rng(1)
+    for _ in range(50):
+        view = random_view(rng, "i8")[..., :50]
+        view = view.astype(dtype)[::-2]
+        for each in (view, np.broadcast_to(view, (2, *view.shape))):
+            copy = round_trip(each)
+            assert copy.dtype == each.dtype and np.array_equal(copy, each)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "i4", "m8[s]", object])
+def test_windows_are_stored_with_each_item_once(dtype):
+    matrix = np.arange(400 * 600).astype(dtype).reshape(400, 600)
+    for items in (matrix[7], matrix[:, 7], matrix[:100, :100]):
+        windows = sliding_window_view(items, (30,) * items.ndim)[::2]
+        assert serialize(windows).size < 2 * items.nbytes + KIB
+        copy = round_trip(windows)
+        assert np.array_equal(copy[::7], windows[::7]) and not copy.flags.writeable
+
+
+def test_a_block_of_zeros_can_be_written_to():
+    zeros = round_trip(np.broadcast_to(0.0, (50, 50)))
+    zeros[0, 0] = 1
+    assert zeros.sum() == 1
+
+
+def test_a_gap_holds_nothing_of_the_larger_array():
+    one, other = np.zeros((2, 50, 50))
+    other[:, 20:] = 7
+    assert serialize(one[:, :20]).tobytes() == serialize(other[:, :20]).tobytes()
+    assert serialize(one[:, :20]).size < 50 * 21 * 8 + KIB
+
+
+def test_a_hard_mask_stays_hard():
+    sea = round_trip(np.ma.array(np.arange(4.0), mask=[1, 0, 1, 0], hard_mask=True, fill_value=-1))
+    sea[:] = 7
+    assert sea.filled().tolist() == [-1, 7, -1, 7]
+
+
+def test_an_absent_mask_stays_absent():
+    field = np.ma.array(np.arange(1000, dtype=">f4") / 3)
+    copy = round_trip(field)
+    assert copy.mask is np.ma.nomask and copy.dtype == field.dtype
+    assert (copy - copy.mean()).dtype == (field - field.mean()).dtype
+    assert round_trip(np.ma.masked) is np.ma.masked
+
+
+def test_a_task_of_an_earlier_release_stores_views_and_masks_as_it_did():
+    matrix = np.arange(400.0).reshape(20, 20)
+    token = in_former_way.set(True)
+    try:
+        assert round_trip(matrix[::2, 1:]).flags.c_contiguous
+        assert not round_trip(np.ma.array(matrix, hard_mask=True)).hardmask
+    finally:
+        in_former_way.reset(token)
