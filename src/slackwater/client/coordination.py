@@ -26,11 +26,14 @@ from slackwater.client.asynchronous import (
 )
 from slackwater.client.datasets import describe, revive
 from slackwater.client.errors import ClusterError, SessionLost
+from slackwater.client.labels import label_of
+from slackwater.client.results import Deadline
 from slackwater.client.session import UNNUMBERED
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.clients import Settle
 from slackwater.protocol.coordination import Item, Outcome, receipt_number
 from slackwater.system.liveness import this_process
+from slackwater.task import worker
 from slackwater.task.worker import blocked
 
 BRIEF_SECONDS = 0.5  # a task tells its worker of a longer wait
@@ -54,7 +57,7 @@ class _Shared:
 
     @property
     def _label(self) -> str:
-        return f"{self._kind} {self.name!r}"
+        return label_of(self._kind, self.name)
 
     def _arguments(self) -> tuple[Any, ...]:
         return (self.name,)
@@ -85,12 +88,12 @@ class _Shared:
             outcome = msgspec.convert(self._answer(reply, limit), Outcome)
             result.done, result.count = outcome.done, outcome.count
             result.values = [revive(item.data, client) for item in outcome.items if item.data]
-            if isinstance(step, steps.Take) and outcome.items:
+            if outcome.tentative:
                 result.went_back = not self._keep(result.receipt)
         except BaseException:
             result.settle(undo=True)
             raise
-        if not outcome.has_receipt:
+        if result.went_back or not outcome.has_receipt:
             session.unsettled.discard(result.receipt)
         if outcome.silent_holder:
             raise HolderSilent(
@@ -118,7 +121,16 @@ class _Shared:
                     reply, None if limit is None else max(limit, 0) + ANSWER_SECONDS
                 )
         except TimeoutError:
-            raise TimeoutError(f"the scheduler gave no answer on the {self._label}") from None
+            raise TimeoutError(
+                f"the scheduler gave no answer on the {self._label}. The call will not be sent "
+                "again, but it is not known whether it had taken effect"
+            ) from None
+
+    def _do_until_kept(self, step: steps.Step, timeout: Timeout, waits: bool = True) -> _Result:
+        deadline = Deadline(seconds(timeout))
+        while (result := self._do(step, deadline.left(), waits=waits)).went_back:
+            pass
+        return result
 
     def _count(self) -> int:
         return self._do(steps.Count(self._label)).count
@@ -129,7 +141,7 @@ class _Result:
         self.client, self.receipt = client, receipt
         self.done, self.count = False, 0
         self.values: list[Any] = []
-        self.went_back = False  # to their queue, since the link broke as they were taken
+        self.went_back = False  # its values or lease, since this client fell silent meanwhile
 
     def settle(self, undo: bool, wait: bool = False) -> None:
         """If the session is lost first, the next one's greeting leaves the receipt out."""
@@ -142,13 +154,13 @@ class _Result:
                 self.client.session.commit(Settle(UNNUMBERED, self.receipt, undo))
 
 
-_held: dict[_Result, int] = {}  # this process's leases, with the threads that acquired them
+_held: dict[_Result, threading.Thread] = {}  # this process's leases, with those that took them
 
 
 def release_abandoned() -> None:
-    """Ends the leases that this thread still has. A task process calls it as each task ends."""
+    """Ends the leases of this thread, and of those that have ended. Called as each task ends."""
     for lease, thread in list(_held.items()):
-        if thread == threading.get_ident():
+        if thread is threading.current_thread() or not thread.is_alive():
             _abandon(lease)
 
 
@@ -171,12 +183,14 @@ class _Leased(_Shared):
     def _acquire(self, needed: int, limit: int, blocking: bool, timeout: Timeout) -> bool:
         if not blocking and timeout is not None:
             raise ValueError("can't specify a timeout for a non-blocking call")
-        process = this_process(self.client.link.host)
+        process = this_process(
+            self.client.link.host, worker.current.name if worker.task and worker.current else ""
+        )
         step = steps.Acquire(self._labels, needed, limit, process)
-        lease = self._do(step, timeout, waits=blocking)
+        lease = self._do_until_kept(step, timeout, blocking)
         if lease.done:
             self._leases.append(lease)
-            _held[lease] = threading.get_ident()
+            _held[lease] = threading.current_thread()
             when_returned(lambda claimed: None if claimed else self._give_up(lease))
         return lease.done
 
@@ -290,7 +304,7 @@ class MultiLock(_Leased):
 
     @property
     def _labels(self) -> list[str]:
-        return [f"{self._kind} {name!r}" for name in self.lock_names]
+        return [label_of(self._kind, name) for name in self.lock_names]
 
     def acquire(
         self, blocking: bool = True, timeout: Timeout = None, num_locks: int | None = None
@@ -338,7 +352,9 @@ class Variable(_Shared):
 
     def set(self, value: Any, timeout: Timeout = None) -> None:
         data, leases = describe(value, self.client)
-        self._do(steps.Set(self._label, Item(data, list(leases)), owned=True), timeout)
+        step = steps.Set(self._label, Item(data, list(leases)), owned=True)
+        if not self._do(step, timeout).done:
+            raise TimeoutError(f"the {self._label} could not be set within {timeout}")
 
     def get(self, timeout: Timeout = None) -> Any:
         """Waits until it has been set."""
@@ -390,8 +406,7 @@ class Queue(_Shared):
         count = 0 if batch is True else int(batch) or 1
         if count < 0:
             raise ValueError(f"can't get {count} values")
-        while (result := self._do(steps.Take(self._label, count), timeout)).went_back:
-            pass
+        result = self._do_until_kept(steps.Take(self._label, count), timeout)
         if not result.done:
             raise TimeoutError(f"the {self._label} had too few values after {timeout}")
         return result.values if batch else result.values[0]

@@ -82,6 +82,7 @@ class Outgoing:
     values: list[Value] = field(default_factory=list)
     seen: list[tuple[int, int]] = field(default_factory=list)  # delivered, and being released
     finished: list[int] = field(default_factory=list)  # and being released
+    deadline: float | None = None  # of a Coordinate, however often it is sent
 
     @property
     def is_sendable(self) -> bool:
@@ -237,7 +238,8 @@ class Session:
         request = Coordinate(next(self._numbers), step, seconds)
         self.unsettled.add(receipt_number(self.number, request.request))
         reply: Reply[Any] = Reply()
-        self._post(Outgoing(request, _size_of(request), reply))
+        deadline = None if seconds is None else time.monotonic() + seconds
+        self._post(Outgoing(request, _size_of(request), reply, deadline=deadline))
         return request.request, reply
 
     def settle(self, receipt: int, undo: bool) -> None:
@@ -309,6 +311,8 @@ class Session:
         size, awaited = 0, False
         while self._unsent and size < FRAME_BYTES and self._unsent[0].is_sendable:
             item = self._unsent.popleft()
+            if item.deadline is not None and isinstance(item.message, Coordinate):
+                item.message.seconds = max(item.deadline - time.monotonic(), 0.0)
             if item.size > PART_BYTES and not isinstance(item.message, Change):
                 self._unsent.extendleft(
                     Outgoing(part, PART_BYTES) for part in reversed([*in_parts(item.message)])
@@ -403,12 +407,17 @@ class Session:
                     item.finished += self._collected.intersection(change.keys)
                     self._collected.difference_update(change.keys)
                 if isinstance(change, Settle):
-                    self._requests.pop(change.receipt - receipt_number(self.number, 0), None)
+                    self._give_up(change.receipt - receipt_number(self.number, 0))
             case Collect(request, []):
                 self._requests.pop(request, None)
             case Collect(request) | Ask(request) | Coordinate(request):
                 self._requests[request] = item
         self._unsent.append(item)
+
+    def _give_up(self, request: int) -> None:
+        """It may be waiting for a connection, and must not take effect now that it has raised."""
+        if (item := self._requests.pop(request, None)) is not None:
+            self._unsent = deque(each for each in self._unsent if each is not item)
 
     def _acknowledge(self, seq: int) -> None:
         size = 0

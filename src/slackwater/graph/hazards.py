@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import io
 import itertools
+import os
 import sys
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -17,7 +18,6 @@ import cloudpickle
 import numpy as np
 from dask.utils import SerializableLock
 
-from slackwater.dask_compat.array_locks import FOR_STORE
 from slackwater.graph.batch import GraphError
 from slackwater.graph.nodes import qualified_name
 
@@ -77,8 +77,6 @@ def _store_chunk(
     _check_target(out)
     if (shared := _partly_written(out, index, region)) is None:
         return load_store_chunk(x, out, index, region, lock, *args, **kw)
-    if str(getattr(lock, "token", "")).startswith(FOR_STORE):
-        lock = False
     with ExitStack() as held:
         for chunk in shared:  # every task takes them in the same order
             held.enter_context(SerializableLock(chunk))
@@ -105,10 +103,19 @@ def _partly_written(target: Any, index: Any, region: Any) -> list[str] | None:
             [(at, step == 1 and start <= at < min(at + width, length) <= stop) for at in starts]
         )
     return [
-        f"{target.store}/{target.path}/{[at for at, _ in chunk]}"
+        f"{_location(target)}/{[at for at, _ in chunk]}"
         for chunk in itertools.product(*spans)
         if not all(is_whole for _, is_whole in chunk)
     ]
+
+
+def _location(array: Any) -> str:
+    """The same for every handle of one Zarr array. Other arrays may share it."""
+    store = array.store
+    if isinstance(root := getattr(store, "root", getattr(store, "path", None)), str | os.PathLike):
+        is_local = getattr(getattr(store, "fs", None), "local_file", not hasattr(store, "fs"))
+        return (os.path.realpath if is_local else os.path.normpath)(os.path.join(root, array.path))
+    return f"{type(store).__name__}/{array.path}"
 
 
 def _check_target(target: Any) -> None:

@@ -27,6 +27,7 @@ class Process(Struct, array_like=True, frozen=True):
     pid: int
     started: int
     host: str = ""  # where workers in that place are likely to be
+    worker: str = ""  # the name of the one whose task process it is
 
 
 class Item(Record):
@@ -77,7 +78,7 @@ class Take(Message):
 
 
 class Keep(Message):
-    """Makes a `Take` final, unless its items have gone back. Only then may they be used.
+    """Makes a tentative `Take` or lease final, unless it has gone back. Only then may it be used.
 
     It can be asked again in a later session, so the client can always learn which it was.
     """
@@ -123,3 +124,4 @@ class Outcome(Record):
     has_receipt: bool = False
     silent_holder: str = ""  # describes it
     listed: list[InUse] = []
+    tentative: bool = False  # until a `Keep`

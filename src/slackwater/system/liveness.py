@@ -10,8 +10,8 @@ from slackwater.protocol.coordination import Process
 _THREADS, _STARTED = 17, 19  # among the fields of /proc/PID/stat that follow the command's name
 
 
-def this_process(host: str) -> Process:
-    return Process(_place(), os.getpid(), int(_stat("self")[_STARTED]), host)
+def this_process(host: str, worker: str = "") -> Process:
+    return Process(_place(), os.getpid(), int(_stat("self")[_STARTED]), host, worker)
 
 
 def has_ended(process: Process) -> bool:

@@ -4,7 +4,8 @@ A lease ends only when its holder releases it or says goodbye, when its process 
 ended, or when a user clears it. Silence proves nothing, so it only fails those who wait.
 
 An item leaves its queue only when its getter says that it has it, and the getter uses it only once
-that is on disk. So silence neither loses an item nor hands it out twice.
+that is on disk. So silence neither loses an item nor hands it out twice. A lease that was waited
+for is confirmed in the same way, as its waiter may have been lost meanwhile.
 """
 
 from __future__ import annotations
@@ -20,7 +21,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.quota import Quota
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Session
+from slackwater.core.state.records import Session, Worker
 from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.base import session_of
@@ -29,6 +30,7 @@ from slackwater.protocol.coordination import Item, Outcome, Process, receipt_num
 
 SUSPECT_SECONDS = 2.5  # of silence from a holder that is connected; a live client pings sooner
 SILENT_SECONDS = 30.0  # of silence from a holder, after which those who wait for it are told
+PATIENCE_SECONDS = 10.0  # for which a change waits for a state folder that takes no writes
 
 
 _Line = tuple[str, type]  # a name, and a kind of step
@@ -44,6 +46,7 @@ class _Waiter:
     request: int
     step: steps.Step
     deadline: float
+    came: float
 
     @property
     def number(self) -> int:
@@ -79,6 +82,7 @@ class Coordination:
         self._quota = quota
         self._names = names
         self._early: dict[int, _Waiter] = {}  # came before the state folder could be trusted
+        self._stalled: dict[int, _Waiter] = {}  # until the state folder takes writes again
         self._waiters: dict[int, _Waiter] = {}  # by the receipt that each would get
         self._lines: dict[_Line, dict[_Waiter, None]] = {}
         self._changed: dict[str, None] = {}  # names whose waiters may now be served
@@ -87,7 +91,7 @@ class Coordination:
 
     def ask(self, session: Session, message: steps.Coordinate) -> None:
         deadline = inf if message.seconds is None else self._cluster.now + message.seconds
-        waiter = _Waiter(session, message.request, message.step, deadline)
+        waiter = _Waiter(session, message.request, message.step, deadline, self._cluster.now)
         self._withdraw(waiter.number)
         if (receipt := self._shared.receipt(waiter.number)) is not None:
             return self._answer(waiter, self._outcome_of(receipt))
@@ -162,6 +166,8 @@ class Coordination:
     def tick(self) -> None:
         while self._early and not self._names.doubts_items:
             self._begin(self._early.pop(next(iter(self._early))))
+        for waiter in list(self._stalled.values()):
+            self._try(waiter)
         for waiter in [w for w in self._waiters.values() if w.deadline <= self._cluster.now]:
             self._answer(waiter, Outcome(done=False))
         self._serve()
@@ -170,6 +176,9 @@ class Coordination:
         self._names.cycle()
         holders = {self._owner(number) for number, _ in self._leases()}
         self._silence = {each: self._silence.get(each, 0) + elapsed for each in holders}
+        for number, lease in list(self._leases()):
+            if lease.tentative and self._silence[self._owner(number)] > SUSPECT_SECONDS:
+                self.settle(number, undo=True)
         if max(self._silence.values(), default=0) > SILENT_SECONDS:
             for waiter in list(self._waiters.values()):
                 if isinstance(waiter.step, steps.Acquire) and (who := self._obstacle(waiter.step)):
@@ -180,7 +189,9 @@ class Coordination:
         self._waiters[waiter.number] = waiter
         for line in waiter.lines:
             self._lines.setdefault(line, {})[waiter] = None
-        self._try(waiter)
+        self._try(waiter, at_once=True)
+        if isinstance(waiter.step, steps.Take):  # it makes room for as many as it waits for
+            self._changed[waiter.step.name] = None
         if waiter.deadline <= self._cluster.now and waiter.number in self._waiters:
             self._answer(waiter, Outcome(done=False))
 
@@ -204,6 +215,7 @@ class Coordination:
                 lease
                 for number, lease in leases.items()
                 if self._silence.get(self._owner(number), 0) > SILENT_SECONDS
+                and not self._is_vouched_for(lease.process)
             ]
             if len(silent) >= step.limit:
                 described.append(
@@ -212,6 +224,11 @@ class Coordination:
                 )
         return described[0] if len(names) - len(described) < step.needed and described else ""
 
+    def _is_vouched_for(self, process: Process | None) -> bool:
+        """A task that keeps the interpreter's lock can't speak, but its worker does."""
+        worker = self._cluster.workers.get(process.worker) if process else None
+        return bool(process and worker and is_beside(worker, process))
+
     def _serve(self) -> None:
         while self._changed:
             name, _ = self._changed.popitem()
@@ -219,9 +236,15 @@ class Coordination:
                 if line := self._lines.get((name, kind)):
                     self._try(next(iter(line)))
 
-    def _try(self, waiter: _Waiter) -> None:
+    def _try(self, waiter: _Waiter, at_once: bool = False) -> None:
+        self._stalled.pop(waiter.number, None)
+        is_patient = self._cluster.now - waiter.came < PATIENCE_SECONDS
+        is_change = isinstance(waiter.step, steps.Set | steps.Append)
+        if is_change and is_patient and self._cluster.history.error:
+            self._stalled[waiter.number] = waiter
+            return
         try:
-            if (outcome := self._attempt(waiter)) is not None:
+            if (outcome := self._attempt(waiter, at_once)) is not None:
                 self._answer(waiter, outcome)
         except _Refusal as refusal:
             self._withdraw(waiter.number)
@@ -234,6 +257,7 @@ class Coordination:
 
     def _withdraw(self, number: int) -> None:
         self._early.pop(number, None)
+        self._stalled.pop(number, None)
         if (waiter := self._waiters.pop(number, None)) is None:
             return
         for line in waiter.lines:
@@ -245,11 +269,11 @@ class Coordination:
     def _is_first(self, waiter: _Waiter, name: str) -> bool:
         return next(iter(self._lines.get((name, type(waiter.step)), [waiter]))) is waiter
 
-    def _attempt(self, waiter: _Waiter) -> Outcome | None:
+    def _attempt(self, waiter: _Waiter, at_once: bool) -> Outcome | None:
         """None if it must wait."""
         step, shared, user = waiter.step, self._shared, waiter.session.user
         if isinstance(step, steps.Acquire):
-            return self._acquire(waiter, step)
+            return self._acquire(waiter, step, at_once)
         if isinstance(step, steps.List):
             return Outcome(listed=[*map(self._in_use, sorted({*shared.lists, *shared.leases}))])
         if isinstance(step, steps.Keep):
@@ -271,9 +295,12 @@ class Coordination:
             case steps.Take(_, count) if len(rows) >= count:
                 taken = [rows[at] for at in range(count)] if count else list(rows)
                 return self._record(waiter, StoredReceipt(user, taken=taken, tentative=bool(taken)))
-            case steps.Append(name, item, limit) if not limit or len(rows) < limit:
+            case steps.Append(name, item, limit) if not limit or len(rows) < max(
+                limit, self._wanted(name)
+            ):
                 self._check_room(waiter, item)
-                return self._record(waiter, StoredReceipt(user, added=self._add(name, user, item)))
+                row = self._add(name, user, item, owned=True)
+                return self._record(waiter, StoredReceipt(user, added=row))
             case steps.Set(name, item, owned):
                 self._check_room(waiter, item)
                 self._clear(waiter, name)
@@ -284,7 +311,7 @@ class Coordination:
                 return self._record(waiter, StoredReceipt(user))
         return None
 
-    def _acquire(self, waiter: _Waiter, step: steps.Acquire) -> Outcome | None:
+    def _acquire(self, waiter: _Waiter, step: steps.Acquire, at_once: bool) -> Outcome | None:
         free = []
         for name in dict.fromkeys(step.names):
             leases = self._shared.leases.get(name, {})
@@ -295,13 +322,19 @@ class Coordination:
         if len(free) < step.needed:
             return None
         lease = StoredReceipt(waiter.session.user, free[: step.needed], step.limit, step.process)
-        return self._record(waiter, lease)
+        return self._record(waiter, replace(lease, tentative=not at_once))
+
+    def _wanted(self, name: str) -> int:
+        """How many items the first getter waits for, which may be more than the list's limit."""
+        first = next(iter(self._lines.get((name, steps.Take), ())), None)
+        return first.step.count if first and isinstance(first.step, steps.Take) else 0
 
     def _keep(self, number: int) -> Outcome:
         receipt = self._shared.receipt(number)
         if receipt is not None and receipt.tentative:
-            _check_current(item := self._shared.items[receipt.taken[0]])
-            self._names.items_changed(item.name)
+            if receipt.taken:
+                _check_current(item := self._shared.items[receipt.taken[0]])
+                self._names.items_changed(item.name)
             self._durable.commit(Shelf.RECEIPT, number, replace(receipt, tentative=False))
         return Outcome(done=receipt is not None)
 
@@ -319,7 +352,7 @@ class Coordination:
             raise _Refusal(objection)
         self._cluster.history.reserve(size)
 
-    def _add(self, name: str, user: str, item: Item, owned: bool = False) -> int:
+    def _add(self, name: str, user: str, item: Item, owned: bool) -> int:
         row = self._shared.last_row + 1
         self._durable.commit(Shelf.ITEM, row, StoredItem(name, user, item.data, item.keys, owned))
         self._names.items_changed(name)
@@ -347,7 +380,8 @@ class Coordination:
 
     def _outcome_of(self, receipt: StoredReceipt) -> Outcome:
         taken = [_item_of(self._shared.items[row]) for row in receipt.taken]
-        return Outcome(items=[receipt.read] if receipt.read else taken, has_receipt=True)
+        items = [receipt.read] if receipt.read else taken
+        return Outcome(items=items, has_receipt=True, tentative=receipt.tentative)
 
     def _settle(self, number: int, undo: bool) -> None:
         shared = self._shared
@@ -364,6 +398,10 @@ class Coordination:
             self._names.items_changed(shared.items[receipt.added].name)
             self._durable.commit(Shelf.ITEM, receipt.added, None)
         self._durable.commit(Shelf.RECEIPT, number, None)
+
+
+def is_beside(worker: Worker, process: Process) -> bool:
+    return worker.identity is not None and worker.identity.place == process.place
 
 
 def _check_current(item: StoredItem) -> None:

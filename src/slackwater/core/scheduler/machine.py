@@ -12,7 +12,7 @@ from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.manager import Guard
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.clients import Clients
-from slackwater.core.scheduler.coordination import Coordination
+from slackwater.core.scheduler.coordination import Coordination, is_beside
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.events import Event, Lead, Ready, Write
@@ -138,10 +138,10 @@ class SchedulerMachine:
         return {result.key: result.checksum for result in results}
 
     def suspects(self) -> dict[Process, list[str]]:
-        """The processes that may have ended, each with the workers on its host."""
+        """The processes that may have ended, each with the workers that can tell."""
         workers = self.cluster.workers.values()
         return {
-            process: [worker.address for worker in workers if worker.host == process.host]
+            process: [w.address for w in workers if w.host == process.host or is_beside(w, process)]
             for process in self.clients.suspects()
         }
 

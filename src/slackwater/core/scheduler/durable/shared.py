@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from bisect import insort
 from collections import deque
 
@@ -11,6 +12,9 @@ from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
 from slackwater.protocol.base import session_of
 
 ROW_BYTES = 64  # that an item costs its user, beside its name and data
+_QUOTED = r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\""""
+# Folders of format 3 and before tell a name such as np.int64(7) from the equal plain one.
+_NUMPY_NAME = re.compile(rf"({_QUOTED})|\bnp\.(?:u?int\d+|str_)\(({_QUOTED}|-?\d+)\)")
 
 
 class Shared:
@@ -33,6 +37,8 @@ class Shared:
         return row in self.items and row not in self._taken
 
     def apply_item(self, row: int, item: StoredItem | None) -> None:
+        if item is not None and "np." in item.name:
+            item.name = _NUMPY_NAME.sub(lambda found: found[1] or found[2], item.name)
         if item is not None and row in self.items:
             self.items[row] = item  # it has been found to be outdated
         elif item is not None:
@@ -62,6 +68,7 @@ class Shared:
                 self._list(row)
         if receipt is not None:
             self.receipts.setdefault(session, {})[number] = receipt
+            self.last_row = max(self.last_row, receipt.added)  # which an undo would still delete
             for name in receipt.leased:
                 self.leases.setdefault(name, {})[number] = receipt
             for row in receipt.taken:
