@@ -1,6 +1,6 @@
 # A retiring worker offers a result only to the emptiest worker, though that has no room
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core under faults
 - **Showed as:** A worker with a 200 MiB result gets SIGTERM. One other worker holds no results, but
@@ -9,7 +9,8 @@ Status: open
 - **Cause:** `_Targets.choose` ranks workers by their results alone, and remembers no refusal. The
   busy worker declines after 10 s, and is chosen again. By the code, `replicate` and `scatter`
   choose the same way.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Workers are ranked by their tasks' memory as well as their results, and one that has
+  declined goes last for 30 s.
+- **Cost:** None.
 - **Test:**
   `tests/found/test_drain_asks_only_the_emptiest_worker.py::test_a_result_is_handed_to_the_worker_with_room`

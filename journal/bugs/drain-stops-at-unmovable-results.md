@@ -1,6 +1,6 @@
 # 256 results that can't move keep all later ones on a retiring worker
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core under faults
 - **Showed as:** A worker holds 300 unpicklable results, and then an ordinary unseeded one. It gets
@@ -8,7 +8,7 @@ Status: open
   worker.
 - **Cause:** `Orders._drain` looks only at the first `ORDERED_AT_ONCE` results that the worker
   holds, and never gets past those that can't move.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Each tick takes a worker's oldest results, and a further page of the others in turn.
+- **Cost:** None.
 - **Test:**
   `tests/found/test_drain_stops_at_unmovable_results.py::test_a_result_is_handed_over_from_behind_unpicklable_ones`

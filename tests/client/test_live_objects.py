@@ -15,7 +15,7 @@ import pytest
 from dask.utils import SerializableLock
 from xarray.backends import locks as xarray_locks
 
-from slackwater import wait
+from slackwater import WorkerPlugin, get_client, get_worker, wait
 
 
 def add_one(path, find_lock):
@@ -99,3 +99,27 @@ def test_bags_of_generators_can_be_zipped_and_fetched(client):
     bags = [db.from_sequence([n], 1).map_partitions(lambda part: reusing(part[0])) for n in (3, 4)]
     sums = db.map_partitions(lambda a, b: (x[0] + y[0] for x, y in zip(a, b, strict=False)), *bags)
     assert sums.compute(scheduler=client.get) == [0, 2, 4]
+
+
+def test_a_lock_that_a_task_or_a_plugin_made_excludes_too(fleet):
+    class Store(WorkerPlugin):
+        lock = SerializableLock()
+
+        def setup(self, worker):
+            with self.lock:
+                worker.lock = self.lock
+
+    def is_taken(lock=None):
+        return not (lock or get_worker().lock).acquire(blocking=False)
+
+    def hold_plugins():
+        with get_worker().lock:
+            return get_client().submit(is_taken, pure=False).result()
+
+    def hold_own():
+        with (lock := SerializableLock()):
+            return get_client().submit(is_taken, lock).result()
+
+    client = fleet.start(workers=2, cap="400MiB")
+    client.register_plugin(Store())
+    assert client.submit(hold_plugins).result(60) and client.submit(hold_own).result(60)

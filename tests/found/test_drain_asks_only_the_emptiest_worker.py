@@ -11,7 +11,6 @@ from tests.deploy.processes import eventually
 MIB = 1 << 20
 
 
-@pytest.mark.xfail(strict=True, reason="a worker that declines a copy is asked again for ever")
 @pytest.mark.parametrize("busy_mib", [300])
 def test_a_result_is_handed_to_the_worker_with_room(fleet, busy_mib):
     client = fleet.start(3, cap="512MiB")

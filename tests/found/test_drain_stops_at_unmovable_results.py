@@ -10,7 +10,6 @@ from tests.cluster.fleet import holders
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="draining looks only at a worker's first 256 results")
 @pytest.mark.parametrize("count", [300])
 def test_a_result_is_handed_over_from_behind_unpicklable_ones(fleet, count):
     client = fleet.start(1, cap="512MiB")

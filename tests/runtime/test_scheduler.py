@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 import uvloop
+import xxhash
 from msgspec.msgpack import Decoder
 
 from slackwater.config.settings import SchedulerSettings
@@ -17,7 +18,8 @@ from slackwater.net.links import Purpose, WrongToken, connect
 from slackwater.net.listener import Listener
 from slackwater.net.tokens import user_token
 from slackwater.protocol import clients, workers
-from slackwater.protocol.base import Rejected
+from slackwater.protocol.base import COUNTER_BITS, Rejected, as_checksum
+from slackwater.protocol.transfers import Put, PutDone
 from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
 from slackwater.runtime import scheduler as driver
@@ -182,3 +184,40 @@ def test_a_leader_that_stops_marks_nothing_after_its_standbys_links_close(tmp_pa
         uvloop.run(main(journal))
     gc.unfreeze()
     assert order[:2] == ["stop marking", "close"]
+
+
+def test_a_bad_upload_closes_only_its_own_link(play):
+    key, value = 1 << COUNTER_BITS, bytes(100_000)
+
+    def checksum(data):
+        return as_checksum(xxhash.xxh3_64_intdigest(data))
+
+    async def is_stored(running, token, put, data):
+        with contextlib.closing(await connect(running.address, token, Purpose.DATA)) as channel:
+            channel.send(put), channel.write(data)
+            with contextlib.suppress(OSError):
+                return not (await asyncio.wait_for(channel.receive(Decoder(PutDone)), 30)).error
+        return False
+
+    async def story(running):
+        ann = await running.call(clients.ClientHello(1, "ann"))
+        ann.send([clients.Ask(1, "set_user", {"name": "bob", "ticket": 5})])
+        await expect(ann, clients.Answer)
+        assert await is_stored(running, TOKEN, Put(key, len(value), checksum(value)), value)
+        literal = clients.Literal(len(value), checksum(value))
+        spec = clients.TaskSpec(key, "table", 0, [], b"", literal=literal)
+        ann.send([clients.Submit(1, 0, "job", 0, ["group"], [spec], [key])])
+        await expect(ann, clients.Ack(1))
+        bob, other = user_token(TOKEN, 5), Put(key, 1, checksum(b"x"))
+        for token, put in [
+            (bob, other),
+            (TOKEN, other),
+            (bob, Put(key + 1, 1, other.checksum)),
+            (TOKEN, Put(key + 1, -1, 1)),
+            (TOKEN, Put(-1, 1, other.checksum)),
+        ]:
+            assert not await is_stored(running, token, put, b"x")
+        assert running.journal.literals.contents() == {key: checksum(value)}
+        assert not running.stopped.done()
+
+    play(story)

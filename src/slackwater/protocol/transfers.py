@@ -2,8 +2,14 @@
 
 from __future__ import annotations
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import Message
+
+Natural = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 
 
 class Get(Message):
@@ -40,9 +46,9 @@ class Piece(Message):
 class Put(Message):
     """A literal for the scheduler, followed by its bytes. Answered once it is on disk."""
 
-    key: int
-    size: int
-    checksum: int
+    key: Natural
+    size: Natural
+    checksum: Natural
 
 
 class PutDone(Message):

@@ -67,7 +67,9 @@ class Relay:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
             if not self._machine.accepts(channel.ticket):
                 return
-            joins_run = isinstance(request, Put) and 0 <= request.size <= PUT_RUN_BYTES - run_bytes
+            if isinstance(request, Put) and not self._machine.may_put(channel.ticket, request):
+                return
+            joins_run = isinstance(request, Put) and request.size <= PUT_RUN_BYTES - run_bytes
             if unanswered and not joins_run:
                 await asyncio.wait(unanswered)
                 answer()
@@ -76,7 +78,7 @@ class Relay:
                     await self._send(channel, key, checksum)
             elif isinstance(request, GetSections):
                 await self._send_sections(channel, request)
-            elif 0 <= request.size <= PUT_RUN_BYTES:
+            elif request.size <= PUT_RUN_BYTES:
                 run_bytes = request.size + (run_bytes if unanswered else 0)
                 await channel.receive_into(memoryview(data := bytearray(request.size)))
                 unanswered.append(self._uploads.add(request, data))

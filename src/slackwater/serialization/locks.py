@@ -22,24 +22,31 @@ _process_tokens: set[Hashable] = set()  # of locks that are known to guard only 
 
 
 class ClusterLock:
-    """Takes the place of the `threading.Lock` within a SerializableLock."""
+    """Takes the place of the `threading.Lock` within a SerializableLock.
 
-    def __init__(self, token: Hashable) -> None:
+    Only a task has a client, so outside one it takes that `local` lock after all.
+    """
+
+    def __init__(self, token: Hashable, local: Any, in_task: Callable[[], bool]) -> None:
         self._name = "SerializableLock", str(token)
-        self._held: Any = None
+        self._local, self._in_task = local, in_task
+        self._held: list[Any] = []
+        if local.locked():  # by this process, which is the only one that has its token so far
+            if in_task():
+                self.acquire()
+            self._held.append(local)
 
     def acquire(self, blocking: bool = True, timeout: float | None = -1) -> bool:
         lock = self._lock()
-        acquired: bool = lock.acquire(blocking, None if timeout == -1 else timeout)
+        acquired: bool = lock.acquire(blocking, *(() if timeout in (-1, None) else (timeout,)))
         if acquired:
-            self._held = lock
+            self._held = [lock]
         return acquired
 
     def release(self) -> None:
-        lock, self._held = self._held, None
-        if lock is None:
-            raise RuntimeError("release unlocked lock")
-        lock.release()
+        held, self._held = self._held, []
+        for lock in held or [self._local]:  # which a thread may have been waiting for
+            lock.release()
 
     def locked(self) -> bool:
         return bool(self._lock().locked())
@@ -50,20 +57,33 @@ class ClusterLock:
         self.release()
 
     def _lock(self) -> Any:
-        return importlib.import_module("slackwater").Lock(self._name)
+        return (
+            importlib.import_module("slackwater").Lock(self._name)
+            if self._in_task()
+            else self._local
+        )
 
 
 def share_with_cluster(module: Any, in_task: Callable[[], bool]) -> None:
-    """Changes one of MODULES. Unpickling and copying both pass the token to `__init__`."""
-    kind, original = module.SerializableLock, module.SerializableLock.__init__
+    """Changes one of MODULES. A lock is the cluster's from when its token leaves or arrives."""
+    kind = module.SerializableLock
+    original, state_of = kind.__init__, kind.__getstate__
+
+    def share(self: Any) -> None:
+        if self.token not in _process_tokens and not isinstance(self.lock, ClusterLock):
+            self.lock = kind._locks[self.token] = ClusterLock(self.token, self.lock, in_task)
 
     def initialise(self: Any, token: Hashable | None = None) -> None:
         original(self, token)
-        is_shared = token and token not in _process_tokens and in_task()
-        if is_shared and not isinstance(self.lock, ClusterLock):
-            self.lock = kind._locks[token] = ClusterLock(token)
+        if token:  # as unpickling and copying pass it
+            share(self)
 
-    kind.__init__ = initialise
+    def get_state(self: Any) -> Any:
+        if self.token not in _library_tokens(len(sys.modules)):
+            share(self)
+        return state_of(self)
+
+    kind.__init__, kind.__getstate__ = initialise, get_state
     if hasattr(module, "CombinedLock"):
         _take_in_one_order(module.CombinedLock)
 

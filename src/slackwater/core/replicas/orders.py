@@ -44,15 +44,16 @@ def _check_fit(results: list[Result], pool: list[Worker]) -> None:
 
 
 class _Targets:
-    """Open workers, emptiest first."""
+    """Open workers, emptiest first. Those that have lately declined come last, the latest last."""
 
-    def __init__(self, workers: Iterable[Worker]) -> None:
-        self._heap = [(self._fullness(w), i, w) for i, w in enumerate(workers) if w.open]
+    def __init__(self, workers: Iterable[Worker], now: float) -> None:
+        self._heap = [(self._fullness(w, now), i, w) for i, w in enumerate(workers) if w.open]
         heapify(self._heap)
 
     @staticmethod
-    def _fullness(worker: Worker) -> float:
-        return worker.load + worker.health.on_disk / worker.memory_limit
+    def _fullness(worker: Worker, now: float) -> float:
+        others = (worker.health.on_disk + worker.health.task_memory) / worker.memory_limit
+        return worker.load + others + max(worker.declined_at + ORDER_SECONDS - now, 0.0)
 
     def choose(self, result: Result, count: int, hosts: set[str]) -> list[Worker]:
         """Workers that lack a result, on machines other than `hosts` where there are any."""
@@ -83,7 +84,7 @@ class Orders:
         self._arbiter = arbiter
         self._short: dict[int, Result] = {}  # results with fewer copies than a user asked for
         self._everywhere: set[int] = set()  # short only until another worker joins
-        self._workers = 0
+        self._workers = self._ticks = 0
         self._stopped: set[Worker] = set()
         self._progress: dict[Worker, tuple[int, float]] = {}  # results left, and since when
 
@@ -96,10 +97,10 @@ class Orders:
             self._everywhere.clear()
         elif len(self._everywhere) > 2 * len(cluster.requested_copies):
             self._everywhere &= cluster.requested_copies.keys()
-        self._workers = len(cluster.workers)
+        self._workers, self._ticks = len(cluster.workers), self._ticks + 1
         if not self._short and not cluster.retiring:
             return
-        targets = _Targets(cluster.workers.values())
+        targets = _Targets(cluster.workers.values(), cluster.now)
         for result in list(islice(self._short.values(), ORDERED_AT_ONCE)):
             del self._short[result.key]
             wanted = cluster.requested_copies.get(result.key, 0)
@@ -174,7 +175,7 @@ class Orders:
             pool = cluster.find_workers(names) if names else list(cluster.workers.values())
             pool = [worker for worker in pool if not worker.retiring]
             _check_fit(left[:ORDERED_AT_ONCE], pool)
-            wanted, targets = min(asked, len(pool)), _Targets(pool)
+            wanted, targets = min(asked, len(pool)), _Targets(pool, cluster.now)
             # A literal is safe in the state folder, so its copies can follow when workers resume.
             able = sum(worker.open for worker in pool)
             if cluster.now - began > PAUSE_SECONDS and all(
@@ -234,7 +235,7 @@ class Orders:
 
     def _drain(self, worker: Worker, targets: _Targets) -> None:
         cluster, reason = self._cluster, f"{worker.name} is retiring"
-        for result in list(islice(worker.held.values(), ORDERED_AT_ONCE)):
+        for result in self._next_to_drain(worker):
             if result.key in cluster.requested_copies:
                 self._short[result.key] = result  # too few may be staying for all its copies
             wanted = max(min(cluster.requested_copies.get(result.key, 1), cluster.staying), 1)
@@ -251,6 +252,12 @@ class Orders:
         elif worker not in self._stopped and self._is_stuck(worker):
             # Whoever asked may have gone, so giving up can't be left to them.
             self._membership.reinstate(worker)
+
+    def _next_to_drain(self, worker: Worker) -> list[Result]:
+        """Its oldest results, and the others in turn, since the oldest may be unable to move."""
+        held, pages = worker.held.values(), max(len(worker.held) - 1, 0) // ORDERED_AT_ONCE
+        start = (self._ticks % pages + 1) * ORDERED_AT_ONCE if pages else len(held)
+        return [*islice(held, ORDERED_AT_ONCE), *islice(held, start, start + ORDERED_AT_ONCE)]
 
     def _is_stuck(self, worker: Worker) -> bool:
         now = self._cluster.now

@@ -26,6 +26,7 @@ from slackwater.core.state.facts import Fact
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.protocol.base import Cause, Failure, session_of
 from slackwater.protocol.coordination import Process
+from slackwater.protocol.transfers import Put
 
 T = TypeVar("T")
 
@@ -147,6 +148,17 @@ class SchedulerMachine:
 
     def accepts(self, ticket: int) -> bool:
         return self.clients.accepts(ticket)
+
+    def may_put(self, ticket: int, put: Put) -> bool:
+        """A user uploads only under its own sessions' keys, and changes no stored literal."""
+        session, user = (
+            self.cluster.sessions.get(session_of(put.key)),
+            self.durable.tickets.get(ticket),
+        )
+        if session is None or not put.checksum or (user and user is not session.principal):
+            return False
+        known = self.cluster.result(put.key)
+        return known is None or (known.literal and known.checksum == put.checksum)
 
     def user_of(self, link: events.Link) -> str:
         return session.user if (session := self.links.sessions.get(link)) else ""
