@@ -41,6 +41,17 @@ groups:
           summary: Workers are frozen, or the scheduler is cut off from them.
           action: "`slackwater status` names them."
 
+      # A silent worker is dropped within seconds, and then counts as absent for an hour.
+      - alert: SlackwaterWorkersLost
+        expr: >
+          sum without (worker) (slackwater_worker_absent)
+            > 0.1 * (sum without (state) (slackwater_workers) > 0)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Over a tenth as many workers are frozen, cut off or dead as are working.
+          action: "`slackwater status` says which were lost, and why."
+
       - alert: SlackwaterStateFolder
         expr: slackwater_state_failing > 0 or slackwater_state_full > 0
         for: 1m

@@ -5,9 +5,10 @@ import time
 
 import pytest
 
-from slackwater import Client, LocalCluster
+from slackwater import Client, Event, LocalCluster, Queue, secede
 from slackwater.config.limits import GIB, MIB
 from slackwater.protocol import workers
+from slackwater.protocol.clients import Options
 from tests.cluster.rig import eventually
 from tests.core.desk import Desk
 
@@ -44,3 +45,28 @@ def test_kept_results_call_for_workers_and_a_chain_for_only_one():
     assert client.ask("status").value["wanted_workers"] == 1
     desk.cluster.in_memory += 2000 * MIB
     assert client.ask("status").value["wanted_workers"] == 3
+
+
+def test_ranks_call_for_a_slot_each():
+    desk = Desk()
+    desk.worker("w", health=workers.Health(room=GIB))
+    client = desk.client(1)
+    client.batch(*(client.spec(options=Options(gang=(1, 3))) for _ in range(3)))
+    assert client.ask("status").value["wanted_workers"] == 3
+
+
+def test_it_grows_beside_tasks_that_have_seceded():
+    def coordinator():
+        secede()
+        Queue("seceded").put(True)
+        Event("never").wait()
+
+    with LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="256MiB") as cluster:
+        client = Client(cluster, set_as_default=False)
+        waiting = [client.submit(coordinator, pure=False, workers=[n]) for n in cluster.workers]
+        assert Queue("seceded", client).get(60, batch=2) and len(waiting) == 2
+        adaptive = cluster.adapt(minimum=1, maximum=3, interval="50ms", wait_count=5)
+        eventually(lambda: list(adaptive._targets) == [1] * 5)
+        backlog = client.map(time.sleep, [2] * 100, pure=False)
+        eventually(lambda: [w["state"] for w in client.ask("workers")] == ["running"] * 3, 30)
+        client.cancel(backlog)

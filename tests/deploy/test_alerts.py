@@ -14,6 +14,11 @@ A, B = (f'up{{job="slackwater",instance="{name}"}}' for name in "ab")
 HEALTHY = {STARTED: "0x60", FAILED: "0x60", RUNNING: "2x60", PAUSED: "0x60", A: "1x60", B: "0x60"}
 GONE = {STARTED: "0x29 stale", FAILED: "0x29 stale", RUNNING: "2x29 stale", PAUSED: "0x29 stale"}
 
+
+def absent(names):
+    return {f'slackwater_worker_absent{{worker="{name}"}}': "_x30 1x30" for name in names}
+
+
 STORIES = {  # what differs from HEALTHY, and which alerts fire at minute 35
     "all is well, and a standby does not listen": ({}, []),
     "a standby takes over": ({A: "1x29 0x30", B: "0x30 1x30"}, []),
@@ -22,6 +27,8 @@ STORIES = {  # what differs from HEALTHY, and which alerts fire at minute 35
     "one of two clusters dies": ({'up{job="slackwater-gpu"}': "1x29 0x30"}, ["SchedulerDown"]),
     "another service dies": ({'up{job="postgres"}': "1x29 0x30"}, []),
     "all workers are lost": ({RUNNING: "2x29 0x30"}, ["NoWorkers"]),
+    "three of four freeze": ({RUNNING: "4x29 1x30"} | absent("abc"), ["WorkersLost"]),
+    "one of many is lost": ({RUNNING: "40x29 39x30"} | absent("a"), []),
     "they are all paused": ({RUNNING: "2x29 0x30", PAUSED: "0x29 2x30"}, []),
     "they are away for a minute": ({RUNNING: "2x33 0 0 2x20"}, []),
     "a job fails": ({FAILED: "0x29 1x30"}, ["JobFailed"]),

@@ -23,11 +23,18 @@ from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.config.versions import versions
 from slackwater.dask_compat.result_order import keep_collections_in_order
 from slackwater.net import scheduler_file as files
-from slackwater.net.addresses import address_from_environment, normal_addresses, parse_address
+from slackwater.net.addresses import (
+    address_from_environment,
+    first_port,
+    normal_addresses,
+    parse_address,
+)
+from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.access import link_with_key
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Cancel
 from slackwater.system.imports import refuse_unknown_versions
+from slackwater.task import worker
 
 CONNECT_SECONDS = 30.0
 _CLIENT_ARGUMENTS = (
@@ -101,7 +108,9 @@ class Connection(MaybeAsynchronous):
                 self.cluster, address = address, address.scheduler_address
                 token = token or getattr(self.cluster, "token", None)
             cleanup.callback(self._callbacks.shutdown, wait=False)
-            link = Link(address, token and token.strip(), self.name, self.timeout)
+            link = Link(
+                address, token.strip() if token else _of_task(address), self.name, self.timeout
+            )
             cleanup.callback(link.close)
             self.name = link.welcome.user or self.name
             if differences := version_differences(link.welcome.versions):
@@ -235,6 +244,15 @@ def version_differences(cluster: list[dict[str, str]]) -> str:
                 place = "workers" if index else "the scheduler"
                 lines[f"{package} is {ours} here and {theirs} on {place}"] = None
     return f"versions differ, which can break pickling: {'; '.join(lines)}" if lines else ""
+
+
+def _of_task(address: str) -> str | None:
+    """In a task, its user's token, where the search for one would find the cluster's own."""
+    if worker.task is None or os.environ.get(TOKEN_VARIABLE):
+        return None
+    access = worker.task.ask_for_access()
+    is_own = first_port(normal_addresses(address)) == first_port(normal_addresses(access.scheduler))
+    return access.token if is_own else None
 
 
 def _login_name() -> str:

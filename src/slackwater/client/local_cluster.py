@@ -21,7 +21,7 @@ from slackwater.deploy.outcome import Outcome
 from slackwater.deploy.sources import as_flags, load, names_of
 from slackwater.deploy.supervisor import Process, Supervisor
 from slackwater.net.addresses import contact_of, parse_address
-from slackwater.net.tokens import TOKEN_VARIABLE, find_token, token_path
+from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token, ticket_of, token_path
 from slackwater.observe.access import dashboard_link
 from slackwater.runtime import StartError
 
@@ -91,6 +91,8 @@ class LocalCluster:
         self._environment = nodes.child_environment(
             {key: str(value) for key, value in (env or {}).items()} | _log_level(silence_logs)
         )
+        if ticket_of(self._environment.get(TOKEN_VARIABLE, "").strip()):  # hers, on another cluster
+            self._environment[TOKEN_VARIABLE] = new_token()
         machine.raise_file_limit()
         self._supervisor = Supervisor(worker.spill_dir)
         self.status = "running"

@@ -6,6 +6,7 @@ import logging
 import threading
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future as Reply
 from math import inf
 from typing import Any
 
@@ -36,6 +37,7 @@ class Adaptive:
         self.minimum, self.maximum, self.interval = minimum, maximum, interval
         self._client, self._names, self._grow = client, names, grow
         self._targets: deque[int] = deque(maxlen=wait_count)
+        self._retirement: Reply[Any] | None = None  # which may last as long as a task
         self._stopped = threading.Event()
         threading.Thread(target=self._run, name="slackwater-adaptive", daemon=True).start()
 
@@ -56,9 +58,14 @@ class Adaptive:
         targets.append(int(min(max(status["wanted_workers"] - others, self.minimum), self.maximum)))
         if targets[-1] > len(ours) and not self._stopped.is_set():
             self._grow(targets[-1] - len(ours))
+        elif (retirement := self._retirement) is not None:
+            if retirement.done():
+                self._retirement = None
+                retirement.result()
         elif len(targets) == targets.maxlen:
             joined = [worker for worker in status["workers"] if worker["name"] in ours]
             idle = [worker for worker in joined if not worker["tasks"]]
             idle.sort(key=lambda worker: worker["in_memory"] + worker["on_disk"])
             if leaving := [worker["name"] for worker in idle[: max(len(joined) - max(targets), 0)]]:
-                self._client.ask("retire", workers=leaving, missing_ok=True)
+                order = {"workers": leaving, "missing_ok": True}
+                self._retirement = self._client.session.pose("retire", order)

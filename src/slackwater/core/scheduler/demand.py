@@ -20,6 +20,7 @@ class Demand:
     def __init__(self, engine: Engine) -> None:
         self._cluster = engine.cluster
         self._placement = engine.placement
+        self._gangs = engine.gangs
         self._progress: dict[Group, tuple[int, float]] = {}  # finished tasks, and since when
         self._awaited = 0, 0.0  # workers, and until when
 
@@ -41,6 +42,7 @@ class Demand:
         if cluster.recovering:
             return max(len(workers), 1)
         slots = min(self._seconds_of_work() / TARGET_SECONDS, self._placement.count_ready())
+        slots = max(slots, self._gangs.slots_wanted())
         least = int(bool(self._progress or cluster.requested_copies))
         if not workers:
             return least  # their size is not known yet

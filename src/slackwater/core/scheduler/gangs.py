@@ -65,6 +65,11 @@ class Gangs:
         if task.options and task.options.gang in self._gangs:
             self._gangs[task.options.gang].returned[task] = worker
 
+    def slots_wanted(self) -> int:
+        """By the largest gang, all of whose ranks need one at once."""
+        live = (each for each in self._gangs.values() if any(t.active for t in each.ranks))
+        return max((each.size for each in live), default=0)
+
     def tick(self) -> list[Task]:
         """Returns the ranks to send now, which have been booked their workers."""
         booked = []

@@ -256,7 +256,7 @@ class Reports:
             "silent" if silent else state,
             paused,
             worker.slots,
-            len(worker.assigned),
+            len(worker.assigned) + len(worker.seceded),
             len(worker.held),
             worker.memory_limit,
             health.overhead,
