@@ -22,7 +22,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from faults import jobs, mixes, saved, tables, tiled
+from faults import jobs, mixes, saved, tables
 from faults.jobs import Answer, Job, Kind
 from faults.record import SECOND_START, Load, Original, Outcome
 from slackwater import Client, Future
@@ -52,8 +52,6 @@ class Loader:
         load = self._load
         if load.two_hops:
             tables.take_two_hops()
-        if load.tile_width:
-            tiled.take_tiles(load.tile_width)
         clients = [self._connect(index) for index in range(len(load.addresses))]
         clients[0].wait_for_workers(load.nodes, 120)
         self._attempt(self.keep, self._job(clients[-1], "keep", load.seed))

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from faults import behaviour, jobs, saved, tables, tiled, together
+from faults import behaviour, jobs, saved, tables, together, webs
 from faults.jobs import Kind
 
 HEAVY: list[Kind] = [jobs.nightly, jobs.nightly, jobs.nightly, jobs.storm]
@@ -20,7 +20,7 @@ TOGETHER: list[Kind] = [
     *(together.locked, together.queued, together.variable, together.nested) * 2,
     *(together.iterated, together.set_up, together.guest, together.ranks, together.serialised),
 ]
-_WEBS: list[Kind] = [tiled.web, tiled.failing_web, tiled.dropped_web, tiled.many_fits]
+_WEBS: list[Kind] = [webs.web, webs.failing_web, webs.dropped_web, webs.many_fits]
 _MOVES: list[Kind] = [tables.join, tables.shuffle, tables.group_by, tables.rechunk]
 # These need a folder that clients and workers share.
 NEED_FOLDER = (behaviour.written, behaviour.fired, together.locked, together.serialised)
@@ -35,9 +35,9 @@ MIXES: dict[str, list[list[Kind]]] = {
     ],
     "together": [[*TOGETHER, jobs.nightly, jobs.nightly], TOGETHER, TOGETHER + HABITS],
     "kept": [[saved.use_original], [jobs.scattered, jobs.seen_fit, jobs.nightly], HABITS],
-    "tiled": [
+    "webs": [
         [*_WEBS, jobs.nightly, jobs.storm],
-        [*_WEBS, *[tiled.half_seeded] * 3],
+        [*_WEBS, *[webs.half_seeded] * 3],
         [*_WEBS, jobs.chain, jobs.objects, jobs.collection, saved.persisted],
     ],
     "crowded": [

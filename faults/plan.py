@@ -17,7 +17,7 @@ FAULT_SECONDS = {
     **dict.fromkeys(("tables", "crowded"), 15),
     "together": 10,
     "kept": 6,
-    "tiled": 8,
+    "webs": 8,
     "wide": 30,
 }
 MOST_TASK_KILLS = 2  # a third crash of one task may be blamed on it
@@ -27,9 +27,8 @@ FIRST_STANDBY_SEED = 3_000_000  # from here on, nodes are small again, and there
 FIRST_TOGETHER_SEED = 4_000_000  # from here on, jobs use locks, queues, plugins and tasks of tasks
 FIRST_CROWDED_SEED = 5_000_000  # from here on, exchanges spill, on workers of a few slots
 FIRST_KEEPING_SEED = 6_000_000  # from here on, faults aim at what must be kept
-FIRST_TILED_SEED = 7_000_000  # from here on, every graph is cut into tiles
+FIRST_WEB_SEED = 7_000_000  # from here on, most jobs are random graphs with many outputs
 FIRST_SICK_SEED = 8_000_000  # from here on, machines are slow, and nothing else goes wrong
-TILE_WIDTHS = (1, 2, 4, 8, 32)
 LARGE_CAPS = (1024, 1280, 1536)
 
 # Some promises show only when their fault comes alone. Other seeds are "mixed".
@@ -49,7 +48,7 @@ PROFILES = {
     18: "damaged-copy",
     19: "routed",
 }
-TILED_PROFILES = PROFILES | {1: "takeover", 6: "calm", 13: "succession", 14: "restart"}
+WEB_PROFILES = PROFILES | {1: "takeover", 6: "calm", 13: "succession", 14: "restart"}
 STANDBY_PROFILES = ("takeover", "split", "old-disks", "succession")
 TOGETHER_PROFILES = (
     *("calm", "remembering", "restart", "remembering", "takeover"),
@@ -164,12 +163,6 @@ class Plan:
         return STANDBYS[: 1 + self.standbys] if self.standbys else (SCHEDULER,)
 
     @property
-    def tile_width(self) -> int:
-        """0 leaves it to the client, which tiles only large graphs."""
-        is_tiled = FIRST_TILED_SEED <= self.seed < FIRST_SICK_SEED
-        return Random(self.seed).choice(TILE_WIDTHS) if is_tiled else 0
-
-    @property
     def routed(self) -> bool:
         # The proxies can't tell which worker asks for an exchange's sections.
         exchanging = self.work in ("tables", "crowded")
@@ -210,8 +203,8 @@ def _sicknesses(random: Random, profile: str, nodes: list[NodePlan], work: str) 
 def _profile(seed: int) -> str:
     if seed >= FIRST_SICK_SEED:
         return "sick"
-    if seed >= FIRST_TILED_SEED:
-        return TILED_PROFILES.get(seed % PROFILE_PERIOD, "mixed")
+    if seed >= FIRST_WEB_SEED:
+        return WEB_PROFILES.get(seed % PROFILE_PERIOD, "mixed")
     if seed >= FIRST_KEEPING_SEED:
         return KEEPING_PROFILES[seed % len(KEEPING_PROFILES)]
     if FIRST_TOGETHER_SEED <= seed < FIRST_CROWDED_SEED:
@@ -226,8 +219,8 @@ def _work(seed: int, profile: str) -> str:
         return "oversized"
     if seed >= FIRST_SICK_SEED:
         return "tables" if seed % 3 == 2 else "graphs"
-    if seed >= FIRST_TILED_SEED:
-        return "tables" if seed // PROFILE_PERIOD % 3 == 2 else "tiled"
+    if seed >= FIRST_WEB_SEED:
+        return "tables" if seed // PROFILE_PERIOD % 3 == 2 else "webs"
     if seed >= FIRST_KEEPING_SEED:
         return "kept"
     if seed >= FIRST_TOGETHER_SEED:

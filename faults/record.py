@@ -73,7 +73,6 @@ class Load(msgspec.Struct):
     warnings: str = ""  # a file, for the key of each task whose second start a client hears of
     spilling: bool = False  # the originals don't fit in memory
     two_hops: bool = False  # exchanges are planned as for many workers
-    tile_width: int = 0  # with which every graph is cut into tiles
     doomed: bool = False  # it will be killed, so it publishes nothing
     skipped: list[str] = []  # kinds of job
 

@@ -158,7 +158,6 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
         str(cluster.launcher.folder / "warnings"),
         spilling=plan.profile == "damaged-copy",
         two_hops=Random(plan.seed).random() < 0.5,
-        tile_width=plan.tile_width,
         skipped=skipped,
     )
     clients = await cluster.launcher.start(

@@ -8,19 +8,6 @@ TESTS = Path(__file__).parent
 sys.path[:0] = [str(TESTS), str(TESTS.parent)]
 
 
-@pytest.fixture
-def tiled(monkeypatch):
-    """`tiled(width)` has even small graphs cut into tiles, in bands of that many roots."""
-    from slackwater.graph import tiles
-
-    def use(width):
-        monkeypatch.setattr(tiles, "FEWEST_CHAINS", 1)
-        monkeypatch.setattr(tiles, "band_width", lambda *_: width)
-        monkeypatch.setattr(tiles, "pays", lambda *_: True)
-
-    return use
-
-
 @pytest.fixture(scope="session")
 def cluster():
     from slackwater import LocalCluster

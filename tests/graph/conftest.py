@@ -10,7 +10,6 @@ from slackwater.exchange import steps
 from slackwater.graph import Handle, compile_graph
 from slackwater.protocol.clients import TaskSpec
 from slackwater.serialization import deserialize, serialize
-from slackwater.tile import Tile
 
 
 class Machine:
@@ -20,7 +19,6 @@ class Machine:
         self.next_key = 7 << 32
         self.results = {}
         self.sections = set()
-        self.members = {}
         self.room = 0, 0
         self.held = set()
         self.tasks = []
@@ -77,27 +75,10 @@ class Machine:
             data = task.payload if embedded else uploads[task.key].tobytes()
             assert len(data) == task.literal.size
             return data
-        if task.members:
-            return self._run_tile(task)
         carried = None
         for step in program.load(task.payload):
             carried = step.run(carried, {n: self.value(task.deps[n]) for n in step.inputs})
         return serialize(carried).tobytes()
-
-    def _run_tile(self, task):
-        self.members[task.key] = task.members
-        inputs = [(dep, self.members.get(dep, 1)) for dep in task.deps]
-        tile = Tile(task.payload, task.key, task.members, inputs)
-
-        def load(position):
-            return self.value(task.deps[position])
-
-        while len(tile) < task.members:
-            steps, carried = tile.next_steps(), None
-            for step in steps:
-                carried = step.run(carried, {n: tile.value(n, load, load) for n in step.inputs})
-            tile.finish(steps, serialize(carried), is_last=False)
-        return tile.result().tobytes()
 
     def get(self, graph, keys, options=None, annotations=None, known=None, **_):
         flat = list(flatten([keys]))

@@ -65,9 +65,8 @@ def test_seeded_layers_give_plain_dasks_answers(machine, layered_answers):
             check(layered_jobs.run(seed), answer)
 
 
-@pytest.mark.parametrize("width", [1, 4])
-def test_so_they_do_in_tiles_on_a_cluster(client, tiled, layered_answers, width):
-    tiled(width)
+@pytest.mark.parametrize("first", [1, 4])
+def test_so_they_do_on_a_cluster(client, layered_answers, first):
     with client.as_current():
-        for seed in [*layered_answers][width::8]:
+        for seed in [*layered_answers][first::8]:
             check(layered_jobs.run(seed), layered_answers[seed])

@@ -45,23 +45,22 @@ def mapped(client, folder):
     return client.map(work.hold_one, [folder] * 40, range(40), key=names)
 
 
-def tiled_chains(client, folder):
-    """The slow task is the first step of a chain, which is a later member of a tile."""
+def chained(client, folder):
+    """The slow task is the first step of a chain."""
     calls = [delayed(work.hold_one)(folder, n, dask_key_name=f"call-{n}") for n in range(40)]
     chains = [delayed(abs)(each) for each in calls]
     return client.compute(delayed(sum)([delayed(add)(*chains[at : at + 2]) for at in range(39)]))
 
 
-@pytest.mark.parametrize("job", [mapped, tiled_chains])
+@pytest.mark.parametrize("job", [mapped, chained])
 def test_a_slow_task_is_named_with_its_worker_while_it_runs_and_afterwards(
-    ana, visit, tmp_path, tiled, job
+    ana, visit, tmp_path, job
 ):
-    tiled(8)
     page, futures = visit(ana.dashboard_link), job(ana, str(tmp_path))
     worker = eventually(lambda: next(tmp_path.iterdir(), None)).name
     report = told(ana, page, rf"call-13 has run for [\d.]+ s on worker {worker}, against")
     assert report["job"]["left"] is None and "More slots would help." not in report["summary"]
-    assert (sum(each["runs"] for each in report["groups"]) < 39) == (job is tiled_chains)
+    assert sum(each["runs"] for each in report["groups"]) >= 39
     eventually(lambda: "waiting for a slow task" in ana.report()["summary"])
     seconds = ana.report()["job"]["straggler"]["task"]["seconds"]
     (tmp_path / "go").touch()
@@ -114,14 +113,11 @@ def test_a_task_that_no_worker_can_run_says_why(ana, visit):
     expect(page.locator("#findings")).to_be_empty()
 
 
-@pytest.mark.parametrize("members", [0, 8])
-def test_every_different_error_is_told_with_its_task_and_traceback(ana, visit, tiled, members):
-    if members:
-        tiled(members)
-    calls = [delayed(work.parse)(n, dask_key_name=f"parse-{members}-{n}") for n in range(32)]
+def test_every_different_error_is_told_with_its_task_and_traceback(ana, visit):
+    calls = [delayed(work.parse)(n, dask_key_name=f"parse-{n}") for n in range(32)]
     wait(futures := ana.compute([delayed(add)(each, each) for each in calls for _ in range(2)]))
     page = visit(ana.dashboard_link)
-    told(ana, page, rf"parse-{members}-3: KeyError", rf"parse-{members}-5: ZeroDivisionError")
+    told(ana, page, "parse-3: KeyError", "parse-5: ZeroDivisionError")
     job_row(page, ana).get_by_role("link").click()
     for line in ("return 1 / number", "return {}[number]"):
         expect(page.locator("pre", has_text=line)).to_have_count(1)
@@ -141,11 +137,10 @@ def test_a_key_is_found_as_the_page_shows_it_and_a_job_opens_in_a_new_tab(ana, v
     expect(visit(link).locator("#report h2")).to_contain_text("finished")
 
 
-def test_a_table_that_many_small_jobs_read_is_among_the_hottest(ana, visit, tiled):
+def test_a_table_that_many_small_jobs_read_is_among_the_hottest(ana, visit):
     table = ana.submit(work.block, 1, 1, key="prices")
     for _ in range(13):
         ana.compute([delayed(len)(table) for _ in range(2)], sync=True)
-    tiled(8)
     lengths = [delayed(len)(table) for _ in range(104)]
     ana.compute(delayed(sum)([delayed(add)(*lengths[at : at + 2]) for at in range(103)]), sync=True)
     row = visit(ana.dashboard_link).locator("#hottest tbody tr").first

@@ -15,7 +15,7 @@ from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
-from slackwater.graph import aliases, bags, deals, hazards, tiles
+from slackwater.graph import aliases, bags, deals, hazards
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
@@ -57,14 +57,14 @@ def compile_graph(
     known: Mapping[Hashable, Handle] | None = None,
     gather: bool = False,
     survey: Survey = lambda: (1, 1),
-    room: tiles.Room = lambda: (0, 0),
+    room: deals.Room = lambda: (0, 0),
 ) -> Compiled:
     """Compiles what `keys` need of a mapping, or of the expression that a collection gives.
 
     `annotations` apply to every task. `known` has the handles for keys that the graph uses but
     lacks. With `gather`, the outputs may be a collection's parts, whose values
-    `Compiled.gathering` joins. `survey` and `room` are called only if a large exchange, tiles or
-    parts must be planned. Raises GraphError.
+    `Compiled.gathering` joins. `survey` and `room` are called only if a large exchange or parts
+    must be planned. Raises GraphError.
     """
     with collector_paused():
         if isinstance(graph, HighLevelGraph):
@@ -125,7 +125,7 @@ class Compiled:
         is_layered: bool,
         is_bag: bool,
         survey: Survey,
-        room: tiles.Room,
+        room: deals.Room,
     ) -> None:
         self.steps = int(topology.live.sum())
         self.name, self.gathering = name, gathering
@@ -152,21 +152,17 @@ class Compiled:
         if len(inputs):
             widest = int(inputs.argmax())
             refuse_many_inputs(name_of(topology.keys[chains.last[widest]]), int(inputs[widest]))
-        reserves = choices[0] is not None and bool(choices[0].resources)
-        is_plain = kinds is None and not (exchanges.meetings or reserves)
-        tiling = tiles.cut(chains.edges, outputs, sizes, room) if is_plain else None
         try:
-            sequence, heads = _in_order(chains.edges, outputs, sizes, tiling)
+            sequence = np.asarray(order(chains.edges, compact(outputs), sizes))
         except Cycle as cycle:
             raise self._cycle_error(chains.last[cycle.members].tolist(), chains.previous) from None
         self._homes: dict[int, Team] = {}  # by node
         is_section = np.isin(chains.last, exchanges.sections)
-        if tiling is None and sizes is not None:
+        if sizes is not None:
             homes = deals.homes(chains.edges, sequence, sizes, is_section, survey, room)
             self._homes = {int(chains.last[chain]): team for chain, team in homes.items()}
         if exchanges.meetings:  # blocks are taken to be done with once the last section is used
             sequence = just_in_time(chains.edges, sequence, is_section)
-        self._heads = compact(heads)  # for each place, that of its tile's first member
         last_nodes = exchanges.reorder(chains.last[sequence])
         self._last_nodes = compact(last_nodes)
         self._starts = compact(topology.starts)
@@ -187,12 +183,7 @@ class Compiled:
         edges = Edges(len(sequence), of_chain[chains.edges.owners], of_chain[chains.edges.needed])
         self._uses = compact(edges.uses())
         self._last_user = np.full(edges.size, -1, dtype=np.int32)
-        edges = edges.where(heads[edges.needed] != heads[edges.owners])
-        np.maximum.at(self._last_user, heads[edges.needed], heads[edges.owners])
-        sizes_of_tiles = np.bincount(heads, minlength=len(heads))
-        is_tile = sizes_of_tiles > 1  # or it takes a member of one
-        is_tile[edges.owners[is_tile[heads[edges.needed]]]] = True
-        self._members_at = compact(sizes_of_tiles * is_tile)
+        np.maximum.at(self._last_user, edges.needed, edges.owners)
         self._last_user[list(self._outputs)] = -1  # the client holds these itself
         self._first_key = first = reserve(len(sequence))
         self._teams = {first + self._places[each]: team for each, team in exchanges.teams.items()}
@@ -211,9 +202,6 @@ class Compiled:
                 while stop < total and not encoder.full:
                     if type(nodes[self._last_nodes[stop]]) is Meeting:
                         stop += self._encode_exchange(stop, encoder, resolve)
-                    elif count := self._members_at[stop]:
-                        self._encode_tile(range(stop, stop + count), encoder, resolve)
-                        stop += count - 1
                     else:
                         self._encode(stop, encoder, resolve)
                     stop += 1
@@ -275,23 +263,6 @@ class Compiled:
         if place in self._outputs:  # so that `explain` knows it by its future's key
             encoder.batch.tasks[-1].name = name_of(self._outputs[place][0])
 
-    def _encode_tile(self, places: range, encoder: Encoder, resolve: Resolve) -> None:
-        first, keys, heads = self._first_key, self._topology.keys, self._heads
-        scope, groups, chains = Scope(resolve), [], []
-        for place in places:
-            members = self._members(self._last_nodes[place], self._previous)
-            groups.append(self._layers.group_of([keys[number] for number in members]))
-            chains.append(self._steps(place, members, encoder, scope))
-
-        def scheduled_as(key: int) -> int:
-            return first + heads[key - first] if 0 <= key - first < len(heads) else key
-
-        key, uses = first + places[0], self._uses[places.start : places.stop].tolist()
-        spec = encoder.add_tile(key, groups, chains, scope, uses, self._choices[0], scheduled_as)
-        if outputs := self._outputs.get(places[0]):
-            encoder.batch.outputs.update(dict.fromkeys(outputs, key))
-            spec.name = name_of(outputs[0])
-
     def _steps(
         self, place: int, members: list[int], encoder: Encoder, scope: Scope
     ) -> list[EncodedStep]:
@@ -336,17 +307,3 @@ class Compiled:
         names = [repr(self._topology.keys[n]) for n in numbers[:SHOWN_CYCLE_KEYS]]
         names.append(names[0] if len(numbers) <= SHOWN_CYCLE_KEYS else "...")
         return GraphError(f"the graph has a cycle: {' needs '.join(names)}")
-
-
-def _in_order(
-    edges: Edges, outputs: Numbers, sizes: Sizes | None, tiling: tiles.Tiles | None
-) -> tuple[Numbers, Numbers]:
-    """The chains in running order, and for each of those places that of its tile's first."""
-    if tiling is None:
-        sequence = np.asarray(order(edges, compact(outputs), sizes))
-        return sequence, np.arange(len(sequence), dtype=np.int32)
-    tile = tiling.tile
-    turns = np.empty(tiling.edges.size, np.int32)
-    turns[np.asarray(order(tiling.edges, compact(tile[outputs])))] = np.arange(len(turns))
-    places, starts = Edges(len(turns), turns[tile[tiling.members]], tiling.members).sorted()
-    return places.needed, starts[places.owners]

@@ -6,18 +6,21 @@ the roots. Other tasks follow their inputs as ever, but their team keeps them fr
 
 from __future__ import annotations
 
+from collections.abc import Callable
+
 import numpy as np
 
 from slackwater.graph.edges import Edges, Numbers
 from slackwater.graph.grids import Survey, Team
 from slackwater.graph.ordering import Sizes
 from slackwater.graph.parts import Flags, Parts, find
-from slackwater.graph.tiles import Room
 
 FITTING = 0.6  # of a worker's memory; tasks need the rest
 NOTICEABLE = 1 / 8  # of it; a part that needs less, with no exchange or split, fits in a lane's run
 STAGES = 8  # times that a path may enter parts that run side by side, through halos or a model
 MOST_MACHINES = 2  # that a part needs; a larger one is as well off on the whole cluster
+
+Room = Callable[[], tuple[int, int]]  # the cluster's slots, and the least memory for one
 
 
 def homes(

@@ -13,7 +13,6 @@ from operator import getitem
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
-import msgspec
 from dask.base import is_dask_collection
 from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from dask.utils import is_namedtuple_instance
@@ -60,7 +59,7 @@ from slackwater.program import (
     UNPACKED,
     Expression,
 )
-from slackwater.protocol.clients import Literal, Options, Roster, TaskSpec
+from slackwater.protocol.clients import Literal, Options, TaskSpec
 from slackwater.serialization import Serialized, serialize
 from slackwater.serialization.generators import Naming
 from slackwater.system.arithmetic import uses_numexpr
@@ -95,10 +94,6 @@ def refuse_many_inputs(name: str, inputs: int) -> None:
             f"task {name} has {inputs:,} inputs; the limit is {MAX_INPUTS:,}, "
             "so combine them in stages"
         )
-
-
-def _tile_payload(key: int, scope: Scope, uses: list[int], members: list[Any]) -> bytes:
-    return pickle.dumps((key, list(scope.positions), uses, list(map(_as_here, members))), 5)
 
 
 def _as_here(steps: list[EncodedStep]) -> list[Any]:
@@ -203,37 +198,9 @@ class Encoder:
             packed.append((name, packs, (UNPACKED, packs, PACK_INPUTS, expression)))
         return packed, scope
 
-    def add_tile(
-        self,
-        key: int,
-        groups: list[str],
-        members: list[list[EncodedStep]],
-        scope: Scope,
-        uses: list[int],
-        options: Options | None,
-        scheduled_as: Callable[[int], int],
-    ) -> TaskSpec:
-        """`scheduled_as` gives the first key of the tile that a key is in."""
-        if len(payload := _tile_payload(key, scope, uses, members)) > MAX_PAYLOAD_BYTES:
-            members = [self._lifted(steps, scope) for steps in members]
-            payload = _tile_payload(key, scope, uses, members)
-        sources, names = list(scope.positions), [steps[-1][0] for steps in members]
-        takes = [
-            list(steps[0][1] if len(steps) == 1 else {at: 0 for step in steps for at in step[1]})
-            for steps in members
-        ]
-        roster = Roster(sources, takes, names, groups, uses, list(map(len, members)))
-        deps = dict.fromkeys(map(scheduled_as, sources))
-        deps.pop(key, None)
-        index = self._groups.setdefault("+".join(dict.fromkeys(groups)), len(self._groups))
-        spec = TaskSpec(key, names[0], index, list(deps), payload, 0, sum(roster.steps), options)
-        spec.uses = uses[0] if len(members) == 1 else 0
-        spec.members, spec.roster = len(members), msgspec.msgpack.encode(roster)
-        return self._add(spec)
-
     def _add(self, spec: TaskSpec) -> TaskSpec:
         self.batch.tasks.append(spec)
-        self._bytes += len(spec.payload) + len(spec.roster) + KEY_BYTES * len(spec.deps)
+        self._bytes += len(spec.payload) + KEY_BYTES * len(spec.deps)
         return spec
 
     def _lifted(self, steps: list[EncodedStep], scope: Scope) -> list[EncodedStep]:

@@ -1,4 +1,4 @@
-"""Jobs for runs in which even small graphs are cut into tiles. No answer may depend on the cuts."""
+"""Random graphs with many outputs, some of whose tasks are slow, large, unseeded or failing."""
 
 from __future__ import annotations
 
@@ -15,17 +15,8 @@ from faults.record import CANCELLED
 from slackwater import Future, wait
 from slackwater.bench.kernels import Words, noise, scramble
 from slackwater.config.limits import KIB, MIB
-from slackwater.graph import tiles
 
 PACE_SECONDS = 0.003
-
-
-def take_tiles(width: int) -> None:
-    """Has this process cut every graph, in bands of this many roots."""
-    rules = {"FEWEST_CHAINS": 1, "band_width": lambda *_: width, "pays": lambda *_: True}
-    for name, rule in rules.items():
-        getattr(tiles, name)  # it must still be a rule
-        setattr(tiles, name, rule)
 
 
 class _Web:
@@ -37,7 +28,7 @@ class _Web:
         self._large = set(random.sample(range(count), random.choice((0, 0, 3))))
         self._failing = set(random.sample(range(count // 3, count), failures))
         self._inputs = [_some_before(at, random) for at in range(count)]
-        slow = random.sample(range(count), 2)  # so that idle workers ask for their tiles' tails
+        slow = random.sample(range(count), 2)
         self.graph, refs = TracedGraph(job.name + CANCELLED * cancels, 0), list[TaskRef]()
         for at, inputs in enumerate(self._inputs):
             self.graph.pace = 0.6 if at in slow else PACE_SECONDS
@@ -95,7 +86,7 @@ def web(job: Job) -> Answer:
     """Several outputs, which are read some time after they were made."""
     graph = _Web(job)
     wait(outputs := graph.start(job))
-    time.sleep(0.5)  # in which they may be lost, and must be made again through the same cuts
+    time.sleep(0.5)  # in which they may be lost, and must be made again
     return digest_of([*map(_ending, outputs)]), lambda: digest_of(graph.expected())
 
 
@@ -131,7 +122,7 @@ def many_fits(job: Job) -> Answer:
 
 
 def half_seeded(job: Job) -> Answer:
-    """What follows from seeded tasks alone can be made again, whatever shared their tiles."""
+    """What follows from seeded tasks alone can be made again, whatever ran beside them."""
     graph, indices = TracedGraph(job.name, PACE_SECONDS), range(4 * job.nodes)
     for index in indices:
         seeded = [graph.add("seeded", 2 * index + n, noise, 8 * KIB, job.seed, n) for n in (0, 1)]

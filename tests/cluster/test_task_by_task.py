@@ -1,6 +1,5 @@
-"""Tiles on real workers: errors, retries, crashes and waits still go by the user's task."""
+"""In a graph, errors, retries, crashes and waits go by the user's task."""
 
-import gc
 import os
 import signal
 import time
@@ -25,7 +24,7 @@ def runs(log):
 
 
 def rows(log, acts, count=8):
-    """Each output takes two members, of which the second takes the first."""
+    """Each output takes two tasks, of which the second takes the first."""
     outputs = []
     for row in range(count):
         first = delayed(step)(log, row, act=acts.get(row), dask_key_name=f"first-{row}-{id(acts)}")
@@ -35,8 +34,7 @@ def rows(log, acts, count=8):
 
 
 @pytest.fixture
-def log(tmp_path, tiled):
-    tiled(8)
+def log(tmp_path):
     return str(tmp_path / "log")
 
 
@@ -64,7 +62,7 @@ def test_two_errors_fail_no_third_output(client, log):
     assert [each.status == "error" for each in futures] == [row in (2, 3) for row in range(8)]
 
 
-def test_a_random_member_makes_only_its_own_users_irreplaceable(log):
+def test_a_random_task_makes_only_its_own_users_irreplaceable(log):
     parts = [delayed(os.urandom if row % 2 else bytes)(2_000 + row) for row in range(8)]
     join = delayed(lambda *pieces: b"".join(pieces))
     outputs = join(*parts[::2]), join(parts[1], parts[3]), join(parts[5], parts[7])
@@ -81,7 +79,7 @@ def test_a_random_member_makes_only_its_own_users_irreplaceable(log):
             client.submit(len, read).result()
 
 
-def test_only_the_member_that_failed_is_retried(client, log):
+def test_only_the_task_that_failed_is_retried(client, log):
     def flaky(log):
         return 1 / (runs(log)[3] > 2)
 
@@ -89,15 +87,13 @@ def test_only_the_member_that_failed_is_retried(client, log):
     assert {number: times for number, times in runs(log).items() if times > 1} == {3: 3}
 
 
-@pytest.mark.parametrize("width", [0, 8])
-def test_each_step_of_a_chain_has_its_own_retries(client, log, tiled, width):
+def test_each_step_of_a_chain_has_its_own_retries(client, log):
     def flaky(number, value):
         step(log, number)
         if number % 3 and runs(log)[number] == 1:
             raise OSError("only once")
         return value + 1
 
-    tiled(width)
     ends = []
     for row in range(4):
         value = 0
@@ -108,19 +104,19 @@ def test_each_step_of_a_chain_has_its_own_retries(client, log, tiled, width):
     assert runs(log) == {number: 2 if number % 3 else 1 for number in range(12)}
 
 
-def test_a_crash_is_pinned_on_its_member(log):
-    """With one slot, since an idle worker might take the tile apart before the crash."""
+def test_a_crash_is_pinned_on_its_task(log):
     cluster = LocalCluster(n_workers=1, threads_per_worker=1, memory_limit="512MiB")
     with cluster, Client(cluster, set_as_default=False) as client:
         with pytest.warns(RuntimeWarning) as warned:
             futures = client.compute(rows(log, {2: lambda _: os.kill(os.getpid(), signal.SIGKILL)}))
             wait(futures)
-        assert any("one by one" in str(each.message) for each in warned)
+        assert any("will start again" in str(each.message) for each in warned)
+        assert {number for number, times in runs(log).items() if times > 1} == {2}
         assert [each.status == "error" for each in futures] == [row == 2 for row in range(8)]
         assert isinstance(futures[2].exception(), KilledWorker)
 
 
-def test_an_idle_worker_gets_the_tail_of_a_tile_that_waits(client, log):
+def test_a_task_that_waits_holds_up_no_other(client, log):
     def await_last_row(log):
         while 107 not in runs(log):
             time.sleep(0.01)
@@ -130,7 +126,7 @@ def test_an_idle_worker_gets_the_tail_of_a_tile_that_waits(client, log):
     assert set(runs(log).values()) == {1}
 
 
-def test_a_cancelled_output_takes_its_own_members_with_it(client, log):
+def test_a_cancelled_output_takes_its_own_tasks_with_it(client, log):
     go = Path(f"{log}-go")
 
     def gate(log):
@@ -149,33 +145,17 @@ def test_a_cancelled_output_takes_its_own_members_with_it(client, log):
     assert 4 not in runs(log) and runs(log)[100] == 7
 
 
-def test_large_and_unpicklable_results_end_a_tile(client, log):
+def test_large_and_unpicklable_results_are_passed_on(client, log):
     sizes = [delayed(bytes)(12_000_000 + row) for row in range(16)]
     pairs = [delayed(lambda a, b: len(a) + b)(each, delayed(len)(each)) for each in sizes]
     assert client.compute(delayed(sum)(pairs)).result() == 2 * (16 * 12_000_000 + 120)
-    with pytest.warns(RuntimeWarning, match="can't be pickled"):
-        streams = [delayed(lambda n: n if n < 3 else (i for i in [n]))(row) for row in range(8)]
-        ends = [delayed(lambda a, _: a if type(a) is int else next(a)) for _ in streams]
-        ends = [end(each, delayed(id)(each)) for end, each in zip(ends, streams, strict=True)]
-        assert client.compute(delayed(sum)(ends)).result() == 28
+    streams = [delayed(lambda n: n if n < 3 else (i for i in [n]))(row) for row in range(8)]
+    ends = [delayed(lambda a, _: a if type(a) is int else next(a)) for _ in streams]
+    ends = [end(each, delayed(id)(each)) for end, each in zip(ends, streams, strict=True)]
+    assert client.compute(delayed(sum)(ends)).result() == 28
 
 
-def test_a_job_whose_first_tiles_fit_is_opened_when_the_next_do_not(tiled):
-    tiled(4)
-    sizes = [9] * 4 * 4 + [12_000_000] * 4 * 16
-    parts = [delayed(bytes)(size, pure=False) for size in sizes]
-    total = delayed(sum)([delayed(len)(each) for each in parts])
-    again = delayed(sum)([delayed(lambda part, _: len(part))(each, total) for each in parts])
-    with (
-        LocalCluster(n_workers=1, threads_per_worker=1, memory_limit="256MiB") as cluster,
-        Client(cluster, set_as_default=False) as client,
-    ):
-        assert client.compute(again).result() == sum(sizes)
-        (tiles,) = [each for each in client.report()["groups"] if each["name"] == "bytes"]
-    assert tiles["runs"] > 4 + 3 * 16  # a tile that is cut as it runs takes three, and not four
-
-
-def test_a_task_fits_that_takes_a_little_from_each_of_many_bundles(client, log):
+def test_a_task_fits_that_takes_only_the_small_ones_of_many_parts(client, log):
     parts = [delayed(bytes)(1_500_000 if row % 8 else 9, pure=False) for row in range(8 * 36)]
     sizes = delayed(sum)([delayed(len)(each) for each in parts])
     few = delayed(lambda *pieces: sum(map(len, pieces[1:])))(sizes, *parts[::8])
@@ -183,8 +163,7 @@ def test_a_task_fits_that_takes_a_little_from_each_of_many_bundles(client, log):
     assert client.gather(client.compute([few, delayed(sum)(rest)])) == [324, 378_000_324]
 
 
-def test_one_giant_among_small_members_is_not_copied(tiled):
-    tiled(8)
+def test_one_giant_among_small_parts_is_not_copied():
     parts = [delayed(np.ones)(110 << 17 if row == 5 else 9, pure=False) for row in range(8)]
     outputs = [delayed(lambda part, _: part.sum())(each, delayed(len)(each)) for each in parts]
     with (
@@ -194,32 +173,9 @@ def test_one_giant_among_small_members_is_not_copied(tiled):
         assert client.gather(client.compute(outputs)) == [9] * 5 + [110 << 17] + [9] * 2
 
 
-def test_a_member_can_be_explained(client, log):
+def test_an_inner_task_can_be_explained(client, log):
     acts = {}
     futures = client.compute(rows(log, acts))
     wait(futures)
     (found,) = client.ask("explain", name=f"first-5-{id(acts)}")
     assert found["name"] == f"first-5-{id(acts)}"
-
-
-@pytest.mark.parametrize("seed", range(4))
-def test_random_graphs_give_one_answer_whatever_the_width(client, tiled, seed):
-    from graph.test_tiles import random_graph  # here, as every task process imports this module
-
-    graph, keys = random_graph(seed)
-    expected = client.get(graph, keys)
-    for width in (2, 8, 64):
-        tiled(width)
-        assert client.get(graph, keys) == expected
-
-
-def test_a_fan_in_keeps_no_bundle_open_beside_its_values(client, tiled):
-    def look(values):
-        return values, sum(type(each).__name__ == "Packed" for each in gc.get_objects())
-
-    tiled(8)
-    graph = {("part", index): (bytes, 1100 + index) for index in range(80)}
-    order = sorted(graph, key=lambda key: key[1] % 7)
-    values, still_open = client.get(graph | {"all": (look, order)}, "all")
-    assert values == [bytes(1100 + index) for _, index in order]
-    assert still_open < 8

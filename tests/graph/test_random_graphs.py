@@ -1,0 +1,58 @@
+"""Random graphs and arrays give one machine's answers, whatever room the cluster has."""
+
+import random
+
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+from dask.task_spec import Task, TaskRef
+
+from slackwater.config.limits import GIB
+
+
+def spoil(number, *inputs):
+    """Changes its inputs, which no other user of them may see."""
+    total = hash((number, *map(tuple, inputs)))
+    for each in inputs:
+        each.append(number)
+    return [total]
+
+
+def random_graph(seed, size=150):
+    rng, graph = random.Random(seed), {}
+    for at in range(size):
+        near = range(max(at - rng.choice([2, 5, size]), 0), at)
+        inputs = rng.sample(near, min(len(near), rng.choice([0, 1, 1, 2, 3])))
+        graph["t", at] = Task(("t", at), spoil, at, *(TaskRef(("t", each)) for each in inputs))
+    return graph, [*rng.sample(list(graph), 12), ("t", size - 1)]
+
+
+def one_by_one(graph, keys):
+    values = {}
+    for key, task in graph.items():
+        values[key] = task({each: [*values[each]] for each in task.dependencies})
+    return tuple(values[key] for key in keys)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_task_sees_what_another_did_to_its_input(machine, seed):
+    graph, keys = random_graph(seed)
+    machine.room = 1, GIB
+    assert machine.get(graph, keys) == one_by_one(graph, keys)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_nor_on_a_cluster(client, seed):
+    graph, keys = random_graph(seed)
+    assert tuple(client.get(graph, keys)) == one_by_one(graph, keys)
+
+
+@pytest.mark.parametrize("seed", [2, 8])
+def test_arrays_match_dask(machine, seed):
+    x = da.random.default_rng(seed).random((24, 24), chunks=3)
+    smooth = x.map_overlap(lambda block: block + np.roll(block, 1), depth=1, boundary=0)
+    jobs = (smooth - x.mean()).std(axis=0), (x @ x.T).sum(), x.cumsum(axis=1)[::5].max(axis=0)
+    machine.room = 1, GIB
+    for got, expected in zip(dask.compute(*jobs, scheduler=machine.get), jobs, strict=True):
+        np.testing.assert_array_equal(got, expected.compute(scheduler="sync"))
