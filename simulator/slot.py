@@ -48,6 +48,7 @@ class Slot:
         self._peak = 0
         self._is_waiting = False  # for memory
         self._ended = False
+        self._held: list[link.ToSlot | ToGate | None] = []  # until the lease is renewed
         self._steps = self._serve()
         worker.after(START_SECONDS, self.resume, None)
 
@@ -58,6 +59,9 @@ class Slot:
             self._report_holding()
             return
         if isinstance(answer, Allow) and not self._is_waiting:
+            return
+        if (self.task or isinstance(answer, link.Execute)) and not self._may_run():
+            self._held.append(answer)
             return
         self._is_waiting = False
         try:
@@ -72,6 +76,18 @@ class Slot:
         if not isinstance(event, NeedMemory):
             self._report_holding()
         self._worker.slot_said(self._index, event)
+
+    def go_on(self) -> None:
+        while self._held:
+            self._worker.after(MESSAGE_SECONDS, self.resume, self._held.pop(0))
+
+    def _may_run(self) -> bool:
+        worker, task = self._worker, self.task
+        if worker.clock.now >= worker.lease:
+            return False
+        if task is not None and task.last_began not in (None, self):
+            raise Violation(f"{task} went on at {worker.name}, after it had started elsewhere")
+        return True
 
     def die(self, code: int) -> None:
         if not self._ended:
@@ -103,6 +119,7 @@ class Slot:
                 order = yield link.Idle()
             elif isinstance(order, link.Execute):
                 self.task, self._peak = self._worker.world.work.tasks[order.key], 0
+                self.task.last_began = self
                 outcome = yield from self._execute(self.task, order)
                 self.task = None
                 order = yield outcome

@@ -43,6 +43,7 @@ class Task(Struct, gc=False, eq=False):
     literal: bool
     expected: int = 0  # a single machine's result, or 0 if that differs from run to run
     excuses: int = 0  # a bit for each Cause with which it may fail in its own right
+    last_began: object = None  # in this task process
     runs: int = 0
     finishes: int = 0
     sections: Sequence[int] = ()  # if it is an exchange

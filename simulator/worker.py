@@ -56,6 +56,7 @@ class Worker(Peer):
         self.blocked = 0  # how many faults keep others from reading from it
         self.slowdowns = [1.0]  # of its tasks; the worst applies
         self.retired = False
+        self.lease = 0.0  # until when its tasks may run
         self._process = world.random.getrandbits(62)
         self._gatherings: dict[int, Gathering] = {}
         self._reading_until = 0.0
@@ -216,6 +217,10 @@ class Worker(Peer):
                 self.slots[index] = Slot(self, index, is_fork=parent is not None)
             case effects.End(index):
                 self.slots[index].kill()
+            case effects.Leased(until):
+                self.lease = until
+                for slot in self.slots.values():
+                    slot.go_on()
             case effects.Punch(offset, size, on_disk):
                 (self.spill_file if on_disk else self.arena).punch(offset, size)
             case effects.Fill(bytes(data), offset, _):

@@ -20,6 +20,7 @@ class Rig:
         self.engine, self.history = Engine(self.cluster, []), self.cluster.history
         self.numbers, self.health = count(1), health or workers.Health(room=GIB)
         self.silent = set()
+        self.obedient = True  # its workers end at once the runs that they are told to stop
         self.session = self.client("ann")
         for name in names:
             self.join(name)
@@ -109,6 +110,7 @@ class Rig:
     def kill(self, name):
         self.hang_up(name)
         self.engine.failures.process_ended(Process(name, 1, 0))
+        self.engine.states.strays.process_ended(Process(name, 1, 0))
 
     def hang_up(self, name):
         self.engine.membership.link_closed(self.cluster.workers[name])
@@ -135,6 +137,9 @@ class Rig:
         while self.engine.busy:
             self.engine.advance()
         self.engine.validate()
+        for worker in list(self.cluster.workers.values()) if self.obedient else ():
+            if stopped := [key for key, stray in worker.strays.items() if stray.stopped]:
+                self.say(worker, workers.Returned(stopped))
 
 
 def state(result):

@@ -96,6 +96,7 @@ class FakeWorker:
         self.link, theirs = socket.socketpair()
         self.decoder = msgspec.msgpack.Decoder(FromSlot)
         self.gate = Gate(CAP, 32 * MIB, self.arena)
+        self.gate.renew(until=1e9)
         self.heard, self.waits, self.overshoot = [], [], 0
         descriptors = [theirs.fileno(), self.arena]
         arguments = [descriptors[0], self.gate.path, self.arena, ARENA_BYTES, self.spill]

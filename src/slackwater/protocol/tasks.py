@@ -48,11 +48,26 @@ class Run(Message):
 class Recall(Message):
     """Give these tasks back if they have not started, or else a tile's tail.
 
-    With `stop`, end them even if they have started.
+    With `stop`, end them even if they have started, and with `at_once` without unwinding.
     """
 
     keys: list[int]
     stop: bool = False
+    at_once: bool = False
+
+
+class Renew(Message):
+    """Asks for a lease. Without one, a worker's tasks are held still."""
+
+    asked: float  # on the worker's own clock
+    seconds: float = 0.0  # that it must last, if the link is so slow that the usual won't do
+
+
+class Lease(Message):
+    """For so long after that Renew, none of the worker's tasks is started elsewhere."""
+
+    asked: float
+    seconds: float
 
 
 class File(Message):
@@ -130,5 +145,5 @@ class Describe(Message):
     key: int
 
 
-ToTasks = Run | Recall | File | ForgetFile
-FromTasks = Done | Cut | Erred | Returned | Seceded | Describe | Output
+ToTasks = Run | Recall | Lease | File | ForgetFile
+FromTasks = Done | Cut | Erred | Returned | Seceded | Describe | Renew | Output

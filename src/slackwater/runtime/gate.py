@@ -91,6 +91,12 @@ class Gate:
             page.dozing = 0
             the_guard().wake()
 
+    def renew(self, until: float) -> None:
+        """Tasks may run until that time on CLOCK_BOOTTIME."""
+        self._page.lease = int(until * 1e6)
+        self._page.answers += 1
+        wake_sleepers(self._answers)
+
     def halt(self) -> int:
         """Keeps a tile from beginning further members. Returns how many it may have begun."""
         self._page.halt = 1

@@ -29,6 +29,7 @@ from slackwater.observe.access import dashboard_key
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output, Ping, Rejected
+from slackwater.protocol.tasks import Lease
 from slackwater.protocol.trunk import Mail, Setup
 from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
@@ -286,8 +287,11 @@ class Scheduler:
     def _post(self, ready: Ready) -> None:
         """A worker's link is a number, and a client's is its channel."""
         to_workers = []
+        may_lease = not self._leading or self._leading.is_certain
         for link, mail in ready.mail:
             if type(link) is int:
+                if not may_lease:  # a successor may be starting those tasks elsewhere
+                    mail = [message for message in mail if not isinstance(message, Lease)]
                 to_workers.append(Mail(link, cast("list[workers.ToWorker]", mail)))
             elif not link.closed:
                 if link.unsent > MOST_UNSENT:

@@ -51,6 +51,10 @@ log = logging.getLogger(__name__)
 MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
 
 
+def _seconds_suspended() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic()
+
+
 class SlotDriver:
     """Owns the task processes and the folder of uploaded files.
 
@@ -84,6 +88,7 @@ class SlotDriver:
         self._processes: dict[int, TaskProcess] = {}
         self.recorder = Recorder(settings.memory_limit, self._running)
         self._closed = self._has_forked = False
+        self._lease, self._suspended = 0.0, _seconds_suspended()
         shutil.rmtree(self._files, ignore_errors=True)
         self._measure()
 
@@ -131,10 +136,18 @@ class SlotDriver:
                 self._end(effect.slot)
             case effects.Interrupt():
                 self._processes[effect.slot].send_signal(INTERRUPT_SIGNAL)
+            case effects.Leased():
+                self._renew(effect.until)
             case effects.Install():
                 self._install(effect)
             case effects.Uninstall():
                 shutil.rmtree(self._files / effect.folder, ignore_errors=True)
+
+    def _renew(self, until: float) -> None:
+        """The machine's clock misses a suspension, which may have come since it asked."""
+        self._lease, self._suspended = until + self._suspended, _seconds_suspended()
+        for process in self._processes.values():
+            process.gate.renew(self._lease)
 
     def _running(self) -> list[Running]:
         return [
@@ -227,6 +240,7 @@ class SlotDriver:
             self._slot_died,
             Gate(cap, allowance, self._arena.descriptor),
         )
+        process.gate.renew(self._lease)
         process.life.add_done_callback(lambda life: life.cancelled() or life.result())
 
     def _command(self) -> Command:

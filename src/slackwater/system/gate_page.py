@@ -29,6 +29,7 @@ class Page(ctypes.Structure):
         *_cells(
             "limit denied largest refused free_heap untidy peak waited stage begun halt in_task"
         ),
+        *_cells("lease fenced"),
         *_cells("shared correction surveyed in_maps foreign surge stopped outgrew dozing closed"),
         *_cells("root first_files own_files arena arena_inode"),
         ("memory_devices", ctypes.c_int64 * MOST_DEVICES),

@@ -43,6 +43,10 @@ class Allowance:
         """How much is allocated and charged for, but has no pages yet."""
         return int(_gate.slackwater_pending())
 
+    def begin_task(self) -> None:
+        """Waits for the worker's lease. Until `rest`, all is held still whenever that lapses."""
+        _gate.slackwater_begin_task()
+
     def begin_member(self) -> bool:
         """False if the worker may have given this member of a tile back."""
         return bool(_gate.slackwater_begin_member())

@@ -127,6 +127,7 @@ class Slot:
         may_end = not (order.sets_up or staying.kept)
         if order.context and may_end and self._setup.code.would_leak(order.context.code):
             self._give_up()
+        allowance.begin_task()
         self._stopper.stopped = False
         self._console.begin_task()
         imports.reset()

@@ -18,6 +18,7 @@ from slackwater.core.state.records import (
     RESERVING,
     WAITING,
     Result,
+    Stray,
     Task,
     Worker,
 )
@@ -49,6 +50,7 @@ class Claims:
         self._postponed: list[tuple[Worker, link.Held]] = []
         self._running: dict[Worker, list[int]] = {}
         self._seceded: set[int] = set()  # of those
+        self._strays = states.strays
 
     def holds(self, worker: Worker, held: link.Held) -> None:
         if self._cluster.recovering:
@@ -58,10 +60,18 @@ class Claims:
 
     def runs(self, worker: Worker, keys: list[int], seceded: list[int]) -> None:
         """These tasks outlived a broken link. Those that are still to do may finish there."""
-        self._running[worker] = keys
+        cluster, earlier = self._cluster, self._strays.returned(worker)
         self._seceded.update(seceded)
-        if not self._cluster.recovering:
-            self.settle_tasks()
+        if keys:  # under an earlier scheduler's lease, perhaps
+            inherited = cluster.started + cluster.settings.worker_timeout
+            worker.lease_ends = max(worker.lease_ends, inherited)
+        if cluster.recovering:
+            self._running = {w: k for w, k in self._running.items() if w.address != worker.address}
+            self._running[worker] = keys
+        else:
+            for key in keys:
+                self._judge_run(worker, key, earlier.get(key))
+            self._seceded.clear()
 
     def withdraw(self, worker: Worker, messages: list[link.FromWorker]) -> None:
         """While recovering, drops the claims that these later messages make untrue."""
@@ -72,8 +82,6 @@ class Claims:
 
     def made(self, worker: Worker, done: link.Done) -> None:
         """Its worker was thought lost, or the task was recalled. The result may still be of use."""
-        if (earlier := worker.held.get(done.key)) and earlier.checksum != done.checksum:
-            self.lose(earlier, worker, "its copy was replaced by a later run")
         held = link.Held(
             done.key, done.copy, done.size, done.checksum, done.basis, False, done.stays
         )
@@ -143,15 +151,20 @@ class Claims:
     def settle_tasks(self) -> None:
         running, self._running = self._running, {}
         for worker, keys in running.items():
-            for key in keys if worker.alive else ():
-                task = self._cluster.tasks.get(key)
-                if task is not None and task.state in (WAITING, RESERVING, QUEUED):
-                    self._states.adopt(task, worker)
-                    if key in self._seceded:
-                        self._states.secede(task, worker)
-                else:
-                    self._cluster.tell(worker, link.Recall([key], stop=_is_abandoned(task)))
+            for key in keys:
+                self._judge_run(worker, key)
         self._seceded.clear()
+
+    def _judge_run(self, worker: Worker, key: int, earlier: Stray | None = None) -> None:
+        task, has_seceded = self._cluster.tasks.get(key), key in self._seceded
+        may_go_on = worker.alive and not (earlier and earlier.stopped)
+        is_to_do = task is not None and task.state in (WAITING, RESERVING, QUEUED)
+        if task and is_to_do and may_go_on and not self._strays.superseded(task, worker):
+            self._states.adopt(task, worker)
+            if has_seceded:
+                self._states.secede(task, worker)
+        else:
+            self._strays.found(worker, key, not has_seceded, earlier)
 
     def _judge(self, worker: Worker, held: link.Held, needs_known: bool) -> None:
         cluster = self._cluster
@@ -160,6 +173,10 @@ class Claims:
             cluster.discard(worker, held.key, held.copy)
             return
         result = task.result
+        if not result.checksum and task.sent_to not in (None, worker.process):
+            # A later run may have begun to write the same file again, and must finish it.
+            cluster.discard(worker, held.key, held.copy)
+            return
         task.group.size = task.group.size or held.size  # which a restart forgets
         if result.ready and result.stays and worker not in (result.holders or ()):
             cluster.discard(worker, held.key, held.copy)  # the same stub, for another value
@@ -191,9 +208,3 @@ def _is_current(task: Task, held: link.Held) -> bool:
     if task.result.checksum:
         return task.result.checksum == held.checksum
     return task.failure is None and made_from_current_inputs(task, held.basis)
-
-
-def _is_abandoned(task: Task | None) -> bool:
-    """Whether it may have been cancelled, or have lost its client, while its link was down."""
-    error = task.result.error if task else None
-    return task is None or (error is not None and (task.in_gang or error.cause is Cause.CANCELLED))

@@ -136,11 +136,13 @@ class Clients:
     def suspects(self) -> list[Process]:
         """Processes that may have ended, if that would free a lock or a task, or end a wait."""
         absent = (process for each, process in self._in_tasks.items() if not each.connected)
-        return [*self._coordination.suspects(), *self._engine.failures.suspects(), *absent]
+        fenced = filter(None, (each.identity for each in self._engine.states.strays.lost()))
+        return [*self._coordination.suspects(), *self._engine.failures.suspects(), *absent, *fenced]
 
     def process_ended(self, process: Process) -> None:
         self._coordination.process_ended(process)
         self._engine.failures.process_ended(process)
+        self._engine.states.strays.process_ended(process)
         for session in [each for each, its in self._in_tasks.items() if its == process]:
             self.end(session, for_good=True)
 

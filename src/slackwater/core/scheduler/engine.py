@@ -45,6 +45,7 @@ from slackwater.protocol import workers
 from slackwater.protocol.base import Output
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
+from slackwater.protocol.tasks import Renew
 
 REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while no job runs
 SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
@@ -87,7 +88,7 @@ class Engine:
         self.probes = Probes(cluster)
         self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
         self.recovery = Recovery(
-            cluster, lifecycle, failures, generations, forgetting, claims, tiles
+            cluster, lifecycle, failures, generations, forgetting, claims, tiles, states.strays
         )
         self.membership = members = Membership(
             cluster,
@@ -95,6 +96,7 @@ class Engine:
             failures,
             claims,
             placement,
+            states.strays,
             [arbiter.left, transfers.left, self.exchanges.left],
         )
         self.accounts = Accounts(
@@ -122,6 +124,7 @@ class Engine:
             workers.Returned: outcomes.returned,
             workers.Seceded: outcomes.seceded,
             workers.Describe: outcomes.describe,
+            Renew: states.strays.renew,
             workers.Spilled: claims.spilled,
             workers.Damaged: claims.damaged,
             workers.Declined: self._fetch_ended,

@@ -31,7 +31,8 @@ def validate(cluster: Cluster) -> None:
     listed = {task for result in results if not result.ready for task in result.waiters or ()}
     for task in tasks:
         _check_task(task)
-        assert task.state != WAITING or task in listed, f"{task} waits for nothing"
+        waits = task in listed or task.key in cluster.strays
+        assert task.state != WAITING or waits, f"{task} waits for nothing"
     for result in results:
         assert result.children == children[result], f"{result} miscounts its dependents"
         held = result.holds if result.cancelled is None else 0
@@ -86,4 +87,5 @@ def _check_workers(cluster: Cluster) -> None:
         assert worker.in_memory == in_memory, worker.name
         for task in (*worker.assigned.values(), *worker.seceded.values()):
             assert task.state == RUNNING and task.worker is worker, f"{worker.name} has {task}"
+        assert worker.runs.keys() == {*worker.assigned, *worker.seceded}, worker.name
     assert cluster.stored == sum(worker.stored for worker in cluster.workers.values())

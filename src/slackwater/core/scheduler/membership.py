@@ -10,6 +10,7 @@ from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.strays import Strays
 from slackwater.core.scheduler.tuning import (
     MOST_DOUBLINGS,
     REMEMBERED_PROCESSES,
@@ -17,12 +18,11 @@ from slackwater.core.scheduler.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
-from slackwater.core.state.stored import Shelf
+from slackwater.core.state.stored import DRAINED, PRESENT, Shelf
 from slackwater.protocol import workers as link
 from slackwater.protocol.pauses import FULL_OF_TASKS
 from slackwater.protocol.views import LostWorker
 
-PRESENT, DRAINED = 0, 1  # the rows of Shelf.WORKERS
 SHUN_REASON = "results can't be copied from it, or to it"
 
 
@@ -40,6 +40,7 @@ class Membership:
         failures: Failures,
         claims: Claims,
         placement: Placement,
+        strays: Strays,
         on_leaving: list[Callable[[Worker], None]],
     ) -> None:
         """Each of `on_leaving` is told of a worker once its tasks and copies are written off."""
@@ -48,6 +49,9 @@ class Membership:
         self._failures = failures
         self._claims = claims
         self._placement = placement
+        self._strays = strays
+        strays.slots_changed = self.fit_slots
+        self._fenced: list[str] = []  # the lost workers that the roster still has
         self._on_leaving = on_leaving
         self.listening = 0.0  # that clock
         self.is_deaf = False  # to some links, which stops it too
@@ -194,8 +198,19 @@ class Membership:
                 worker.shunned = worker.missed = False
                 self._update_open(worker)
 
-    def _update_open(self, worker: Worker) -> None:
-        is_open = worker.alive and not (worker.retiring or worker.shunned or worker.health.paused)
+    def fit_slots(self, worker: Worker) -> None:
+        """Its strays take more slots than they did, or fewer."""
+        cluster, slots = self._cluster, max(worker.all_slots - worker.stray_slots, 1)
+        if worker.assigned and (slots < worker.slots or worker.is_taken_by_strays):
+            cluster.tell(worker, link.Recall(list(worker.assigned)))
+        cluster.slots += slots - worker.slots
+        worker.slots = slots
+        self._update_open(worker, may_open=False)  # so that placement looks at it afresh
+        self._update_open(worker)
+
+    def _update_open(self, worker: Worker, may_open: bool = True) -> None:
+        is_barred = worker.retiring or worker.shunned or worker.is_taken_by_strays
+        is_open = may_open and worker.alive and not (is_barred or worker.health.paused)
         was_open, worker.open = worker.open, is_open
         if not is_open:
             for task in dict.fromkeys(self._placement.closed(worker)):
@@ -230,6 +245,7 @@ class Membership:
                     worker.name, worker.address, worker.host, self._cluster.now, reason
                 )
             last_copies = self._write_off(worker, f"its last holder is gone: {reason}")
+            self._strays.left(worker)
             self._failures.await_return(worker, last_copies)
 
     def tick(self, elapsed: float) -> None:
@@ -248,9 +264,13 @@ class Membership:
             self.listening += elapsed
         for worker in [w for w in cluster.workers.values() if w.heard < self.listening - timeout]:
             self.leave(worker, f"silent for {timeout:g} s")
-        if self._roster_changed and not cluster.recovering:
-            self._roster_changed = False
-            self._cluster.history.replace(Shelf.WORKERS, PRESENT, list(cluster.workers))
+        if cluster.recovering:
+            return
+        self._strays.tick()
+        fenced = [worker.name for worker in self._strays.lost()]
+        if self._roster_changed or fenced != self._fenced:
+            self._roster_changed, self._fenced = False, fenced
+            cluster.history.replace(Shelf.WORKERS, PRESENT, [*cluster.workers, *fenced])
 
     def _end_incarnation(self, worker: Worker) -> None:
         """Ends an incarnation: from here on it neither counts nor vouches."""

@@ -20,7 +20,7 @@ from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import QUEUED, RUNNING, Task, Worker
+from slackwater.core.state.records import QUEUED, RUNNING, WAITING, Task, Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure, Output
 
@@ -60,6 +60,8 @@ class Outcomes:
         if assignments:
             self._capacity.hold_back(assignments)
         for task, worker, urgent in assignments:
+            if task.key in cluster.strays and task.state == QUEUED:
+                states.set_aside(task, WAITING)  # until that run has ended
             if task.state != QUEUED or (task.tile and self._tiles.reshapes(task, worker)):
                 continue
             if cluster.speeds.slow:
@@ -90,11 +92,14 @@ class Outcomes:
     def describe(self, worker: Worker, describe: link.Describe) -> None:
         """Always answers, as the worker's whole queue waits behind it."""
         task = worker.assigned.get(key := describe.key)
+        if task is None and key not in worker.strays:
+            self._states.strays.add(worker, key, None, takes_slot=False).stopped = True
         run = task and run_of(task, True, self._cluster, whole=True)
         self._cluster.tell(worker, run or link.Recall([key], stop=task is None))
 
     def done(self, worker: Worker, done: link.Done) -> None:
         cluster, key = self._cluster, done.key
+        self._states.strays.reported(worker, key)
         if (task := worker.assigned.get(key)) is None:
             if (task := worker.seceded.get(key)) is None:
                 return self._claims.made(worker, done)
@@ -138,6 +143,7 @@ class Outcomes:
             self._lifecycle.fail(culprit, failure)
 
     def erred(self, worker: Worker, erred: link.Erred) -> None:
+        self._states.strays.reported(worker, erred.key)
         if (task := worker.task(erred.key)) is not None:
             self._blame(task, worker, erred.failure)
 
@@ -154,6 +160,8 @@ class Outcomes:
 
     def returned(self, worker: Worker, returned: link.Returned) -> None:
         counts = self._cluster.crashes
+        for key in returned.keys:
+            self._states.strays.reported(worker, key)
         for task in filter(None, map(self._cluster.tasks.get, returned.keys)):
             is_here = worker.task(task.key) is task
             if returned.crashes and task.active:  # it may have been taken back for its lost input

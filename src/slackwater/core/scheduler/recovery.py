@@ -11,6 +11,7 @@ from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.strays import Strays
 from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.tuning import (
     CLIENT_WAIT_SECONDS,
@@ -40,6 +41,7 @@ class Recovery:
         forgetting: Forgetting,
         claims: Claims,
         tiles: Tiles,
+        strays: Strays,
     ) -> None:
         self._cluster = cluster
         self._lifecycle = lifecycle
@@ -48,6 +50,7 @@ class Recovery:
         self._forgetting = forgetting
         self._claims = claims
         self._tiles = tiles
+        self._strays = strays
         self._awaited: set[str] = set()
         self._on_record = 0  # workers
         self._seconds_left = 0.0
@@ -60,6 +63,7 @@ class Recovery:
     def await_workers(self, names: list[str]) -> None:
         self._awaited, self._on_record = set(names), len(names)
         self._seconds_left = self._cluster.settings.recovery_wait
+        self._strays.lead()
 
     def joined(self, hello: link.Register) -> None:
         settings = self._cluster.settings
@@ -106,6 +110,8 @@ class Recovery:
             self._tiles.find_member(key)
         self.end_detached()
         cluster.recovering = False
+        if self._awaited:
+            self._strays.note_given_up(sorted(self._awaited))
         self._failures.await_any_return()
         self._lifecycle.restore(marked)
         self._forgetting.restarted(marked)

@@ -1,7 +1,7 @@
 """The table of task states, and the only code that changes a task's state.
 
     IDLE       not needed now; its record stays so that what was made from it can be made again
-    WAITING    needed, and its inputs are not all known to be ready
+    WAITING    needed, and its inputs are not all known to be ready, or it has a stray run
     MISSING    could not be made again, but a worker that had its result may be about to return
     HELD_BACK  could run, but the cluster has no room for its result
     RESERVING  could run, but waits for a resource, the worker that keeps an input, or its gang
@@ -25,6 +25,7 @@ from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore, Chores, consume
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.reservations import Reservations
+from slackwater.core.scheduler.strays import Strays
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     DONE,
@@ -94,6 +95,7 @@ class Transitions:
         self.gone = gone
         self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
         self.chores = Chores()
+        self.strays = Strays(cluster, self._check_again)
         self.wanted: list[Task] = []  # idle tasks that may be needed: ancestors, and the revived
         self.unchecked: deque[Task] = deque()  # waiting tasks whose inputs may all be ready
         # The same for new tasks, and the crowd that a hot result wakes. What follows on from
@@ -142,6 +144,11 @@ class Transitions:
         task.unchecked = len(task.deps)
         self.unchecked.append(task)
 
+    def _check_again(self, task: Task) -> None:
+        if task.state == WAITING:
+            task.unchecked = len(task.deps)
+            self.unchecked.append(task)
+
     def queue(self, tasks: list[Task]) -> None:
         for task in tasks:
             task.state = _TO[QUEUED][task.state]
@@ -171,12 +178,14 @@ class Transitions:
             for dep in task.deps:
                 self._exchanges_of.setdefault(dep, {})[task] = None
             self.exchanges.start(task)
+        elif (worker := task.worker) is not None:
+            task.sent_to, worker.runs[task.key] = worker.process, False
 
     def adopt(self, task: Task, worker: Worker) -> None:
         """A task turns out to be running on this worker already."""
         (self._reservations.book if task.reserves else self._placement.adopt)(task, worker)
         task.group.job.runnable += task.state == WAITING
-        task.state = _TO[RUNNING][task.state]
+        self.run(task)
 
     def secede(self, task: Task, worker: Worker) -> None:
         """A running task gives up its slot, and keeps its resources."""
@@ -187,6 +196,8 @@ class Transitions:
         """Asks for a task back if a worker has it. Only with `stop` is it ended in mid-run."""
         if task.state == RUNNING and task.worker is not None:
             self._cluster.tell(task.worker, Recall([task.key], stop))
+            if stop and task.key in task.worker.runs:
+                task.worker.runs[task.key] = True
 
     def finish(self, task: Task) -> None:
         """Its results become ready. The caller has put their sizes and copies on record."""
@@ -276,6 +287,8 @@ class Transitions:
 
     def _leave_worker(self, task: Task) -> None:
         if (worker := task.worker) is not None:
+            if task.key in worker.runs:
+                self.strays.add(worker, task.key, task, takes_slot=task.key in worker.assigned)
             if worker.seceded:
                 worker.seceded.pop(task.key, None)
             if self._reservations.booked:

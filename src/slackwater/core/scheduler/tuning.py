@@ -5,6 +5,9 @@ from slackwater.config.limits import MIB, STALL_SECONDS
 # --- Workers that fail
 
 RETURN_SECONDS = 30.0  # for which an absent worker's irreplaceable results are waited for
+LEASE_SHARE = 7 / 8  # of the time for which a lease is honoured, that its worker may use
+LONGEST_LEASE_SECONDS = 20.0  # for a slow link; as long as its silence may be excused
+LINGERING_SECONDS = 0.5  # after which a run that its task has left counts as taking a slot
 SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever its length
 MOST_DOUBLINGS = 12  # of that, which is then over a day
 FAILED_RELAY_SECONDS = 3 * STALL_SECONDS  # three tries, so that one bad one condemns no worker

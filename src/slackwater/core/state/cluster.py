@@ -56,6 +56,8 @@ class Cluster:
         self.speeds = Speeds(self)
         self.lost: dict[str, LostWorker] = {}  # lately, oldest first
         self.drained: dict[str, None] = {}  # the names and addresses of workers that were retired
+        self.given_up: dict[str, None] = {}  # the names of those that were lost with tasks
+        self.strays: Counter[int] = Counter()  # by key
         self.slots = 0
         self.in_memory = 0  # bytes of results, on all workers
         self.spilled_bytes = 0  # of those that are only on disk

@@ -126,6 +126,7 @@ class Task(Struct, gc=False, eq=False):
     worker: Worker | None = None  # where it is queued or running
     made: bool = False  # it has finished at some time
     failure: Failure | None = None
+    sent_to: int | None = None  # the worker's process that this scheduler last had run it
 
     @property
     def results(self) -> Sequence[Result]:
@@ -342,6 +343,17 @@ class Slowness(NamedTuple):
         return f"{' and '.join(slow)} as elsewhere"
 
 
+@dataclass(slots=True, eq=False)
+class Stray:
+    """A run that may still be going, though its task has moved on: see `core.scheduler.strays`."""
+
+    task: Task | None  # None if it was forgotten before the run was heard of
+    result: Result | None  # which a forgotten task no longer has
+    since: float
+    takes_slot: bool
+    stopped: bool = False
+
+
 @dataclass(slots=True, eq=False, repr=False)
 class Worker:
     """One incarnation of a worker: a reconnection makes a new record."""
@@ -350,7 +362,7 @@ class Worker:
     address: str
     host: str
     process: int
-    slots: int
+    slots: int  # without those that strays take, but at least 1
     memory_limit: int
     versions: dict[str, str]
     health: Health
@@ -379,12 +391,20 @@ class Worker:
     computing: float = 0.0  # the share of its running tasks that lately wanted a core
     fetched_far: bool = False  # from another machine, so its network rate is that of the link
     seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
+    runs: dict[int, bool] = field(default_factory=dict)  # of both kinds; true once told to stop
+    strays: dict[int, Stray] = field(default_factory=dict)
+    stray_slots: int = 0
+    all_slots: int = field(init=False)
+    lease_ends: float = float("-inf")  # after which its tasks are certain to be held still
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered
     asked_bytes: int = 0
     declined_at: float = float("-inf")
     sending: int = 0
     dropped: dict[int, None] = field(default_factory=dict)  # its latest drops
+
+    def __post_init__(self) -> None:
+        self.all_slots = self.slots
 
     def task(self, key: int) -> Task | None:
         return self.assigned.get(key) or self.seceded.get(key)
@@ -403,7 +423,11 @@ class Worker:
 
     @property
     def has_tasks(self) -> bool:
-        return bool(self.assigned or self.seceded)
+        return bool(self.assigned or self.seceded or self.strays)
+
+    @property
+    def is_taken_by_strays(self) -> bool:
+        return self.stray_slots >= self.all_slots
 
     @property
     def load(self) -> float:
@@ -413,4 +437,5 @@ class Worker:
     @property
     def worth_waiting_for(self) -> bool:
         """Open, or paused only until its disk catches up."""
-        return self.alive and not (self.retiring or self.shunned or self.health.out_of_room)
+        is_barred = self.retiring or self.shunned or self.is_taken_by_strays
+        return self.alive and not (is_barred or self.health.out_of_room)

@@ -32,7 +32,7 @@ class Shelf(IntEnum):
     FACTS = 3  # name: as its batch; a list of (Fact, key, value)
     DATASET = 4  # name: a number of its own
     FILE = 5  # name: its version
-    WORKERS = 6  # the names to wait for after a restart
+    WORKERS = 6  # name: PRESENT, DRAINED or GIVEN_UP; a list of workers' names
     USER = 7  # name: its number
     FOLDER = 8
     HEAD = 9  # only with standbys
@@ -43,6 +43,7 @@ class Shelf(IntEnum):
     PAST_DAY = 14  # name: a hash of its user and day
 
 
+PRESENT, DRAINED, GIVEN_UP = range(3)  # the first are waited for after a restart
 EXPENDABLE = (Shelf.PAST_JOB, Shelf.PAST_DAY)  # no job depends on these, so damage is passed over
 
 

@@ -166,6 +166,12 @@ class Interrupt(Struct, gc=False):
     slot: int
 
 
+class Leased(Struct, gc=False):
+    """Tasks may run until then. Afterwards, hold them still."""
+
+    until: float
+
+
 class Install(Struct, gc=False):
     """Store an uploaded file, alone in a folder of that name."""
 
@@ -178,6 +184,6 @@ class Uninstall(Struct, gc=False):
     folder: str
 
 
-SlotEffect = Tell | Start | End | Interrupt | Install | Uninstall
+SlotEffect = Tell | Start | End | Interrupt | Leased | Install | Uninstall
 CopyEffect = Punch | Fill | Write | Read | Check | Fetch | Gather | Send
 Effect = StopGathering | CopyEffect | Catalogue | Uncatalogue | SlotEffect | MeasureSections | Exit

@@ -58,7 +58,7 @@ class Enrolment:
     def greeting(
         self, link_up: Connected, health: link.Health
     ) -> Iterator[link.Inventory | link.Register]:
-        running = {key: task for key, task in self._tasks.assigned.items() if not task.abandoned}
+        running = self._tasks.assigned
         inventory, settings = self._inventory(), self._settings
         page = list(islice(inventory, INVENTORY_PAGE))
         while following := list(islice(inventory, INVENTORY_PAGE)):

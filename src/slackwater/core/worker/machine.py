@@ -18,6 +18,7 @@ from slackwater.core.worker.assembling import Assembling
 from slackwater.core.worker.departure import Departure
 from slackwater.core.worker.effects import Effect, Exit, Send
 from slackwater.core.worker.enrolment import Enrolment
+from slackwater.core.worker.lease import Leasing
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.seceding import Seceding
@@ -29,7 +30,7 @@ from slackwater.core.worker.vouching import Vouching
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.stamps import Stamps
-from slackwater.protocol.tasks import File, ForgetFile, Recall, Run
+from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Run
 
 QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
 
@@ -69,6 +70,7 @@ class WorkerMachine:
         self._assembling = Assembling(store)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
         self._enrolment = Enrolment(settings, store, tasks)
+        self._leasing = Leasing(store)
         self._departure = Departure(store, settings.drain_timeout)
         self._connecting: events.Connected | None = None
         self._heartbeat = heartbeat
@@ -76,6 +78,7 @@ class WorkerMachine:
         self._handlers: dict[type, Callable[[Any], object]] = {
             Run: tasks.accept,
             Recall: tasks.recall,
+            Lease: self._leasing.granted,
             File: slots.files.add,
             link.Source: tasks.source,
             link.Acquire: self._acquiring.ask,
@@ -112,8 +115,11 @@ class WorkerMachine:
             self.slots.connected(self.settings, self._connecting.address)
             greeting = self._enrolment.greeting(self._connecting, self._measure())
             self._connecting = None
+            self._leasing.connected()
         elif self._outbox and self.store.newly_written:
             self.store.report_moves()  # while the scheduler still knows whose results they are
+        if self.assigned:
+            self._leasing.ask_if_due()
         if self._outbox and now - self._reported_at > self._heartbeat / 2:
             self._report_health()  # a frame costs the scheduler more than a message does
         elif self._outbox and not self.assigned:
@@ -126,10 +132,11 @@ class WorkerMachine:
 
     @property
     def calm_until(self) -> float:
-        """While nothing here waits, a Tick is needed only for the next heartbeat."""
+        """While nothing here waits, a Tick is needed only for the next heartbeat or lease."""
         store, admission = self.store, self.admission
         waits = admission.blocked or admission.holding_back or self.health.paused
-        return 0.0 if waits or store.leaving else self._reported_at + self._heartbeat
+        renewal = self._leasing.due if self.assigned else inf
+        return 0.0 if waits or store.leaving else min(self._reported_at + self._heartbeat, renewal)
 
     def _handle_other(self, event: events.Event) -> None:
         store = self.store

@@ -30,10 +30,7 @@ LONG_TASK_SECONDS = 1.0  # between looks at what such a task holds
 
 
 class Tasks:
-    """Reports each task that it accepts exactly once, as Done, Erred or Returned.
-
-    The exception is a task that the scheduler has stopped, which is reported only if it succeeds.
-    """
+    """Reports each task that it accepts exactly once, as Done, Erred or Returned."""
 
     def __init__(self, store: Store, slots: Slots, pausing: Pausing) -> None:
         self.assigned: dict[int, Task] = {}
@@ -106,7 +103,6 @@ class Tasks:
             self._slots.queue.remove(self.assigned.pop(run.key))
             description, known = known.description, None
         if known is not None:
-            known.abandoned = False
             return
         if self._pausing.health.paused and not (description or run.sets_up):
             self._outbox.append(link.Returned([run.key]))
@@ -138,9 +134,13 @@ class Tasks:
         for task in filter(None, map(self.assigned.get, recall.keys)):
             if stops := recall.stop and not task.abandoned:
                 task.abandoned, task.stopped_at = True, self._store.now
-            if task in self._slots.queue:
+            processes = self._processes_of(task)
+            # Killing a process that keeps results or set-up would lose them, so there it unwinds.
+            kills = recall.at_once and not (task.run.sets_up or any(p.kept for p in processes))
+            if kills or task in self._slots.queue:
                 self.end(task)
-            for slot in self._processes_of(task):
+                continue
+            for slot in processes:
                 if not recall.stop:
                     self._halt(slot)
                 elif stops:
@@ -161,6 +161,9 @@ class Tasks:
         task = slot.task
         assert task is not None
         run = task.run
+        if (held := self._store.copies.get(run.key)) is not None and held.number:
+            self._leave(slot, result.tainted)  # it may be the last copy, and these bytes may differ
+            return self.end(task)
         if result.cut is not None:
             self._cut(task, result.cut)
         if result.data is None:
@@ -380,7 +383,9 @@ class Tasks:
         self._withdraw(task)
         self._forget(task)
         key, crashes = task.run.key, task.reasons.count(Reason.CRASHED)
-        if not task.abandoned:
+        if task.abandoned:
+            self._outbox.append(link.Returned([key]))
+        else:
             report = link.Erred(key, failure) if failure else link.Returned([key], crashes)
             self._outbox.append(report)
 

@@ -14,6 +14,7 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.quota import LITERAL
 from slackwater.core.state.records import Batch, Session
 from slackwater.core.state.stored import (
+    GIVEN_UP,
     Record,
     Row,
     Shelf,
@@ -102,6 +103,8 @@ class Durable:
                 self.shared.apply_item(name, value)
             case Shelf.RECEIPT:
                 self.shared.apply_receipt(name, value)
+            case Shelf.WORKERS if name == GIVEN_UP:
+                self._cluster.given_up = dict.fromkeys(value)
             case Shelf.WORKERS if name:
                 self._cluster.drained = dict.fromkeys(value)
             case Shelf.WORKERS:

@@ -265,6 +265,7 @@ void settle(int64_t allocated, int64_t coming) {
 
 /* All busy threads tick at once, and would sleep on the lock in turn. So one measures for all. */
 void on_tick(int number) {
+    obey_lease(number);
     if (!page || inside) return;
     inside = 1;
     for (int64_t began = now_us(); had_room_at < began - TOGETHER_US || is_over();) {
@@ -284,7 +285,7 @@ EXPORT void slackwater_rest(int task_has_ended) {
     /* Outside a task it has shrunk or forked, and has the time to check even a small doubt. */
     int has_time = !page->in_task && written_off > MIB + resident / 64;
     if (has_time || (doubt > 2 * MOST_CREDIT && is_survey_due())) survey();
-    if (task_has_ended) pending = page->in_task = 0;
+    if (task_has_ended) pending = page->in_task = page->fenced = 0;
     surge = page->surge = 0;
     if (join()) publish(0);
     pthread_mutex_unlock(&lock);
@@ -338,6 +339,7 @@ static void after_fork(void) {
     inherited = resident;
     surveyed_at = now_us();
     start_ticking();
+    start_obeying();
     settle(0, 0);
 }
 
@@ -356,6 +358,7 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
     if (old && (old->shared + old->correction || old->paid_for[2].size)) disown_shared_memory();
     if (old) munmap(old, sizeof *page);
     else begin(), start_ticking(), pthread_atfork(before_fork, NULL, after_fork);
+    start_obeying();
     if (as_root) start_trimmer(), measure(0), pending = 0;
     inside = 0;
     for (int i = 0; as_root && i < 63; i++) page->first_files |= (int64_t)(fcntl(i, F_GETFD) >= 0) << i;

@@ -8,6 +8,7 @@
  *   wrappers.c  libc's ways to take memory
  *   heap.c      counts freed heap that is kept warm, and gives it back on request
  *   threads.c   a timer for the ways that make no call, and the names of threads
+ *   lease.c     holds a task still while its worker's lease has lapsed
  *
  * All that can miss memory, or be switched off by the task. Two parts run outside the task, and
  * catch the rest:
@@ -20,6 +21,7 @@
 #include <stdatomic.h>
 #include <stdint.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 #define EXPORT __attribute__((visibility("default")))
@@ -28,6 +30,7 @@
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define MIB ((int64_t)1 << 20)
 #define LARGE (128 << 10) /* a block that is counted as free heap once it is freed */
+#define TICK SIGURG /* ignored by default, and next to unused */
 #define MOST_MEMBERS 1000
 #define MOST_DEVICES 256
 #define MOST_PAID_FOR 64
@@ -71,6 +74,8 @@ struct page {
     cell begun;   /* members of the running tile, */
     cell halt;    /* which begins no more once the worker has set this */
     cell in_task;
+    cell lease;  /* until when tasks may run, in microseconds of CLOCK_BOOTTIME, */
+    cell fenced; /* which counts while the root has this set */
     cell shared;     /* shared memory ever mapped */
     cell correction; /* set by a survey: what is gone of that, and what only it has found, */
     cell surveyed;   /* `shared` as it was then, */
@@ -119,6 +124,12 @@ int64_t take_from_heap(void *block, int64_t size);
 void *zeroed(char *block, int64_t size);
 void start_ticking(void);
 void start_trimmer(void);
+int must_hold(struct page *tree);
+void obey_lease(int unused);
+void start_obeying(void);
+const struct timespec *follow_lease(void);
+void add_alarm(void);
+void remove_alarm(void);
 
 int is_memory_device(struct page *tree, int64_t device);
 struct sizes sizes_of(int pid);

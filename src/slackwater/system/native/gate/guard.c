@@ -5,6 +5,8 @@
  * announce. The worker sees that as any other wait for memory. No signal but SIGKILL ends a system
  * call, so a tree that grows although it is stopped is killed if the node would pass its cap.
  *
+ * It also stops a tree for as long as its worker's lease has lapsed: see lease.c.
+ *
  * The worker starts it by preloading this library into an interpreter that never gets to run, and
  * sends it each tree's page on its standard input. See runtime/guard.py and journal/guard.md.
  */
@@ -50,6 +52,7 @@ struct tree {
     int64_t halted_at, halted_cpu; /* what it held and had used just after it was stopped */
     int64_t ran, queued, crowding; /* the last is how many times slower it runs for queueing */
     int64_t waited_under;          /* its limit, if it was waiting for more at the last look */
+    int64_t held_at;               /* its last look, while it is stopped for the lease */
     int answers, was_running;
 };
 
@@ -161,6 +164,16 @@ static int is_wide(struct tree *tree) {
     return tree->page->in_task && fill > MAX(tree->page->largest / 64, FILL_A_MS * LOOK_MS);
 }
 
+/* Whoever thaws a frozen node sets its trees going too, so one that has run is stopped again. */
+static void hold(struct tree *tree, int64_t now, int has_run) {
+    if (has_run || !tree->held_at) {
+        halt(tree, SIGSTOP);
+        tree->halted_at = holding_of(tree->page).held, tree->halted_cpu = tree->cpu;
+    }
+    if (tree->held_at) tree->page->waited += now - tree->held_at;
+    tree->held_at = now;
+}
+
 /* Returns whether the tree is running. */
 static int look(struct tree *tree, int64_t now) {
     struct page *page = tree->page;
@@ -169,6 +182,8 @@ static int look(struct tree *tree, int64_t now) {
     int is_running = cpu != tree->cpu || !tree->family.count;
     int is_growing = now < tree->grew_at + CALM_US;
     tree->cpu = cpu;
+    if (must_hold(page)) return hold(tree, now, is_running), is_running;
+    tree->held_at = 0;
     /* The clock of a thread that is on a core moves only at the kernel's ticks. */
     int is_urgent = is_growing || is_wide(tree);
     if (is_running || tree->was_running || is_urgent) survey(tree, now, is_urgent);

@@ -81,12 +81,13 @@ static void *keep_trimming(void *unused) {
     for (;;) {
         int32_t trims = page->trims;
         if (page->untidy) malloc_trim(0), page->untidy = 0;
-        syscall(SYS_futex, &page->trims, FUTEX_WAIT, trims, NULL);
+        syscall(SYS_futex, &page->trims, FUTEX_WAIT, trims, follow_lease());
     }
     return unused;
 }
 
-/* Starts a thread that gives free heap back when the worker asks, whatever the task is doing. */
+/* Starts a thread that gives free heap back when the worker asks, whatever the task is doing.
+ * It also keeps the timers of lease.c up to date. */
 void start_trimmer(void) {
     pthread_t thread;
     sigset_t all, old;

@@ -14,8 +14,6 @@
 #include <sys/prctl.h>
 #include <time.h>
 
-#define TICK SIGURG /* ignored by default, and next to unused */
-
 /* Parts of the names of the libraries that start their threads again in a fork, or have them ended
  * before it (see task/forking.py). libstdc++ starts Arrow's, in builds that don't include it. */
 static const char *const FORKABLE[] = {"libpython", "blas", "libgomp", "libomp", "libiomp",
@@ -26,6 +24,7 @@ static pthread_key_t ending;
 
 static void end_thread(void *unused) {
     threads--;
+    remove_alarm();
     syscall(SYS_timer_delete, timer);
 }
 
@@ -53,6 +52,7 @@ static void *run_thread(void *given) {
     free(given);
     threads++;
     start_timer();
+    if (is_root) add_alarm();
     pthread_setspecific(ending, &ending);
     return start.function(start.argument);
 }

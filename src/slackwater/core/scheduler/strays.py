@@ -1,0 +1,165 @@
+"""Keeps account of runs whose tasks have moved on, and grants the leases that fence them."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+from slackwater.core.scheduler.tuning import (
+    LEASE_SHARE,
+    LINGERING_SECONDS,
+    LONGEST_LEASE_SECONDS,
+    REMEMBERED_PROCESSES,
+)
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Stray, Task, Worker
+from slackwater.core.state.stored import GIVEN_UP, Shelf
+from slackwater.protocol.base import Cause
+from slackwater.protocol.coordination import Process
+from slackwater.protocol.tasks import Lease, Recall, Renew
+
+
+class Strays:
+    """A run is on record from its Run until its worker reports its end. If its task stops being
+    RUNNING there before that, the run is a *stray*, and the task starts nowhere until it has ended.
+
+    A lost worker reports nothing. Its strays count until its lease has run out, or its process is
+    seen to be gone. From then on they are held still, and go on only if they are not `superseded`.
+    """
+
+    slots_changed: Callable[[Worker], None]  # see Membership.fit_slots
+
+    def __init__(self, cluster: Cluster, cleared: Callable[[Task], None]) -> None:
+        """`cleared` is told of a task whose last stray has ended."""
+        self._cluster = cluster
+        self._cleared = cleared
+        self._workers: dict[Worker, None] = {}  # that have any
+        self._given_up_earlier: set[str] = set()
+
+    def renew(self, worker: Worker, renew: Renew) -> None:
+        """Not while recovering: the worker must first be told which of its runs may go on."""
+        cluster = self._cluster
+        if not cluster.recovering:
+            usual = LEASE_SHARE * cluster.settings.worker_timeout
+            seconds = max(usual, min(renew.seconds, LONGEST_LEASE_SECONDS))
+            worker.lease_ends = max(worker.lease_ends, cluster.now + seconds / LEASE_SHARE)
+            cluster.tell(worker, Lease(renew.asked, seconds))
+
+    def add(self, worker: Worker, key: int, task: Task | None, takes_slot: bool) -> Stray:
+        stray = Stray(task, task.result if task else None, self._cluster.now, takes_slot)
+        stray.stopped = worker.runs.pop(key, False)
+        worker.strays[key] = stray
+        self._workers[worker] = None
+        self._cluster.strays[key] += 1
+        return stray
+
+    def found(
+        self, worker: Worker, key: int, takes_slot: bool, earlier: Stray | None = None
+    ) -> None:
+        """A worker is back with a run that can't be adopted. `earlier` is what was known of it."""
+        task = self._cluster.tasks.get(key)
+        stray = self.add(worker, key, task, takes_slot)
+        if earlier is not None:
+            stray.task, stray.result, stray.stopped = earlier.task, earlier.result, earlier.stopped
+        # Even its `finally` blocks could harm what a later run has written.
+        at_once = stray.task is None or self.superseded(stray.task, worker)
+        stray.stopped |= at_once or self._is_unwanted(stray)
+        self._cluster.tell(worker, Recall([key], stray.stopped, at_once))
+
+    def superseded(self, task: Task, worker: Worker) -> bool:
+        """Whether it may have been started elsewhere since this worker began it."""
+        if task.sent_to is None:
+            return worker.name in self._given_up_earlier
+        return task.sent_to != worker.process
+
+    def reported(self, worker: Worker, key: int) -> None:
+        if worker.runs.pop(key, None) is None and key in worker.strays:
+            self._end(worker, key)
+
+    def left(self, worker: Worker) -> None:
+        """Its tasks have just been taken from it."""
+        if worker.strays and worker.lease_ends <= self._cluster.now:
+            self._give_up(worker)
+
+    def returned(self, worker: Worker) -> dict[int, Stray]:
+        """Takes the strays of its earlier incarnations off the record, and returns them."""
+        cluster, earlier = self._cluster, {}
+        for each in [each for each in self._workers if each.address == worker.address]:
+            if each.process == worker.process:
+                earlier.update(each.strays)
+                worker.lease_ends = max(worker.lease_ends, each.lease_ends)
+            self._end_all(each)
+        if worker.name in cluster.given_up:
+            del cluster.given_up[worker.name]
+            cluster.history.replace(Shelf.WORKERS, GIVEN_UP, list(cluster.given_up))
+        return earlier
+
+    def lead(self) -> None:
+        self._given_up_earlier = set(self._cluster.given_up)
+
+    def note_given_up(self, names: list[str]) -> None:
+        """Journalled, since a later scheduler won't know where their tasks were sent next."""
+        given_up = self._cluster.given_up
+        given_up.update(dict.fromkeys(names))
+        while len(given_up) > REMEMBERED_PROCESSES:
+            del given_up[next(iter(given_up))]
+        self._cluster.history.replace(Shelf.WORKERS, GIVEN_UP, list(given_up))
+
+    def lost(self) -> list[Worker]:
+        """The lost workers whose tasks may still be running."""
+        return [each for each in self._workers if not each.alive]
+
+    def process_ended(self, process: Process) -> None:
+        for worker in self.lost():
+            if worker.identity == process:
+                self._end_all(worker)
+
+    def tick(self) -> None:
+        cluster = self._cluster
+        for worker in list(self._workers):
+            if not worker.alive:
+                self.left(worker)
+                continue
+            for key, stray in worker.strays.items():
+                if not stray.stopped and self._is_unwanted(stray):
+                    stray.stopped = True
+                    cluster.tell(worker, Recall([key], stop=True))
+            self._count_slots(worker)
+
+    def _is_unwanted(self, stray: Stray) -> bool:
+        """It may be writing a file, so only a cancellation or its client's end stops it."""
+        task, result = stray.task, stray.result
+        assert task is not None and result is not None
+        failure, session = result.cancelled or task.failure, task.group.session
+        if failure is not None and (task.in_gang or failure.cause is Cause.CANCELLED):
+            return True
+        has_left = task.key <= session.reset_at or session.number not in self._cluster.sessions
+        return has_left and not result.refs
+
+    def _count_slots(self, worker: Worker) -> None:
+        """Most strays end within a round trip, and are not worth moving other tasks for."""
+        since = self._cluster.now - LINGERING_SECONDS
+        taken = sum(each.takes_slot and each.since < since for each in worker.strays.values())
+        if taken != worker.stray_slots:
+            worker.stray_slots = taken
+            self.slots_changed(worker)
+
+    def _give_up(self, worker: Worker) -> None:
+        self.note_given_up([worker.name])
+        self._end_all(worker)
+
+    def _end_all(self, worker: Worker) -> None:
+        for key in list(worker.strays):
+            self._end(worker, key)
+
+    def _end(self, worker: Worker, key: int) -> None:
+        cluster = self._cluster
+        del worker.strays[key]
+        if not worker.strays:
+            del self._workers[worker]
+        if worker.stray_slots and worker.alive:
+            self._count_slots(worker)
+        cluster.strays[key] -= 1
+        if not cluster.strays[key]:
+            del cluster.strays[key]
+            if task := cluster.tasks.get(key):
+                self._cleared(task)

@@ -1,0 +1,122 @@
+"""A run that the scheduler has given up does nothing more, and a healthy one is never repeated."""
+
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from slackwater import get_worker
+from tests.cluster.fleet import given_up, worker_names
+from tests.deploy.processes import descendants, eventually
+
+APPENDING = "import os, sys\nfile = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND | os.O_CREAT)\n"
+APPENDING += "while True: os.write(file, b'.'); os.sched_yield(); __import__('time').sleep(0.001)"
+
+
+def append_for_ever(path):
+    file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    try:
+        while True:
+            os.write(file, b".")
+            time.sleep(0.001)
+    finally:
+        os.write(file, b"unwound")
+
+
+def write(path, where):
+    """On w0 it never ends. Elsewhere it writes the file afresh."""
+    if get_worker().name != "w0":
+        return Path(path).write_text("whole")
+    if where == "task":
+        append_for_ever(path)
+    elif where == "thread":
+        (thread := threading.Thread(target=append_for_ever, args=[path])).start()
+        thread.join()
+    else:
+        subprocess.run([sys.executable, "-c", APPENDING, path], check=True)
+
+
+def start_writer(fleet, where="task"):
+    client = fleet.start(1, "--worker-timeout=2", wired=True)
+    path = fleet.folder / "output"
+    future = client.submit(write, str(path), where)
+    eventually(path.exists)
+    fleet.worker("w1", machine=1)
+    client.wait_for_workers(2, timeout=120)
+    return client, future, path
+
+
+def await_free_slot(client):
+    eventually(lambda: "w0" in worker_names(client))
+    assert client.submit(abs, -1, workers=["w0"], pure=False).result(60) == 1
+
+
+@pytest.mark.parametrize("where", ["task", "thread", "child"])
+def test_a_thawed_run_leaves_its_successors_file_alone(fleet, where):
+    client, future, path = start_writer(fleet, where)
+    fleet.freeze("w0")
+    future.result(60)
+    assert path.read_text() == "whole"
+    # The task thaws first, so neither its worker nor the guard can be what holds it.
+    for pid in descendants(fleet.processes["w0"].pid):
+        if Path(f"/proc/{pid}/comm").read_text() != "slackwater-guar\n":
+            os.kill(pid, signal.SIGCONT)
+    assert client.submit(time.sleep, 0.5).result(60) is None
+    fleet.thaw("w0")
+    await_free_slot(client)
+    assert path.read_text() == "whole"
+
+
+@pytest.mark.parametrize("where", ["task", "child"])
+def test_a_cut_off_run_is_still_before_its_task_starts_elsewhere(fleet, where):
+    client, future, path = start_writer(fleet, where)
+    fleet.cut("w0")
+    future.result(60)
+    given_up(client, "w0")
+    assert client.submit(time.sleep, 0.5).result(60) is None
+    assert path.read_text() == "whole"
+    fleet.mend("w0")
+    await_free_slot(client)
+    assert path.read_text() == "whole"
+
+
+def count_starts(folder):
+    with open(f"{folder}/starts", "a") as file:
+        file.write(".")
+    while not os.path.exists(f"{folder}/go"):
+        time.sleep(0.01)
+    return "done"
+
+
+def is_held(fleet):
+    stats = (Path(f"/proc/{pid}/stat") for pid in descendants(fleet.processes["w0"].pid))
+    return any(stat.read_text().rpartition(")")[2].split()[0] == "T" for stat in stats)
+
+
+def test_a_task_that_is_held_while_the_scheduler_is_away_goes_on_and_is_not_repeated(fleet):
+    client = fleet.start(1, "--worker-timeout=2")
+    future = client.submit(count_starts, str(fleet.folder))
+    eventually((fleet.folder / "starts").exists)
+    client.publish_dataset(stored=future)
+    fleet.kill("scheduler")
+    eventually(lambda: is_held(fleet))
+    fleet.restart("scheduler")
+    (fleet.folder / "go").touch()
+    assert future.result(120) == "done"
+    assert (fleet.folder / "starts").read_text() == "."
+
+
+def test_renewals_do_not_cut_a_healthy_tasks_sleep_short(fleet):
+    def sleep_in_c():
+        """Says whether a signal ended it. Python's own sleep would hide that."""
+        return ctypes.CDLL(None).usleep(5_000_000)
+
+    client = fleet.start(1)
+    # A lapse on an overloaded machine may end one.
+    assert any(client.submit(sleep_in_c, pure=False).result(60) == 0 for _ in range(4))

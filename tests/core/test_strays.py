@@ -1,0 +1,153 @@
+"""Runs whose tasks have moved on, and the leases that fence them."""
+
+import pytest
+
+from slackwater.config.limits import MIB
+from slackwater.core.scheduler.tuning import LEASE_SHARE, LONGEST_LEASE_SECONDS
+from slackwater.protocol import workers
+from slackwater.protocol.tasks import Lease, Renew
+from tests.core.desk import Desk
+from tests.core.graph_rig import Rig, copy_of, holders, sent, state
+
+
+def leased_run(rig):
+    result = rig.submit()
+    rig.say(first := result.task.worker, Renew(0.0))
+    rig.join("other")
+    return result, first
+
+
+def test_a_task_starts_elsewhere_only_once_the_lease_has_run_out():
+    rig = Rig("a")
+    result, first = leased_run(rig)
+    (lease,) = sent(first, Lease)
+    rig.hang_up("a")
+    rig.pass_time(lease.seconds)
+    assert state(result) == "waiting"
+    rig.pass_time(1)
+    assert result.task.worker.name == "other"
+
+
+def test_a_worker_that_is_seen_to_be_gone_is_not_waited_for():
+    rig = Rig("a")
+    result, _ = leased_run(rig)
+    rig.kill("a")
+    rig.settle()
+    assert result.task.worker.name == "other"
+
+
+def test_a_run_goes_on_if_its_worker_is_back_within_the_lease():
+    rig = Rig("a")
+    result, _ = leased_run(rig)
+    rig.hang_up("a")
+    back = rig.join("a", running=[result])
+    assert result.task.worker is back and not sent(back, workers.Recall)
+    assert not sent(rig.cluster.workers["other"], workers.Run)
+
+
+@pytest.mark.parametrize("asked", [10.0, 1000.0])
+def test_a_slow_link_gets_a_longer_lease_which_is_honoured(asked):
+    rig = Rig("a")
+    result, first = leased_run(rig)
+    rig.say(first, Renew(0.0, asked))
+    seconds = sent(first, Lease)[-1].seconds
+    assert seconds == min(asked, LONGEST_LEASE_SECONDS)
+    rig.freeze("a")
+    rig.pass_time(seconds - rig.cluster.now)
+    assert state(result) == "waiting"
+    rig.pass_time(seconds / LEASE_SHARE - seconds + 1)
+    assert state(result) == "running"
+
+
+@pytest.mark.parametrize("second_is_lost", [False, True])
+def test_a_superseded_run_is_killed_and_never_adopted(second_is_lost):
+    rig = Rig("a")
+    result, _ = leased_run(rig)
+    rig.freeze("a")
+    if second_is_lost:  # it may have truncated the file that the first has open
+        rig.kill("other")
+    rig.obedient = False
+    back = rig.join("a", running=[result])
+    assert sent(back, workers.Recall) == [workers.Recall([result.key], stop=True, at_once=True)]
+    assert result.task.worker is not back and not sent(back, workers.Run)
+    rig.say(back, workers.Returned([result.key]))
+    assert state(result) == "running"
+
+
+def test_a_first_runs_result_does_not_end_a_task_that_has_started_again():
+    rig = Rig("a")
+    result, _ = leased_run(rig)
+    rig.freeze("a")
+    rig.join("a", [workers.Held(result.key, 1, MIB, 7, 0, False)])
+    assert state(result) == "running" and not holders(result)
+
+
+def test_a_task_that_is_wanted_again_waits_until_its_stopped_run_has_unwound():
+    rig = Rig("a", "b")
+    rig.obedient = False
+    result = rig.submit()
+    first = result.task.worker
+    rig.engine.lifecycle.undo(result.task)
+    rig.engine.lifecycle.activate(result)
+    rig.pass_time(3)
+    assert state(result) == "waiting"
+    rig.say(first, workers.Returned([result.key]))
+    assert state(result) == "running"
+
+
+def needless_second_run(rig):
+    """The original is back while it is being made again."""
+    model = rig.made()
+    original = copy_of(model)
+    rig.join("other")
+    rig.freeze("a")
+    second = model.task.worker
+    rig.join("a", [original])
+    assert state(model) == "finished" and model.key in second.strays
+    return model, second
+
+
+def test_a_stray_keeps_its_slot():
+    rig = Rig("a")
+    model, second = needless_second_run(rig)
+    rig.pass_time(1)
+    for _ in range(4):
+        assert rig.made().holders.keys() == {rig.cluster.workers["a"]}
+    rig.say(second, workers.Returned([model.key]))
+    assert rig.submit(on="other").task.worker is second
+
+
+def test_a_stray_is_stopped_when_its_task_is_cancelled():
+    rig = Rig("a")
+    model, second = needless_second_run(rig)
+    rig.pass_time(1)
+    assert not any(each.stop for each in sent(second, workers.Recall))
+    rig.cancel(model)
+    rig.pass_time(1)
+    assert sent(second, workers.Recall)[-1] == workers.Recall([model.key], stop=True)
+
+
+@pytest.mark.parametrize("was_given_up", [False, True])
+def test_a_restarted_scheduler_knows_which_workers_were_given_up(was_given_up):
+    desk = Desk()
+    desk.worker("a")
+    key = desk.client(1).submit()
+    if was_given_up:
+        desk.machine.engine.membership.leave(desk.cluster.workers["a"], "silent")
+    desk.wait(1)
+    later = desk.restarted()
+    later.worker("a", running=[key])
+    later.wait(2)
+    assert [each.at_once for each in later.heard("a", workers.Recall)] == [True] * was_given_up
+
+
+def test_no_lease_is_granted_before_the_runs_have_been_judged():
+    desk = Desk()
+    desk.worker("a")
+    key = desk.client(1).submit()
+    desk.wait(1)
+    later = desk.restarted()
+    later.worker("a", running=[key])
+    later.machine.engine.worker_said(later.cluster.workers["a"], [Renew(0.0)])
+    later.wait(2)
+    assert not later.cluster.recovering and not later.heard("a", Lease)
