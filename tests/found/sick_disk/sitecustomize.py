@@ -1,7 +1,7 @@
 """Stands in for a spill disk that is full, or whose reads fail or hang.
 
 It acts in each process with this folder on its path. The file that SICK_DISK names says how: it is
-empty, "fail", "hang" or "full". A full disk only refuses to set room aside.
+empty, "fail", "hang" or "full", which only refuses to set room aside, or "unwritable".
 """
 
 import errno
@@ -27,4 +27,11 @@ def _posix_fallocate(*arguments, real=os.posix_fallocate):
     return real(*arguments)
 
 
-os.preadv, os.posix_fallocate = _preadv, _posix_fallocate
+def _pwrite(descriptor, *more, real=os.pwrite):
+    is_in_spill_folder = "/spill-" in os.readlink(f"/proc/self/fd/{descriptor}")
+    if is_in_spill_folder and Path(os.environ["SICK_DISK"]).read_text() == "unwritable":
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    return real(descriptor, *more)
+
+
+os.preadv, os.posix_fallocate, os.pwrite = _preadv, _posix_fallocate, _pwrite
