@@ -28,17 +28,17 @@ class Schedulers:
 
     def __init__(self, fleet):
         self._fleet, self.ports = fleet, {"a": fleet.port, "b": free_port()}
-        self._etcd, peer = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
+        self.etcd, peer = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
         run(
             *(fleet, "etcd", "etcd", "--name=e", "--data-dir=etcd", f"--initial-cluster=e={peer}"),
-            *(f"--listen-client-urls={self._etcd}", f"--advertise-client-urls={self._etcd}"),
+            *(f"--listen-client-urls={self.etcd}", f"--advertise-client-urls={self.etcd}"),
             *(f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"),
             *("--logger=zap", "--log-level=fatal"),
         )
         fleet.address = ",".join(f"tcp://127.0.0.1:{port}" for port in self.ports.values())
 
     def start(self, name, *more, **options):
-        flags = f"--port={self.ports[name]}", f"--state-dir={name}", f"--etcd={self._etcd}"
+        flags = f"--port={self.ports[name]}", f"--state-dir={name}", f"--etcd={self.etcd}"
         return run(self._fleet, name, *SLACKWATER, "scheduler", *flags, *more, **options)
 
 

@@ -1,0 +1,13 @@
+# A standby that listens on another machine's loopback counts as in step
+
+Status: open
+
+- **Found by:** an independent test of the operator's tools
+- **Showed as:** `--host` is forgotten for a standby on a second machine. `status` lists it in step,
+  and gives no warning. After a takeover no worker or client can reach it, and it keeps the lease,
+  so the old leader can't serve again either.
+- **Cause:** `runtime/standby.py` and `runtime/leading.py` never check that a remote standby's
+  address can be reached from elsewhere, as `runtime/worker.py` does for a worker.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_loopback_standby_takes_over.py::test_a_standby_on_another_machines_loopback_is_refused`

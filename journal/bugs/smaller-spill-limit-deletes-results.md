@@ -1,0 +1,13 @@
+# A restart with a lower `spill_limit` deletes saved results
+
+Status: open
+
+- **Found by:** an independent test of the operator's tools
+- **Showed as:** A worker is stopped with SIGTERM, and started with the same name and folder but a
+  lower `--spill-limit`. It deletes 6 of its 8 last copies with nothing in its log, though all would
+  fit in its memory.
+- **Cause:** `core/worker/enrolment.py` (`restore`) uncatalogues and punches whatever lies past the
+  limit's place in the file.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_smaller_spill_limit_deletes_results.py::test_a_lower_spill_limit_deletes_no_saved_result`

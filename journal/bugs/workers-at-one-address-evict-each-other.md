@@ -1,0 +1,13 @@
+# Two workers with one contact address evict each other for ever
+
+Status: open
+
+- **Found by:** an independent test of the operator's tools
+- **Showed as:** Two workers have different names and the same `contact_address` and port, as from a
+  shared file of settings. They take each other's place ten times a second. No log and no `status`
+  names the mistake.
+- **Cause:** `core/scheduler/links.py` checks for a live rival only by name, and
+  `core/scheduler/membership.py` ends whoever has the address.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_workers_at_one_address_evict_each_other.py::test_a_second_worker_at_one_address_is_refused`

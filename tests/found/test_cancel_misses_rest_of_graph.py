@@ -1,0 +1,24 @@
+"""An operator cancels a job whose graph has not all arrived."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.deploy.processes import eventually
+
+
+@pytest.mark.xfail(strict=True, reason="only the tasks that have arrived are cancelled")
+def test_cancel_reaches_the_rest_of_a_graph(fleet):
+    operator = fleet.start(workers=0)
+    operator.ask("set_user", name="ann", state_quota=1_000_000)  # which holds the rest back
+    graph = {f"size-{n}": (len, b"%10000d" % n) for n in range(400)}
+    ann = fleet.client(name="ann")
+    with ThreadPoolExecutor(1) as thread:
+        sending = thread.submit(ann.get, graph, list(graph), sync=False)
+        (job,) = eventually(lambda: operator.ask("history")["jobs"])
+        operator.ask("cancel_job", job=job["id"])
+        operator.ask("set_user", name="ann", state_quota=0)
+        outputs = sending.result(60)
+    fleet.worker("w0")
+    eventually(lambda: all(each.done() for each in outputs))
+    assert "finished" not in {each.status for each in outputs}

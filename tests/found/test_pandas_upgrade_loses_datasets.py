@@ -1,0 +1,29 @@
+"""Another version of pandas pickles an equal frame with other private fields."""
+
+import pytest
+
+from slackwater import wait
+
+EARLIER_PANDAS = "import pandas\npandas.DataFrame._metadata = ['_dropped_since']\n"
+
+
+@pytest.mark.xfail(strict=True, reason="a checksum from another version of pandas still binds")
+def test_a_dataset_is_made_again_under_a_later_pandas(fleet):
+    def load():
+        import pandas
+
+        return pandas.DataFrame({"amount": range(20_000)})
+
+    (fleet.folder / "earlier" / "pandas-1.0.dist-info").mkdir(parents=True)
+    (fleet.folder / "earlier" / "earlier_pandas.py").write_text(EARLIER_PANDAS)
+    present = fleet.environment
+    fleet.environment = present | {"PYTHONPATH": str(fleet.folder / "earlier")}
+    with fleet.start(workers=1, cap="512MiB", flags=["--preload=earlier_pandas"]) as client:
+        wait(table := client.submit(load), timeout=60)
+        client.publish_dataset(table, name="table")
+        assert len(table.result(60)) == 20_000
+    fleet.kill("w0")
+    fleet.stop("scheduler")
+    fleet.environment = present
+    client = fleet.start(workers=1, cap="512MiB")
+    assert client.submit(len, client.get_dataset("table")).result(60) == 20_000
