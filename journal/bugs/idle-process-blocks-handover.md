@@ -1,6 +1,6 @@
 # An idle worker that has imported libraries refuses a retiring worker's result
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core under faults
 - **Showed as:** Two workers of 256 MiB. One is idle and holds no result, but its idle task process
@@ -10,7 +10,8 @@ Status: open
 - **Cause:** `Acquiring._settle` makes room only by evicting results. Unlike `reclaim`, it never
   takes back grants, or ends idle processes and holders. By the code, `replicate` and `scatter` meet
   the same refusal.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A copy that must be made gets its room as a task's input does, by ending idle processes
+  and holders if need be.
+- **Cost:** Those processes import their libraries again.
 - **Test:**
   `tests/found/test_idle_process_blocks_handover.py::test_a_result_is_handed_to_a_worker_whose_idle_process_has_grown`

@@ -9,7 +9,6 @@ from tests.cluster.fleet import holders
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="an idle task process is never cleared for an incoming copy")
 @pytest.mark.parametrize("has_worked", [True])
 def test_a_result_is_handed_to_a_worker_whose_idle_process_has_grown(fleet, has_worked):
     client = fleet.start(2)

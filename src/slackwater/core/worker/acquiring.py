@@ -6,6 +6,8 @@ from slackwater.core.worker.effects import Busy
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.pausing import Pausing
+from slackwater.core.worker.reclaiming import reclaim
+from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import workers as link
 
@@ -15,9 +17,10 @@ ACQUIRE_SECONDS = 10.0  # without room, after which the scheduler had better ask
 class Acquiring:
     """Ends every Acquire in a fetch or a Declined."""
 
-    def __init__(self, store: Store, pausing: Pausing) -> None:
+    def __init__(self, store: Store, slots: Slots, pausing: Pausing) -> None:
         self.pending: list[tuple[link.Acquire, float]] = []  # with their deadlines
         self._store = store
+        self._slots = slots
         self._pausing = pausing
 
     def ask(self, acquire: link.Acquire) -> None:
@@ -51,7 +54,17 @@ class Acquiring:
         if tasks_wait or self._pausing.health.paused or self._pausing.excess_to_pause > 0:
             return False
         if size > ledger.available:
-            store.evict(size - ledger.available)
+            if acquire.to_disk:  # a copy that must be made, and not only one that may be useful
+                reclaim(
+                    store,
+                    self._slots,
+                    size - ledger.available,
+                    None,
+                    (),
+                    deadline - ACQUIRE_SECONDS,
+                )
+            else:
+                store.evict(size - ledger.available)
             return False
         store.bring(acquire.key, acquire.size, acquire.checksum, acquire.hot).asked_for = True
         return True

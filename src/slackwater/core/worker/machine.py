@@ -65,7 +65,7 @@ class WorkerMachine:
         self.health, self.assigned = pausing.health, tasks.assigned
         self.admission = Admission(store, slots, tasks, 1 - settings.pause_at)
         self._seceding = Seceding(store, slots, tasks, self.admission)
-        self._acquiring = Acquiring(store, pausing)
+        self._acquiring = Acquiring(store, slots, pausing)
         self._vouching = vouching = Vouching(store)
         self._assembling = Assembling(store)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
