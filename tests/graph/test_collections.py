@@ -183,15 +183,21 @@ def test_files_can_be_written(tmp_path):
         assert read.v.compute().tolist() == list(range(200))
 
 
-@pytest.mark.parametrize(("width", "locks"), [(2, 0), (8, 8)])
-def test_only_writes_to_part_of_a_zarr_chunk_take_a_lock(tmp_path, monkeypatch, width, locks):
+@pytest.mark.parametrize(
+    ("width", "lock", "turns", "locks"),
+    [(2, False, 0, 0), (8, False, 8, 2), (2, True, 8, 1), (8, True, 16, 3)],
+)
+def test_a_write_takes_the_users_lock_and_those_of_zarr_chunks_that_it_shares(
+    tmp_path, monkeypatch, width, lock, turns, locks
+):
     taken = []
     monkeypatch.setattr(SerializableLock, "__enter__", lambda lock: taken.append(lock.token))
     monkeypatch.setattr(SerializableLock, "__exit__", lambda *_: None)
     monkeypatch.setattr(SerializableLock, "acquire", lambda lock: taken.append(lock.token))
+    monkeypatch.setattr(SerializableLock, "release", lambda _: None)
     target = zarr.create_array(tmp_path / "z", shape=(16,), dtype=float, chunks=(width,))
-    da.store(noise(16), target, lock=True)
-    assert (len(taken), len(set(taken))) == (locks, locks // 4)
+    da.store(noise(16), target, lock=lock)
+    assert (len(taken), len(set(taken))) == (turns, locks)
     assert (target[:] == noise(16).compute()).all()
 
 

@@ -51,13 +51,13 @@ def count_a_queue(desk, ann):
 
 
 def test_a_step_on_a_queue_is_refused(tmp_path, monkeypatch):
-    break_method(monkeypatch, Coordination, "_attempt", lambda _: True)
+    break_method(monkeypatch, Coordination, "_attempt", lambda *_: True)
     failures, error = run_until_it_lasts(tmp_path, count_a_queue)
     assert failures == 2 and "fail twice" in error
 
 
 def test_nothing_is_refused_for_failures_that_are_far_apart(tmp_path, monkeypatch):
-    break_method(monkeypatch, Coordination, "_attempt", lambda _: True)
+    break_method(monkeypatch, Coordination, "_attempt", lambda *_: True)
     monkeypatch.setattr(crashes, "SOON_SECONDS", 0.0)
     assert run_until_it_lasts(tmp_path, count_a_queue) == (None, None)
 
