@@ -118,6 +118,7 @@ class Submit(Change):
     files: int = FORMAT_1_FILES  # set by the scheduler: the newest uploaded file that it sees
     user: str = ""  # set by the scheduler
     age: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the client began on this job
+    format: int = 4  # of the state folder that first had it. Up to 3, its row does not say
 
 
 class Want(Change):

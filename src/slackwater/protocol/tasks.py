@@ -43,6 +43,7 @@ class Run(Message):
     members: int = 0  # if the payload is a tile's: how many to run, from `key` on
     may_cut: bool = False  # it may end early, after a Cut
     most_scratch: int = 0  # that any similar task has needed lately
+    is_former: bool = False  # it is from a state folder of format 1 to 3: see `in_former_way`
 
 
 class Recall(Message):

@@ -112,7 +112,7 @@ class Batches:
         self, session: Session, submit: Submit, batch: Batch, hold: Callable[[Result, bool], None]
     ) -> None:
         """`hold` is called for each key that the batch holds, with whether its end is wanted."""
-        job = self._job(session, submit)
+        job, batch.format = self._job(session, submit), submit.format
         groups = [self.group(job, name) for name in submit.groups]
         tiles = [
             Tile(spec.key, spec.members, spec.members, spec.roster) if spec.members else None

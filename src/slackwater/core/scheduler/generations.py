@@ -1,7 +1,7 @@
 """Keeps two versions of one result from ever meeting in what users get.
 
-A result's *generation* is its checksum. A lost result may be recomputed as other bytes. Then all
-that was made from the old generation is redone, unless a user already has some of it.
+A result's *generation* is its checksum. A lost result may be recomputed as other bytes. Unless they
+have the same meaning, all that was made from the old generation is redone, if no user has it yet.
 """
 
 from __future__ import annotations
@@ -33,6 +33,25 @@ def made_from_current_inputs(task: Task, basis: int) -> bool:
 def _diverged() -> Failure:
     text = "was lost, and came out differently when recomputed after its first version was used"
     return Failure(Cause.DIVERGED, f"{text} in a delivered result")
+
+
+def _has_older_layout(task: Task) -> bool:
+    """Whether it makes a block for an exchange of format 1 or 2, or something from one."""
+    exchanges = (user for user in task.result.dependents or () if user.exchange is not None)
+    stack, met = [task, *exchanges] if task.batch.format < 4 else [], set[Task]()
+    while stack:
+        if (each := stack.pop()).exchange is not None and each.batch.format < 3:
+            return True
+        earlier = {dep.task for dep in each.deps} - met
+        met |= earlier
+        stack += earlier
+    return False
+
+
+def _is_too_late(result: Result, derived: dict[Task, None]) -> bool:
+    """A copy that a user holds, and that is only out of reach, is never given up for another."""
+    affected = [result, *(each for task in derived for each in task.results)]
+    return any(r.delivered or (r.holds and r.holders and not r.ready) for r in affected)
 
 
 def derived_from(result: Result) -> dict[Task, None]:
@@ -79,8 +98,10 @@ class Generations:
         if result.checksum != checksum:
             if not result.checksum:
                 pass
-            elif meaning and meaning == self._meaning(result) and not result.holders:
-                self._facts.record(result, Fact.EQUIVALENT, result.checksum)
+            elif meaning and meaning == self._meaning(result):
+                self._take_as_equal(result)
+            elif meaning and not self._meaning(result) and _has_older_layout(task):
+                self._lay_out_afresh(result, meaning)
             elif not self._replace(result):
                 return False
             self._facts.record(result, _CHECKSUM, checksum)
@@ -182,19 +203,33 @@ class Generations:
         known = self._cluster.meanings.get(result.key)
         return known.digest if known else 0
 
+    def _take_as_equal(self, result: Result) -> None:
+        """What was made from its earlier bytes stands. Copies of those can no longer be used."""
+        self._cluster.strike_all(result)
+        self._facts.record(result, Fact.EQUIVALENT, result.checksum)
+
+    def _lay_out_afresh(self, result: Result, meaning: int) -> None:
+        """Its checksum is of bytes that this release never makes, so it tells nothing.
+
+        What was made from it is redone, unless a user may have the only copy of some of that.
+        """
+        if _is_too_late(result, derived_from(result)):
+            self._facts.record(result, Fact.MEANING, meaning)
+            self._take_as_equal(result)
+        else:
+            self._replace(result)
+
     def _replace(self, result: Result) -> bool:
         """Undoes all that came from a result's earlier bytes. False if it is too late for that."""
         derived = derived_from(result)
-        affected = [result, *(each for task in derived for each in task.results)]
-        # A copy that a user holds, and that is only out of reach, is never given up for another.
-        if any(r.delivered or (r.holds and r.holders and not r.ready) for r in affected):
+        if _is_too_late(result, derived):
             self._failures.fail(result.task, _diverged())
             return False
         reason = f"it came out differently, so {len(derived)} tasks made from it are redone"
         self._cluster.note("recompute", result, None, reason)
         self._cluster.strike_all(result)
         self._keep_if_replaced_before(result)
-        for each in affected:
+        for each in (result, *(made for task in derived for made in task.results)):
             if each.checksum:
                 self._facts.record(each, _CHECKSUM, 0)
         for task in derived:

@@ -54,6 +54,7 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
         weight=user.weight,
         group=group.number,
         most_scratch=group.needs.most,
+        is_former=task.batch.format < 4,
     )
     if task.tile is not None:
         run.members, run.may_cut = task.tile.members, task.may_cut

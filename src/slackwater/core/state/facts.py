@@ -23,7 +23,7 @@ class Fact(IntEnum):
     COPIES = 7  # that a user asked for
     CANCELLED = 8
     CLEARED = 9  # its failure is taken back
-    MEANING = 10  # a digest that leaves out bytes which carry no value
+    MEANING = 10  # a digest of its value, whatever its bytes
     EQUIVALENT = 11  # an earlier checksum with the same meaning
     SAVED = 12  # as a literal of this size, in place of its lineage
     CUT = 13  # a tile keeps this many members; 0 is one, with only its own inputs
@@ -73,7 +73,7 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
     elif fact == Fact.MEANING:
         cluster.meanings[result.key] = Meaning(value)
     elif fact == Fact.EQUIVALENT:
-        cluster.meanings[result.key].checksums.append(value)
+        cluster.meanings[result.key].checksums += (value,)
 
 
 def _take_back_error(cluster: Cluster, job: Job) -> None:

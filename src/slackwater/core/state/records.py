@@ -219,10 +219,10 @@ class Exchange:
 
 @dataclass(slots=True)
 class Meaning:
-    """Tells that results are equal although bytes that carry no value differ."""
+    """Tells that results are equal although their bytes differ."""
 
     digest: int
-    checksums: list[int] = field(default_factory=list)  # earlier ones, of equal results
+    checksums: tuple[int, ...] = ()  # earlier ones, of equal results
 
 
 @dataclass(slots=True, eq=False)
@@ -232,6 +232,7 @@ class Batch:
     key: int
     live: int = 0
     files: int = 0  # the version of the uploaded files that its tasks run with
+    format: int = 4  # as in Submit
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
     facts: list[tuple[int, int, int | Failure | bytes]] = field(
         default_factory=list
