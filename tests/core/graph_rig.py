@@ -109,7 +109,7 @@ class Rig:
 
     def kill(self, name):
         self.hang_up(name)
-        self.engine.failures.process_ended(Process(name, 1, 0))
+        self.engine.failures.absences.process_ended(Process(name, 1, 0))
         self.engine.states.strays.process_ended(Process(name, 1, 0))
 
     def hang_up(self, name):

@@ -129,8 +129,8 @@ def test_a_closed_link_is_waited_for_unless_its_process_has_ended(second_run, se
     second_run(rig, model)
     (process,) = rig.engine.failures.suspects()
     if seen_to_end:
-        rig.engine.failures.process_ended(process)
-    rig.pass_time(rig.cluster.settings.worker_timeout + 1 if seen_to_end else RETURN_SECONDS - 1)
+        rig.engine.failures.absences.process_ended(process)
+    rig.pass_time(rig.cluster.settings.worker_timeout + 1 if seen_to_end else 20 * RETURN_SECONDS)
     assert state(model) == ("failed" if seen_to_end else "missing")
 
 
@@ -151,7 +151,8 @@ def test_a_holder_that_returns_late_takes_the_failure_back(second_run):
     rig.freeze("a")
     score = rig.submit(model)
     second_run(rig, model)
-    rig.pass_time(RETURN_SECONDS + 1)
+    assert rig.engine.failures.absences.give_up("a") == ["a"]
+    rig.pass_time(1)
     assert (state(model), state(score)) == ("failed", "failed")
     rig.join("a", holding=[original])
     assert (holders(model), model.error, state(score)) == ({"a"}, None, "running")

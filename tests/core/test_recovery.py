@@ -49,11 +49,13 @@ def test_an_irreplaceable_result_waits_for_a_holder_that_is_away(given_up_before
     desk = desk.restarted()
     desk.worker("b", process=2), desk.client(1), desk.wait(1)
     finish(desk, "b", key, 222)
-    desk.wait(RETURN_SECONDS - 2)
+    desk.wait(3 * RETURN_SECONDS)
     model = desk.cluster.result(key)
     assert not (model.ready or model.error)
     if returns:
         desk.worker("a", inventory=[original])
+    else:
+        assert desk.client(2).ask("give_up", workers=["a"]).value == ["a"]
     desk.wait(3)
     assert (model.ready, model.checksum, bool(model.error)) == (returns, 111, not returns)
 

@@ -104,6 +104,7 @@ def build_parser() -> Parser:
     explain.add_argument("key", metavar="KEY", nargs="+", help="as `status` shows it, or x,0,1")
     retire = question("retire", "move workers' results elsewhere, then stop them")
     retire.add_argument("names", metavar="NAME", nargs="+", help="a name, an address or a host")
+    retire.add_argument("--gone", action="store_true", help="they are lost, and will not be back")
     cancel = question("cancel", "cancel a job")
     report = question("report", "show what a job cost, by task group")
     for about_a_job in (cancel, report):

@@ -42,8 +42,11 @@ def explain(options: argparse.Namespace) -> None:
 
 def retire(options: argparse.Namespace) -> None:
     with connected(options) as client:
-        retired = client.ask("workers", names=[name.strip() for name in options.names])
-        client.retire_workers([worker["address"] for worker in retired])
+        if options.gone:
+            retired = [{"name": name} for name in client.ask("give_up", workers=options.names)]
+        else:
+            retired = client.ask("workers", names=[name.strip() for name in options.names])
+            client.retire_workers([worker["address"] for worker in retired])
     if not printed_as_json(options, retired):
         for worker in retired:
             print(f"Retired {printable(worker['name'])}")

@@ -107,6 +107,13 @@ def _silences(status: Status) -> list[str]:
     for reason, workers in by_reason.items():
         ago = seconds_text(status.time - workers[0].time)
         found.append(f"{_some([each.name for each in workers], f'lost {ago} ago')}: {reason}.")
+    if awaited := status.awaited:
+        results = count_text(sum(each.results for each in awaited), "result")
+        found.append(
+            f"{_some([each.name for each in awaited], 'awaited')}, for {results} that can't be "
+            f"made again, such as {awaited[0].example}. If a worker is gone for good, "
+            "`slackwater retire --gone NAME` fails what waits for it."
+        )
     return found
 
 

@@ -109,6 +109,12 @@ class Retire(Question):
     missing_ok: bool = False  # it is sent again after a reconnection, when some may be retired
 
 
+class GiveUp(Question):
+    """These lost workers will not be back."""
+
+    workers: list[str]
+
+
 class CancelJob(Question):
     job: str
 
@@ -145,6 +151,7 @@ VERBS: dict[str, type[Question]] = {
     "replicate": Replicate,
     "rebalance": Rebalance,
     "retire": Retire,
+    "give_up": GiveUp,
     "cancel_job": CancelJob,
     "users": Users,
     "set_user": SetUser,

@@ -65,6 +65,15 @@ class LostWorker(Struct):
     reason: str
 
 
+class AwaitedWorker(Struct):
+    """A lost worker that may be back with results that can't be made again."""
+
+    name: str
+    address: str
+    results: int  # that are needed,
+    example: str  # and the name of one
+
+
 class JobError(Struct):
     """One of a job's errors. The first has the others."""
 
@@ -190,6 +199,7 @@ class Status(Struct):
     users: list[UserView] = []  # those who keep the most first
     lost: list[LostWorker] = []
     wanted_workers: int = 0  # for its backlog, and the results that it keeps
+    awaited: list[AwaitedWorker] = []
 
 
 class Holder(Struct):

@@ -243,8 +243,8 @@ class Orders:
                 self._arbiter.drop(result, worker, reason)
         all_back = cluster.now - cluster.started > cluster.settings.worker_timeout
         hopeless = worker.health.draining and not cluster.staying and all_back
-        drained = not (worker.held or worker.has_tasks or worker.sending)
-        if (drained or hopeless) and worker not in self._stopped:
+        drained = not (worker.held or worker.sending)
+        if (drained or hopeless) and not worker.has_tasks and worker not in self._stopped:
             self._stopped.add(worker)
             if drained:
                 self._membership.note_drained(worker)

@@ -119,21 +119,20 @@ class Claims:
         if result is not None and result.holders and result.holders[worker] == damaged.copy:
             self.lose(result, worker, "its copy on disk was damaged")
 
-    def lose(self, result: Result, worker: Worker, reason: str) -> bool:
-        """One copy is gone. True if it was the last, and then the result is made again."""
+    def lose(self, result: Result, worker: Worker, reason: str) -> None:
+        """One copy is gone. If it was the last, the result is made again."""
         cluster = self._cluster
         self._transfers.lost(result, worker)
         cluster.strike(result, worker)
         if result.hot or result.key in cluster.requested_copies:
             cluster.weakened[result.key] = result
         if result.holders is not None or result.data is not None or result.literal:
-            return False
+            return
         if result.ready:
             self._states.idle(result.task)
         if result.refs:
             cluster.note("recompute", result, worker, reason)
             self._lifecycle.activate(result)
-        return True
 
     def postponed(self) -> list[link.Made]:
         return [(h.key, h.checksum, h.basis, h.checksums) for w, h in self._postponed if w.alive]

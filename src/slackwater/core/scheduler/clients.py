@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import defaultdict, deque
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from math import inf
 
 from slackwater.core.scheduler import culprits
 from slackwater.core.scheduler.coordination import Coordination
@@ -23,6 +24,7 @@ from slackwater.protocol.parts import Joiner, Part
 # For which a client waits for the state folder to have room, or to work again, before it is told.
 # Long enough for a job's earlier tasks to make room, and for a passing fault to cost only time.
 PATIENCE_SECONDS = 10.0
+HEARING_SECONDS = 2.5  # after a client's last word; an idle one pings more often than this
 
 
 @dataclass(slots=True)
@@ -55,6 +57,7 @@ class Clients:
         self._connections: dict[Session, _Connection] = {}
         self._in_tasks: dict[Session, Process] = {}
         self._failing_for = 0.0
+        self._heard_at = -inf
         self._culprits: set[str] = set()
 
     def refuse(self, names: list[str]) -> None:
@@ -121,6 +124,7 @@ class Clients:
         if (connection := self._connections.get(session)) is None:
             return
         self._coordination.heard(session)
+        self._heard_at = self._cluster.now
         held_back = bool(connection.inbox)
         for message in messages:
             if not isinstance(message, Part):
@@ -141,7 +145,7 @@ class Clients:
 
     def process_ended(self, process: Process) -> None:
         self._coordination.process_ended(process)
-        self._engine.failures.process_ended(process)
+        self._engine.failures.absences.process_ended(process)
         self._engine.states.strays.process_ended(process)
         for session in [each for each, its in self._in_tasks.items() if its == process]:
             self.end(session, for_good=True)
@@ -167,7 +171,11 @@ class Clients:
         if self._failing_for > PATIENCE_SECONDS:
             self._failing_for = PATIENCE_SECONDS - 1
             self._report_stall()
-        if not self._cluster.recovering:
+        # A scheduler that hears nobody may be the one that is cut off.
+        hears_clients = self._cluster.now - self._heard_at < HEARING_SECONDS
+        if (
+            hears_clients or self._engine.membership.hears_workers
+        ) and not self._cluster.recovering:
             for session in [each for each in self._cluster.sessions.values() if not each.connected]:
                 session.absent += elapsed
                 if session.absent > self._cluster.settings.client_grace:

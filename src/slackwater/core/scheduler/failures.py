@@ -4,26 +4,28 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from math import inf
 
 from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.absences import Absence, Absences
 from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.scheduler.tuning import RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.records import FAILED, IDLE, MISSING, RUNNING, Job, Result, Task, Worker
+from slackwater.core.state.records import FAILED, IDLE, MISSING, RUNNING, Job, Result, Task
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.coordination import Process
 
 
-@dataclass(slots=True, eq=False)
-class _Absence:
-    """A worker that left with last copies, and may be back with them."""
+@dataclass(slots=True)
+class _Wait:
+    """What a MISSING task fails with, unless its result comes back."""
 
-    seconds_left: float = RETURN_SECONDS
-    keys: list[int] = field(default_factory=list)
-    process: Process | None = None  # until it is seen to have ended
+    failure: Failure
+    is_own: bool
+    holder: Absence | None = None
 
 
 def _may_run_again(task: Task, failure: Failure) -> bool:
@@ -37,10 +39,9 @@ def _may_run_again(task: Task, failure: Failure) -> bool:
 class Failures:
     """A task that has been made before does not fail while its original can still be had.
 
-    If a copy is still on record, that copy is used. If one left with a worker a moment ago, the
-    task is MISSING until the worker returns or is given up. Even after that, the original's
-    return clears the failure. Only the end of a worker's process shortens the wait: a closed link
-    proves nothing, and after a restart nobody knows which workers are away, or what they have.
+    If a copy is still on record, that copy is used. If one left with a worker, the task is MISSING
+    until that worker is back or known to be gone. Even after that, the original's return clears
+    the failure.
     """
 
     opens_tiles: Callable[[Task, Failure], bool]  # see Tiles.spares
@@ -51,10 +52,9 @@ class Failures:
         self._facts = facts
         self._states = states
         self.spreading: deque[tuple[Iterator[Task], Result, Failure]] = deque()
-        self._absences: dict[str, _Absence] = {}  # by worker's name
-        self._absent: dict[int, _Absence] = {}  # by key
+        self.absences = Absences(cluster)
         self._after_restart = 0.0  # seconds for which any result may still be with an absent worker
-        self._missing: dict[Task, tuple[Failure, bool]] = {}  # with whether it is the task's own
+        self._missing: dict[Task, _Wait] = {}
         self.revived: list[Result] = []  # no longer failed; `Delivery` tells their clients
 
     def fail(self, task: Task, failure: Failure) -> None:
@@ -123,7 +123,7 @@ class Failures:
 
     def clear(self, task: Task) -> None:
         """The original of a missing or failed task has turned up. Its caller finishes it next."""
-        failure = task.failure or self._missing.pop(task)[0]
+        failure = task.failure or self._missing.pop(task).failure
         if task.failure is not None:
             self._facts.record(task.result, Fact.CLEARED, 1)
             self.revived += task.results
@@ -161,53 +161,39 @@ class Failures:
                     self._facts.assume(each.result, Fact.CLEARED, 1)
                     self._revive(each)
                     stack.append(each)
-                elif each.state == MISSING and self._missing[each][0] is failure:
+                elif each.state == MISSING and self._missing[each].failure is failure:
                     self._states.wait_again(each)
-
-    def await_return(self, worker: Worker, keys: list[int]) -> None:
-        """These last copies have left with a worker that may be back."""
-        if keys:
-            absence = self._absences[worker.name] = _Absence(keys=keys, process=worker.identity)
-            self._absent.update(dict.fromkeys(keys, absence))
 
     def await_any_return(self) -> None:
         self._after_restart = RETURN_SECONDS
 
+    def awaited(self) -> dict[Absence, list[Task]]:
+        """The absent workers that tasks wait for."""
+        found: dict[Absence, list[Task]] = {}
+        for task, wait in self._missing.items():
+            if wait.holder is not None and task.state == MISSING:
+                found.setdefault(wait.holder, []).append(task)
+        return found
+
     def suspects(self) -> list[Process]:
-        """The workers that something waits for, and that may have ended."""
-        awaited = (self._absent.get(task.key) for task in self._missing)
-        return list(dict.fromkeys(each.process for each in awaited if each and each.process))
-
-    def process_ended(self, process: Process) -> None:
-        """It may yet be started again, with its spill folder."""
-        for absence in [each for each in self._absences.values() if each.process == process]:
-            waited = RETURN_SECONDS - absence.seconds_left
-            absence.seconds_left = self._cluster.settings.worker_timeout - waited
-            absence.process = None
-
-    def returned(self, worker: str) -> None:
-        """Whatever it still has is on record by now, so the rest is waited for no longer."""
-        if absence := self._absences.pop(worker, None):
-            for key in absence.keys:
-                if self._absent.get(key) is absence:
-                    del self._absent[key]
+        """Those of them that may have ended."""
+        unseen = (each.worker.process for each in self.awaited() if each.until == inf)
+        return list(filter(None, unseen))
 
     def tick(self, listened: float) -> None:
         """Waits run only while the scheduler hears from someone, as no one can return otherwise."""
         self._after_restart -= listened
-        for name, absence in list(self._absences.items()):
-            absence.seconds_left -= listened
-            if absence.seconds_left < 0:
-                self.returned(name)
-        for task, (failure, own) in list(self._missing.items()):
+        self.absences.tick(listened)
+        for task, wait in list(self._missing.items()):
             if task.state != MISSING:
                 del self._missing[task]
-            elif not (self._may_return(task) and task.result.checksum):
+            elif not (task.result.checksum and self._may_return(task, wait)):
                 del self._missing[task]
-                (self.fail if own else self.inherit)(task, failure)
+                (self.fail if wait.is_own else self.inherit)(task, wait.failure)
 
-    def _may_return(self, task: Task) -> bool:
-        return task.key in self._absent or self._after_restart > 0
+    def _may_return(self, task: Task, wait: _Wait) -> bool:
+        wait.holder = self.absences.holder(task.result, wait.holder)
+        return wait.holder is not None or self._after_restart > 0
 
     def _spared(self, task: Task, failure: Failure, own: bool) -> bool:
         result = task.result
@@ -216,10 +202,10 @@ class Failures:
         if result.holders:
             self._cluster.note("keep", result, next(iter(result.holders)), "it can't be made again")
             self._states.finish(task)
-        elif self._may_return(task) and task.needed:
+        elif task.needed and self._may_return(task, wait := _Wait(failure, own)):
             if task.state != MISSING:
                 self._states.set_aside(task, MISSING)
-            self._missing[task] = failure, own
+            self._missing[task] = wait
         else:
             return False
         return True

@@ -80,6 +80,11 @@ class Membership:
         self.hear_all(cluster.find_workers(news.answered))
         cluster.speeds.awaited(cluster.find_workers(news.senders), reader)
 
+    @property
+    def hears_workers(self) -> bool:
+        timeout = self._cluster.settings.worker_timeout
+        return self._quiet < min(2 * HEARTBEAT_SECONDS, timeout / 4)
+
     def silence(self, worker: Worker) -> float:
         """About how long ago it was heard, whether or not any other has been."""
         return max(self.listening - worker.heard, self._quiet)
@@ -121,7 +126,7 @@ class Membership:
             self._claims.holds(worker, held)
         for rival in former:
             self._write_off(rival, "it reconnected without it")
-        self._failures.returned(worker.name)
+        self._failures.absences.joined(worker)
         self._claims.runs(worker, hello.running, hello.seceded)
         if worker.process in self._told_to_retire:
             self.retire(worker, "it was retiring when its link broke")
@@ -244,9 +249,10 @@ class Membership:
                 self._cluster.lost[worker.name] = LostWorker(
                     worker.name, worker.address, worker.host, self._cluster.now, reason
                 )
-            last_copies = self._write_off(worker, f"its last holder is gone: {reason}")
+            if not self._cluster.recovering:  # or else what it has is not known
+                self._failures.absences.left(worker, list(worker.held.values()))
+            self._write_off(worker, f"its last holder is gone: {reason}")
             self._strays.left(worker)
-            self._failures.await_return(worker, last_copies)
 
     def tick(self, elapsed: float) -> None:
         cluster = self._cluster
@@ -260,7 +266,7 @@ class Membership:
         timeout = cluster.settings.worker_timeout
         self._quiet = 0.0 if self._heard_any else self._quiet + elapsed
         self._heard_any = False
-        if self._quiet < min(2 * HEARTBEAT_SECONDS, timeout / 4) and not self.is_deaf:
+        if self.hears_workers and not self.is_deaf:
             self.listening += elapsed
         for worker in [w for w in cluster.workers.values() if w.heard < self.listening - timeout]:
             self.leave(worker, f"silent for {timeout:g} s")
@@ -291,12 +297,11 @@ class Membership:
         self._cluster.capacity += capacity - worker.capacity
         worker.capacity = capacity
 
-    def _write_off(self, worker: Worker, reason: str) -> list[int]:
-        """Moves its tasks elsewhere and strikes its copies. Returns the keys of the last ones."""
+    def _write_off(self, worker: Worker, reason: str) -> None:
+        """Moves its tasks elsewhere and strikes its copies."""
         for task in [*worker.assigned.values(), *worker.seceded.values()]:
             self._lifecycle.requeue(task)
-        held = list(worker.held.values())
-        last_copies = [each.key for each in held if self._claims.lose(each, worker, reason)]
+        for result in list(worker.held.values()):
+            self._claims.lose(result, worker, reason)
         for tell in self._on_leaving:
             tell(worker)
-        return last_copies

@@ -24,8 +24,8 @@ PURSUIT_SECONDS_A_WORKER = 1e-4  # about ten times what one step of an order cos
 SURVEY_SECONDS_A_WORKER, FEW_WORKERS = 5e-4, 100
 MOST_INSPECTIONS = 16  # unfinished ones, from the dashboard
 INTERNAL_ERROR = "the scheduler could not answer"
-_FOR_OPERATORS = (q.Retire, q.SetUser)
-_JOURNALLED = (q.Replicate, q.CancelJob, q.SetUser)
+_FOR_OPERATORS = (q.Retire, q.GiveUp, q.SetUser)
+_JOURNALLED = (q.Replicate, q.GiveUp, q.CancelJob, q.SetUser)
 _ABOUT_NAMES = (q.Dataset, q.Datasets)
 
 
@@ -123,7 +123,7 @@ class Questions:
     def _order(self, asker: Session, question: q.Question) -> Order:
         cluster = self._cluster
         if isinstance(question, _FOR_OPERATORS) and not asker.operator:
-            what = "retire workers" if isinstance(question, q.Retire) else "change users"
+            what = "change users" if isinstance(question, q.SetUser) else "retire workers"
             raise OrderFailed(f"only an operator, with the cluster's own token, can {what}")
         while cluster.recovering and not isinstance(question, q.Status):
             yield
@@ -196,6 +196,8 @@ class Questions:
                 return self._rebalance(question)
             case q.Retire():
                 return self._retire(question)
+            case q.GiveUp(names):
+                return self._give_up(names)
             case q.CancelJob(job):
                 return self._cancel_job(asker, job)
             case q.Users():
@@ -251,6 +253,15 @@ class Questions:
                 f"{', '.join(lost)} was lost before it had been drained; it will be if it returns"
             )
         return described
+
+    def _give_up(self, names: list[str]) -> list[str]:
+        absences = self._engine.failures.absences
+        for name in names:
+            if not absences.named(name):
+                is_here = self._cluster.find_workers([name])
+                why = "it is connected" if is_here else "no lost worker of that name is waited for"
+                raise OrderFailed(f"can't give up {name!r}: {why}")
+        return [each for name in names for each in absences.give_up(name)]
 
     def _cancel_job(self, asker: Session, name: str) -> Order:
         job, user = self._reports.job(name), asker.user

@@ -64,6 +64,8 @@ class Recovery:
         self._awaited, self._on_record = set(names), len(names)
         self._seconds_left = self._cluster.settings.recovery_wait
         self._strays.lead()
+        if not self._cluster.tasks:  # so there may be no recovery to end
+            self._failures.absences.restarted()
 
     def joined(self, hello: link.Register) -> None:
         settings = self._cluster.settings
@@ -118,6 +120,7 @@ class Recovery:
         self._generations.restore(marked)
         self._claims.settle_copies()
         self._lifecycle.resume(marked)
+        self._failures.absences.restarted()
         cluster.weaken_replicated()
         self._claims.settle_tasks()
 

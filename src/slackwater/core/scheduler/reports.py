@@ -74,6 +74,12 @@ class Reports:
             sorted(self.users(), key=lambda user: -user.kept),
             list(cluster.lost.values()),
             self.demand.wanted_workers(),
+            [
+                views.AwaitedWorker(
+                    each.worker.name, each.worker.address, len(tasks), tasks[0].name
+                )
+                for each, tasks in self._engine.failures.awaited().items()
+            ],
         )
 
     def users(self) -> list[views.UserView]:

@@ -41,6 +41,7 @@ class Shelf(IntEnum):
     JOB = 12  # name: its session and number; what its report says, while it has tasks
     PAST_JOB = 13  # name: as for JOB; the history's record of a job that has none left
     PAST_DAY = 14  # name: a hash of its user and day
+    WORKER = 15  # name: a hash of its own; one that is here, or may be back with results
 
 
 PRESENT, DRAINED, GIVEN_UP = range(3)  # the first are waited for after a restart
@@ -112,6 +113,12 @@ class StoredReceipt(Struct, array_like=True):
     tentative: bool = False  # the items that were taken are not yet known to have arrived
 
 
+class StoredWorker(Struct, array_like=True):
+    name: str
+    address: str
+    process: Process | None
+
+
 class StoredFolder(Struct, array_like=True):
     instances: list[int] = field(default_factory=list)  # the latest whose work is all here
     stamps: Stamps = field(default_factory=Stamps)
@@ -174,6 +181,7 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.DATASET: Decoder(StoredDataset),
     Shelf.FILE: Decoder(StoredFile),
     Shelf.WORKERS: Decoder(list[str]),
+    Shelf.WORKER: Decoder(StoredWorker),
     Shelf.USER: Decoder(StoredUser),
     Shelf.FOLDER: Decoder(StoredFolder),
     Shelf.HEAD: Decoder(Head),

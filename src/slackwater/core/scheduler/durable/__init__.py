@@ -109,6 +109,8 @@ class Durable:
                 self._cluster.drained = dict.fromkeys(value)
             case Shelf.WORKERS:
                 self.roster = value
+            case Shelf.WORKER:
+                self._engine.failures.absences.apply(name, value)
             case Shelf.FOLDER:
                 self.folder = value
             case Shelf.JOB:
