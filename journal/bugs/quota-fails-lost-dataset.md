@@ -1,6 +1,6 @@
 # A user's quota fails the recomputation of her published results, for good
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** A worker is killed, and a published result must be made again. If its owner is near
@@ -9,6 +9,7 @@ Status: open
   MB of 100, and the lost 1 MB result is made from a 30 MB input.
 - **Cause:** `core/scheduler/kept_quota.py` admits a recomputation like new work, though kept
   results are promised never to be taken; the failure is then journalled like a task's own.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** No quota holds back a task that has been made before. It still waits if the workers have
+  no room.
+- **Cost:** A user may pass a quota while lost results are made again.
 - **Test:** `tests/found/test_quota_fails_lost_dataset.py::test_a_lost_dataset_is_made_again_past_a_lowered_quota`

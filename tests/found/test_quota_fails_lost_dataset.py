@@ -1,11 +1,8 @@
 """A quota never takes kept results away, so it must let lost ones be made again."""
 
-import pytest
-
 from slackwater import wait
 
 
-@pytest.mark.xfail(strict=True, reason="making a lost result again counts as keeping more")
 def test_a_lost_dataset_is_made_again_past_a_lowered_quota(fleet):
     operator = fleet.start(1, "--full-timeout=1")
     with fleet.client(name="ann") as ann:

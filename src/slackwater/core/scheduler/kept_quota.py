@@ -113,6 +113,8 @@ class KeptQuota:
         self.next_survey = float("-inf")
 
     def admits(self, task: Task) -> bool:
+        if task.made:  # a quota takes nothing that is kept, so what was lost may be made again
+            return True
         guessed = self._guessed[task.group.session.principal]
         if not _is_unknown(task):
             return not (size := kept_growth(task)) or self._fits(task, size, guessed)
