@@ -158,6 +158,29 @@ def test_a_worker_is_not_silent_for_a_few_round_trips_of_a_congested_link(play, 
     play(story)
 
 
+def test_a_worker_is_not_silent_while_its_machines_links_lose_packets(play, monkeypatch):
+    async def story(desk):
+        (channel, link), _ = await desk.join(), await desk.join()
+        assert channel.mended_losses == 0
+        board = desk.links.board
+        quiet, neighbour = board._lines.values()
+        for losses, silence, is_heard in [
+            (0, 7, False),
+            (1, 7, False),
+            (2, 7, True),
+            (3, 21, False),
+        ]:
+            counts = {quiet.channel: 0, neighbour.channel: losses}
+            monkeypatch.setattr(Channel, "mended_losses", property(counts.get))
+            quiet.channel.last_heard = time.monotonic() - silence
+            board.beat()
+            assert (link in board.take().heard) == is_heard
+
+    monkeypatch.setattr(worker_links, "FEW_WORKERS", 2)
+    monkeypatch.setattr("slackwater.runtime.switchboard.LOSS_SECONDS", 0)
+    play(story)
+
+
 def test_a_link_process_that_hangs_blames_no_worker_and_is_replaced(play, monkeypatch):
     async def story(desk):
         channel, link = await desk.join()

@@ -31,6 +31,7 @@ _STALL_CHECKS = 4  # counted, not timed, so that a pause of this process is not 
 _INTERACTIVE = 6  # the highest priority that takes no privilege
 _TCP_THIN_LINEAR_TIMEOUTS = 16
 _ROUND_TRIP = struct.Struct("68xII")  # tcpi_rtt and tcpi_rttvar, in microseconds
+_LOSSES = struct.Struct("24xI72xI112xI")  # tcpi_unacked, tcpi_total_retrans and tcpi_dsack_dups
 
 _LENGTH = struct.Struct("<I")
 _HEADER = _LENGTH.size
@@ -98,12 +99,20 @@ class Channel(asyncio.BufferedProtocol):
     @property
     def round_trip(self) -> float:
         """The longest that the kernel expects one to take, in seconds. 0 once it is closed."""
+        mean, deviation = self._tcp_info(_ROUND_TRIP)
+        return (mean + 4 * deviation) / 1e6
+
+    @property
+    def mended_losses(self) -> int:
+        """Packets that were lost, and arrived when sent again. 0 while any is on its way."""
+        in_flight, sent_again, needlessly = self._tcp_info(_LOSSES)
+        return 0 if in_flight else sent_again - needlessly
+
+    def _tcp_info(self, fields: struct.Struct) -> tuple[int, ...]:
         if self.closed:
-            return 0.0
+            return fields.unpack(bytes(fields.size))
         link = self._transport.get_extra_info("socket")
-        info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP.size)
-        mean, deviation = _ROUND_TRIP.unpack(info)
-        return float(mean + 4 * deviation) / 1e6
+        return fields.unpack(link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size))
 
     def favour(self) -> None:
         """For small frames that must get through a busy network: they pass this machine's queue,

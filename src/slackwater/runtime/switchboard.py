@@ -24,6 +24,9 @@ PING_SECONDS = 2.0
 # A heartbeat that is lost on a congested link takes several round trips to arrive. For so many,
 # within these bounds in seconds, its worker is not yet silent. See journal/link-processes.md.
 ROUND_TRIPS, OVERDUE_SECONDS, MOST_GRACE_SECONDS = 3, 1.0, 20.0
+# A full queue may drop a heartbeat many times, however short its round trips are. A machine whose
+# links have made good a loss at two of these looks within the longest grace gets all of that.
+LOSS_SECONDS = 1.0
 MOST_BYTES = 8 * KIB  # of workers' frames, past which no further link is read for one Reports
 
 _FROM_WORKER = Decoder(list[FromWorker])
@@ -44,11 +47,12 @@ class _Line:
     is_new: bool = True
     ended: bool = False
     size: int = 0  # of the frames read since its news was last taken
+    losses: int = 0  # that had been made good at the last look
 
-    def is_held_up(self, now: float) -> bool:
+    def is_held_up(self, now: float, is_lossy: bool) -> bool:
         silence = now - self.channel.last_heard
         is_overdue = OVERDUE_SECONDS < silence < MOST_GRACE_SECONDS
-        return is_overdue and silence < ROUND_TRIPS * self.channel.round_trip
+        return is_overdue and (is_lossy or silence < ROUND_TRIPS * self.channel.round_trip)
 
     def decode(self, frame: memoryview) -> list[FromWorker]:
         self.size += len(frame)
@@ -68,6 +72,8 @@ class Switchboard:
         self._unread: OrderedDict[_Line, float] = OrderedDict()  # since when
         self._heard: set[int] = set()
         self._beaten = inf  # when, until that is taken
+        self._looked = -inf  # for losses
+        self._losses: dict[str, tuple[float, float]] = {}  # when the last two were seen, by host
 
     @property
     def has_news(self) -> bool:
@@ -160,6 +166,22 @@ class Switchboard:
         now, lines = time.monotonic(), self._lines.values()
         due = now + BEAT_SECONDS - ping_seconds
         self.send([Mail(line.number, [Ping()]) for line in lines if line.mailed < due])
-        self._heard.update(line.number for line in lines if line.is_held_up(now))
+        lossy = self._lossy_hosts(now)
+        held_up = (line for line in lines if line.is_held_up(now, line.channel.peer_host in lossy))
+        self._heard.update(line.number for line in held_up)
         self._beaten = min(self._beaten, now)
         self._announce()
+
+    def _lossy_hosts(self, now: float) -> set[str]:
+        """A link that is cut makes no loss good, and one to a frozen worker has none."""
+        losses, long_ago = self._losses, now - MOST_GRACE_SECONDS
+        if now >= self._looked + LOSS_SECONDS:
+            self._looked, hosts = now, set()
+            for line in self._lines.values():
+                if (count := line.channel.mended_losses) > line.losses:
+                    line.losses = count
+                    hosts.add(line.channel.peer_host)
+            self._losses = losses = {h: times for h, times in losses.items() if times[1] > long_ago}
+            for host in hosts:
+                losses[host] = losses.get(host, (-inf, -inf))[1], now
+        return {host for host, (earlier, _) in losses.items() if earlier > long_ago}
