@@ -63,10 +63,14 @@ def parts(build, hops, get=dask.get):
 
 
 def check(build, describe, get=dask.get, all_hops=(1, 2)):
+    """What Dask itself can't compute must fail here too, and for the same reason."""
     try:
         expected = parts(build, 0)
     except Exception as error:
-        pytest.skip(f"Dask can't do it: {error!r}")
+        for hops in all_hops:
+            with pytest.raises(type(error)):
+                parts(build, hops, get)
+        return
     for hops in all_hops:
         for got, wanted in zip(parts(build, hops, get), expected, strict=True):
             assert describe(got) == describe(wanted)

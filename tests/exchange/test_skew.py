@@ -4,16 +4,18 @@ import os
 import random
 from unittest.mock import Mock
 
+import dask
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 from dask.dataframe.dask_expr._groupby import _mean_chunk, _var_chunk
 from dask.task_spec import Task, TaskRef
 
 from slackwater import Client, LocalCluster
 from slackwater.config.limits import MIB
-from slackwater.dask_compat.exchanges import sliced
+from slackwater.dask_compat.exchanges import declaring, sliced
 from slackwater.dask_compat.exchanges.totals import Total
 from slackwater.exchange.columns import is_flat
 
@@ -70,11 +72,11 @@ USES = {
 }
 
 
-def table(pick, key, names, rows, share):
+def table(pick, key, names, rows, share, counts=(7, 9, 9, 9, 34)):
     """`share` of its rows have one of two keys."""
     rng, kind, frames = np.random.default_rng(pick.getrandbits(32)), pick.choice(FLAT), []
     heavy = [pick.choice([0, 1, 299]), pick.randint(0, 9)]
-    for _ in range(pick.choice([7, 9, 9, 9, 34])):
+    for _ in range(pick.choice(counts)):
         n = rng.integers(0, pick.choice([20, 200]), rows * (pick.random() < 0.9))
         n = np.where(rng.random(len(n)) < share, rng.choice(heavy, len(n), p=[0.8, 0.2]), n)
         values = rng.integers(0, 100, len(n)), kinds.column(kind, rng.integers(0, 60, len(n)))
@@ -111,9 +113,124 @@ def test_slices_give_what_dask_gives(monkeypatch, seed, use, cap):
     if seed % 3:  # as when it is computed, and not persisted
         monkeypatch.setattr(dd.dask_expr._expr, "optimize_blockwise_fusion", lambda expr: expr)
     merged = left.merge(right, how, on=on, broadcast=False)
-    monkeypatch.setattr(sliced, "Slicing", slicing := Mock(wraps=sliced.Slicing))
+    monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
     check(lambda: USES[use](merged), describe, all_hops=[1 + seed % 2])
-    assert slicing.called
+    assert run.called
+
+
+def hours(n, zone, unit="us"):
+    return pd.DatetimeIndex(n.astype("M8[h]").astype(f"M8[{unit}]"), tz="UTC").tz_convert(zone)
+
+
+UNLIKE_KEYS = {
+    "zones": (lambda n: hours(n, "UTC"), lambda n: hours(n, "Europe/Paris")),
+    "units": (lambda n: hours(n, "UTC", "s"), lambda n: hours(n, "UTC")),
+    "spans": (lambda n: n.astype("m8[s]"), lambda n: n.astype("m8[s]").astype("m8[ms]")),
+    "widths": (lambda n: n.astype("i2"), lambda n: n),
+    "floats": (lambda n: n, lambda n: n * 1.0),
+    "huge": (lambda n: n + 2**53, lambda n: n + 2.0**53),
+    "nullable": (lambda n: n, lambda n: pd.array(n, "Int64")),
+    "booleans": (lambda n: n % 2 == 1, lambda n: n),
+    "category": (KEYS["categories"], lambda n: n),
+    "category of floats": (KEYS["categories"], lambda n: n * 1.0),
+    "categories": (KEYS["categories"], lambda n: pd.Categorical(n, range(400, -1, -1))),
+    "category of text": (
+        lambda n: pd.Categorical(n.astype(str), np.arange(300).astype(str)),
+        lambda n: pd.array(n.astype(str), "str"),
+    ),
+    "texts": (KEYS["text"], lambda n: pd.array(n.astype(str), "str")),
+    "objects": (KEYS["text"], lambda n: pd.Series(n.astype(str), dtype=object)),
+}
+HOWS = ["left", "right", "inner", "outer"]
+
+
+@pytest.mark.filterwarnings("ignore:Merging dataframes")
+@pytest.mark.parametrize("turn", range(4 * ROUNDS))
+@pytest.mark.parametrize("name", UNLIKE_KEYS)
+def test_keys_of_unlike_types_get_the_type_and_order_that_dask_gives(monkeypatch, name, turn):
+    pick = random.Random(f"{name} {turn}")
+    one, other = UNLIKE_KEYS[name][:: pick.choice([1, -1])]
+    sides = [table(pick, one, "axu", 100, 0.7, [5]), table(pick, other, "byv", 4, 0, [3, 5])]
+    left, right = sides[:: pick.choice([1, -1])]
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    check(
+        lambda: left.merge(right, HOWS[turn % 4], on="k", broadcast=False), describe, all_hops=[1]
+    )
+
+
+@pytest.mark.parametrize("seed", range(24 * ROUNDS))
+def test_a_merge_with_one_sides_index_is_sliced(monkeypatch, seed):
+    pick = random.Random(seed)
+    key = KEYS[pick.choice(list(KEYS))]
+    counts = [5, 5, 5, 5, 34]
+    sides = [table(pick, key, "axu", 100, 0.7, counts), table(pick, key, "byv", 4, 0, [3, 5])]
+    plain, indexed = sides[:: pick.choice([1, 1, -1])]
+    if (kind := pick.choice([None, None, "str", "time", "Int32", "days"])) is not None:
+        plain = plain.map_partitions(lambda p: p.set_axis(kinds.index(kind, np.arange(len(p)), 0)))
+    indexed = indexed.drop(columns="j").map_partitions(pd.DataFrame.set_index, "k")
+    left, right, on = pick.choice(
+        [
+            (plain, indexed, {"left_on": "k", "right_index": True}),
+            (indexed, plain, {"right_on": "k", "left_index": True}),
+        ]
+    )
+    use = USES[pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "labels"])]
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
+    merged = left.merge(right, HOWS[seed % 4], **on, broadcast=False)
+    check(lambda: use(merged), describe, all_hops=[1 + seed // 4 % 2])
+    assert run.called
+
+
+def largest_merge(monkeypatch, build, hops=1):
+    """The most bytes that a pair of slices gave, under a cap of 2 MiB."""
+    sizes, merge_of = [], sliced._Run._merge_of
+
+    def measured(run, pair):
+        sizes.append((merged := merge_of(run, pair)).memory_usage().sum())
+        return merged
+
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 2 * MIB)
+    monkeypatch.setattr(sliced._Run, "_merge_of", measured)
+    check(build, describe, all_hops=[hops])
+    return max(sizes)
+
+
+def heavy(rows, name):
+    keys = np.append(np.zeros(rows, int), np.arange(1, 9))
+    return dd.from_pandas(pd.DataFrame({"k": keys, name: np.sqrt(np.arange(len(keys)))}), 3)
+
+
+@pytest.mark.parametrize("how", HOWS)
+@pytest.mark.parametrize("rows", [(2000, 20), (20, 2000), (200, 200)])
+def test_a_key_that_both_sides_repeat_is_sliced_by_the_rows_that_it_gives(monkeypatch, how, rows):
+    merged = heavy(rows[0], "u").merge(heavy(rows[1], "v"), how, on="k", broadcast=False)
+    assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
+
+
+@pytest.mark.parametrize("hops", [1, 2])
+@pytest.mark.parametrize("kind", ["str", pd.ArrowDtype(pa.string())])
+def test_long_text_is_sliced_within_a_piece_and_through_string_functions(monkeypatch, kind, hops):
+    names = pd.DataFrame({"k": range(9), "name": pd.array(["é" * 200, *"abcdefgh"], kind)})
+    with dask.config.set({"dataframe.convert-string": False}):
+        merged = heavy(9000, "u").merge(dd.from_pandas(names, 3), on="k", broadcast=False)
+    monkeypatch.setattr(sliced, "_end_to_end", None)  # nothing is put together
+    lengths = merged.name.str.upper().str.len().astype(int)
+    assert largest_merge(monkeypatch, lengths.sum, hops) < MIB / 8
+
+
+def test_a_step_that_nothing_follows_keeps_its_key():
+    both = heavy(5, "u").merge(heavy(1, "v"), "left", on="k", broadcast=False)
+    centred = both.assign(u=both.u - both.v.mean())
+
+    def partitions():
+        with dask.config.set({"dataframe.shuffle.method": "tasks"}):
+            parts = centred.to_delayed(optimize_graph=False)
+            return list(map(describe, dask.compute(*parts, scheduler="sync")))
+
+    expected = partitions()
+    with declaring():
+        assert partitions() == expected
 
 
 @pytest.mark.parametrize("seed", range(40))

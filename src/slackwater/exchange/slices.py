@@ -6,7 +6,8 @@ The larger output stays in its gathered section, and only a slice of it is a fra
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import cached_property
 from itertools import pairwise
 from typing import Any
 
@@ -15,10 +16,14 @@ import pandas as pd
 
 from slackwater.exchange import frames
 from slackwater.exchange.columns import same_dtype
+from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.pieces import Pieces, pieces_of
 from slackwater.exchange.rows import Numbers
 
 LEFT, RIGHT = 0, 1
+_TIMES = pd.DatetimeIndex | pd.TimedeltaIndex
+INDEX = None  # in place of a key column's label
+LEAST_CUT = 64  # merged rows, for which a piece is cut up
 Pair = tuple[Any, Any]  # a left frame and a right one
 
 
@@ -31,10 +36,14 @@ class Side:
 
     def __init__(self, section: Any, by: str, meta: Any, index: int, output: int, survey: Any):
         self._section, self._pieces = section, pieces_of(section)
-        self._arguments = by, meta, index, output, survey
+        self._arguments = by, meta, index, output
+        self._survey = survey
         self._counts = self._pieces.rows()
         self._whole: Any = None
-        self.is_uniform = survey is None or survey.differences is None
+        found = survey and survey.differences
+        # Sources' indexes may be evenly spaced, which matters only if the whole's is too.
+        is_alike = found and index == frames.KEPT and len(found.forms) == 1 and not found.samples
+        self.is_uniform = bool(is_alike or not found)
         self.stored_size, self.rows = len(section), int(self._counts.sum())
         self.columns = len(meta.columns)
 
@@ -44,7 +53,7 @@ class Side:
     def whole(self) -> Any:
         """Lets go of the section, so there can be no slices afterwards."""
         if self._whole is None:
-            self._whole = frames.join(self._pieces.runs(), *self._arguments)
+            self._whole = frames.join(self._pieces.runs(), *self._arguments, self._survey)
             self.close()
         return self._whole
 
@@ -57,10 +66,12 @@ class Side:
     def slices(self, rows: int) -> Iterator[Any]:
         """Of about this many rows. A piece is never cut."""
         data, starts = self._pieces.data, self._pieces.starts[self._counts > 0]
-        dtypes = None
+        is_kept = self._arguments[2] == frames.KEPT
+        dtypes, survey = None, self._survey and replace(self._survey, differences=None)
         for start, stop in _batches(self._counts[self._counts > 0], rows):
             some = Pieces(data, starts[start:stop])
-            frame = frames.join(some.runs(), *self._arguments, is_slice=len(starts) > 1)
+            frame = frames.join(some.runs(), *self._arguments, survey, is_slice=len(starts) > 1)
+            frame.index = unspaced(frame.index) if is_kept else frame.index
             if not are_alike(frame, dtypes := frame.iloc[:1].copy() if dtypes is None else dtypes):
                 raise CannotSliceError
             yield frame
@@ -74,34 +85,118 @@ def are_alike(one: Any, other: Any) -> bool:
     """Whether two values have the same types."""
     if type(one) is not type(other):
         return False
+    if isinstance(one, pd.DataFrame | pd.Series) and not (
+        same_dtype(one.index.dtype, other.index.dtype) and one.index.names == other.index.names
+    ):
+        return False
     if isinstance(one, pd.DataFrame):
         pairs = zip(one.dtypes, other.dtypes, strict=False)
         return one.columns.equals(other.columns) and all(same_dtype(*pair) for pair in pairs)
     return not isinstance(one, pd.Series) or same_dtype(one.dtype, other.dtype)
 
 
-@dataclass(slots=True)
+@dataclass
 class Slicing:
     how: str
-    on: tuple[list[Any], list[Any]]  # each side's key columns
+    on: tuple[list[Any], list[Any]]  # each side's key columns, or its INDEX
     large: int  # LEFT or RIGHT
     slices: Callable[[], Iterator[Any]]  # of the large side
     other: Any  # the other side, whole
-    rows: int  # in a slice
+    rows: int  # that a pair should give
 
     def pairs(self) -> Iterator[Pair]:
         """pandas gives rows in the order of one side's, or for an outer merge of the keys."""
         leader = {"outer": None, "right": RIGHT}.get(self.how, LEFT)
         if leader == self.large:
-            return (self._pair(self._matching(each), self.other) for each in self.slices())
+            parts = (part for each in self.slices() for part in self._cut(self._matching(each)))
+            return (self._pair(each, self.other) for each in parts)
         if self.how == "leftsemi":
             raise CannotSliceError
         return self._led_by_other()
+
+    def most_matches(self) -> int:
+        """The most merged rows that one of the large side's can give."""
+        return int(self._repeats[1].max())
+
+    def merged_rows(self) -> int:
+        """About how many there will be."""
+        return sum(int(self._matches(each).sum()) for each in self.slices())
+
+    def sample(self) -> Pair | None:
+        """One row for each of the large side's keys, if the two sides' keys differ in type.
+
+        Which type pandas then gives a key depends on which rows match, as in this pair.
+        """
+        ours = self._keys(next(self.slices()), self.large)
+        theirs = self._keys(self.other, 1 - self.large)
+        if all(map(same_dtype, ours.dtypes, theirs.dtypes)):
+            return None
+        firsts = pd.concat(map(self._firsts, self.slices()))
+        ours = self._keys(firsts := self._firsts(firsts), self.large)
+        is_blended = self.how in ("right", "outer") or [INDEX] in self.on
+        if not all(_can_be_cast(ours[at], theirs[at], is_blended) for at in ours):
+            raise CannotSliceError
+        return self._pair(firsts, self.other)
+
+    def has_even_index(self) -> bool:
+        """Whether the merged rows' labels might make a range, or times with a `freq`."""
+        if self.on[self.large] == [INDEX]:
+            return is_spaced(self.other.index)
+        last, steps = None, set[int]()
+        for index in (each.index for each in self.slices() if len(each)):
+            if not ((is_times := isinstance(index, _TIMES)) or index.dtype == np.int64):
+                return False
+            labels = index.asi8 if is_times else index.to_numpy()
+            found = np.diff(labels if last is None else np.append(last, labels))
+            steps.update(np.unique(np.sign(found) if is_times else found)[:2])  # months are uneven
+            if len(steps) > 1 or 0 in steps:
+                return False
+            last = labels[-1]
+        return True
+
+    def relabelled(self, pair: Pair, merged: Any) -> Any:
+        """A merge with one side's index takes the other's labels, unless that one has no rows."""
+        if [INDEX] not in self.on or len(pair[side := 1 - self.on.index([INDEX])]):
+            return merged
+        whole = next(self.slices()) if side == self.large else self.other
+        if not len(whole) or not len(merged):
+            return merged
+        lone = pd.DataFrame({"key": [0]}, whole.index[:1])
+        missing = lone.merge(pd.DataFrame(index=[1]), "right", left_on="key", right_index=True)
+        return merged.set_axis(missing.index.repeat(len(merged)))
+
+    @cached_property
+    def _repeats(self) -> tuple[Any, Numbers]:
+        """The other side's distinct keys, and how many rows have each. The last count is 1."""
+        keys = self._keys(self.other, 1 - self.large)
+        if keys[0].is_unique if keys.shape[1] == 1 else not keys.duplicated().any():
+            return keys, np.ones(1, np.intp)
+        distinct = keys.drop_duplicates()
+        return distinct, np.append(np.bincount(_numbers_in(distinct, keys)), 1)
+
+    def _matches(self, frame: Any) -> Numbers:
+        distinct, counts = self._repeats
+        if len(counts) == 1:
+            return np.ones(len(frame), np.intp)
+        return counts[_numbers_in(distinct, self._keys(frame, self.large))]
+
+    def _cut(self, frame: Any, is_repeated: bool = True) -> Iterator[Any]:
+        """One piece may have too many rows, or rows that match too many."""
+        most = max(self.rows, LEAST_CUT)
+        if len(frame) * (self.most_matches() if is_repeated else 1) < 2 * most:
+            return iter([frame])
+        sizes = self._matches(frame) if is_repeated else np.ones(len(frame), np.intp)
+        return (frame.iloc[start:stop] for start, stop in _batches(sizes, most))
+
+    def _firsts(self, frame: Any) -> Any:
+        return frame[~self._keys(frame, self.large).duplicated().to_numpy()]
 
     def _pair(self, large: Any, other: Any) -> Pair:
         return (large, other) if self.large == LEFT else (other, large)
 
     def _keys(self, frame: Any, side: int) -> Any:
+        if self.on[side] == [INDEX]:
+            return pd.DataFrame({0: pd.Series(frame.index.array, dtype=frame.index.dtype)})
         return frame[self.on[side]].set_axis(range(len(self.on[side])), axis=1)
 
     def _matching(self, frame: Any) -> Any:
@@ -139,9 +234,30 @@ class Slicing:
                 for frame, each in zip(self.slices(), codes, strict=True)
             )
             if sizes[start] > self.rows and keys[step][0] >= 0:  # one key, and so in order
-                yield from (self._pair(each, other) for each in picked if len(each))
+                parts = (part for each in picked for part in self._cut(each, len(other) > 1))
+                yield from (self._pair(each, other) for each in parts if len(each))
             else:
                 yield self._pair(pd.concat(picked), other)
+
+
+def _can_be_cast(one: Any, other: Any, is_blended: bool) -> bool:
+    """Whether a slice's keys match as the whole's do, and are the whole's once they have its type.
+
+    The merged column `is_blended` if it may have keys from both sides.
+    """
+    if same_dtype(one.dtype, other.dtype):
+        return True
+    pair = [getattr(each.dtype, "categories", each) for each in (one, other)]
+    kinds = {each.dtype.kind for each in pair}
+    if kinds == {"i", "u"} or ("f" in kinds and len(kinds) > 1):  # integers are taken as floats
+        has_short = any(each.dtype.kind == "f" and each.dtype.itemsize < 8 for each in pair)
+        most = 2**24 if has_short else 2**53
+        integers = (each.dropna() for each in pair if each.dtype.kind in "iu")
+        if any(len(each) and max(-int(each.min()), int(each.max())) >= most for each in integers):
+            return False
+    kinds = {one.dtype.kind, other.dtype.kind}
+    are_texts = all(isinstance(each.dtype, pd.StringDtype) for each in (one, other))
+    return not is_blended or are_texts or kinds <= set("iuf") or kinds in ({"M"}, {"m"})
 
 
 def _numbers_in(distinct: Any, keys: Any) -> Numbers:

@@ -70,8 +70,7 @@ def _graph(original: Any, top: Any) -> Any:
     bare = with_unused_index(
         exprs, {name for name, expr in shuffles.items() if _is_direct(expr, is_bare=True)}
     )
-    plain = {name for name in bare & shuffles.keys() if not _repeats_outputs(shuffles[name])}
-    merges = Merges(exprs, plain)
+    merges = Merges(exprs, {n for n, each in shuffles.items() if _can_be_sliced(each, n in bare)})
     files = Files(exprs, [shuffles[name] for name in bare & shuffles.keys()])
     graph: Layer = {}
     for expr in exprs:
@@ -79,7 +78,7 @@ def _graph(original: Any, top: Any) -> Any:
         if name in files.layers:
             graph.update(files.layers[name])
         elif name in merges.sides:
-            graph.update(_unopened(expr, files.parts))
+            graph.update(_unopened(expr, name in bare, files.parts))
         elif name in shuffles:
             is_direct = _is_direct(expr, name in bare)
             graph.update(_direct(expr, name in bare, files.parts) if is_direct else _staged(expr))
@@ -92,17 +91,19 @@ def _graph(original: Any, top: Any) -> Any:
     return graph
 
 
-def _repeats_outputs(shuffle: Any) -> bool:
-    return len(set(shuffle._partitions)) < len(shuffle._partitions)
+def _can_be_sliced(shuffle: Any, is_bare: bool) -> bool:
+    repeats_outputs = len(set(shuffle._partitions)) < len(shuffle._partitions)
+    is_plain = is_bare or (_is_direct(shuffle, False) and not _ignores_index(shuffle))
+    return is_plain and not repeats_outputs
 
 
-def _unopened(shuffle: Any, files: Parts) -> Layer:
+def _unopened(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
     from slackwater.dask_compat.exchanges.merges import SIDE
     from slackwater.exchange.slices import Side
 
-    layer = _direct(shuffle, True, files)
+    layer = _direct(shuffle, is_bare, files)
     for name, place in shuffle.__dask_keys__():
-        _, *arguments = layer.pop((_NO_INDEX + name, place)).args
+        _, *arguments = layer.pop((_NO_INDEX * is_bare + name, place)).args
         layer[SIDE + name, place] = Task((SIDE + name, place), Side, *arguments)
     return layer
 

@@ -10,15 +10,16 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
-from dask.dataframe.dask_expr import _expr, _groupby, _reductions
+from dask.dataframe.dask_expr import _accessor, _expr, _groupby, _reductions
 from dask.dataframe.dask_expr._merge import BlockwiseMerge
 from dask.task_spec import Task, TaskRef
 from dask.utils import methodcaller
 from pandas.api.types import is_list_like, is_scalar
 
 from slackwater.dask_compat.exchanges import sliced
-from slackwater.dask_compat.exchanges.indexes import users_of
+from slackwater.dask_compat.exchanges.indexes import are_columns, users_of
 from slackwater.dask_compat.exchanges.totals import Total
+from slackwater.exchange.slices import INDEX
 
 # Each row of their results depends on that row alone, provided that slices' types agree.
 _BY_ROW = (
@@ -27,6 +28,9 @@ _BY_ROW = (
     *(_expr.Binop, _expr.Unaryop, _expr.IsNa, _expr.NotNull, _expr.Isin, _expr.Between),
     *(_expr.Abs, _expr.Round, _expr.Clip),
 )
+# String functions whose result for one row depends on the others, or on its place among them.
+_ACROSS_ROWS = ("cat", "extractall", "get_dummies", "repeat")
+_INTO_COLUMNS = ("split", "rsplit", "partition", "rpartition")
 _FILTERS = _expr.Filter, _expr.DropnaFrame
 _WHOLE_OPERANDS = np.ndarray, pd.Series, pd.DataFrame, pd.Index  # matched with a partition's rows
 # Their first steps treat each column apart.
@@ -94,6 +98,8 @@ class Merges:
         sides = merge.left, merge.right
         if merge.npartitions == 1 or not all(self._is_side(each, merge) for each in sides):
             return
+        if (on := _keys_of(merge)) is None:
+            return
         steps = self._with_one_result({each._name: each for each in self._followers(merge)})
         *inside, last = members = [*sides, *steps.values()]
         tasks = {(each._name, 0): each._task((each._name, 0), 0) for each in members}
@@ -101,7 +107,7 @@ class Merges:
         taken = (key for task in tasks.values() for key in task.dependencies)
         self._recipes[last._name] = sliced.Recipe(
             how=merge.how,
-            on=(_listed(merge.left_on), _listed(merge.right_on)),
+            on=on,
             shuffles=shuffles,
             scalars=sorted(set(taken) - tasks.keys() - set(shuffles), key=str),
             tasks=tasks,
@@ -146,7 +152,7 @@ class Merges:
         for number, name in enumerate(steps, 1):
             awaited.discard(name)
             count = count if awaited else number
-            awaited.update(each._name for each in self._users[name])
+            awaited.update([each._name for each in self._users[name]] or ["the graph's caller"])
         return dict(list(steps.items())[:count])
 
 
@@ -155,8 +161,18 @@ def is_constant(expr: Any) -> bool:
     return type(expr) is _expr._DelayedExpr or (expr.npartitions == 1 and expr.ndim == 0)
 
 
-def _listed(labels: Any) -> list[Any]:
-    return list(labels) if isinstance(labels, list | tuple) else [labels]
+def _keys_of(merge: Any) -> tuple[list[Any], list[Any]] | None:
+    """Each side's. None unless they are columns, or one side's columns and the other's index."""
+    keys: list[list[Any]] = []
+    for side, labels, by_index in (
+        (merge.left, merge.left_on, merge.left_index),
+        (merge.right, merge.right_on, merge.right_index),
+    ):
+        if by_index and side._meta.index.nlevels == 1:
+            keys.append([INDEX])
+        elif not by_index and are_columns(labels, side):
+            keys.append(list(labels) if isinstance(labels, list | tuple) else [labels])
+    return (keys[0], keys[1]) if len(keys) == 2 and keys != [[INDEX], [INDEX]] else None
 
 
 def _is_by_row(expr: Any) -> bool:
@@ -164,6 +180,10 @@ def _is_by_row(expr: Any) -> bool:
         return True
     if not isinstance(expr._meta, pd.DataFrame | pd.Series):
         return False
+    if type(expr) is _accessor.FunctionMap:
+        given = *expr.operand("args"), *expr.operand("kwargs").values()
+        is_across = expr.attr in _ACROSS_ROWS or (expr.attr in _INTO_COLUMNS and expr.ndim == 2)
+        return expr.accessor == "str" and not is_across and not any(map(callable, given))
     if type(expr) is _expr.AsType:  # how a time is written as text depends on the other times
         was, now = (each._meta for each in (expr.frame, expr))
         dtypes = zip(was.dtypes, now.dtypes, strict=True) if was.ndim == 2 else None

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import reduce
 from itertools import repeat
@@ -21,7 +21,15 @@ from dask._task_spec import _execute_subgraph, cull
 from slackwater.dask_compat.exchanges.totals import Total
 from slackwater.exchange import sharing
 from slackwater.exchange.columns import same_dtype
-from slackwater.exchange.slices import CannotSliceError, Side, Slicing, are_alike, frame_of
+from slackwater.exchange.slices import (
+    INDEX,
+    CannotSliceError,
+    Pair,
+    Side,
+    Slicing,
+    are_alike,
+    frame_of,
+)
 from slackwater.system.linux import trim_heap
 from slackwater.task import scratch
 from slackwater.task.worker import let_go_of_inputs, memory_limit
@@ -48,9 +56,10 @@ class Recipe:
     def __call__(self, left: Any, right: Any, *scalars: Any) -> Any:
         given = dict(zip(self.scalars, scalars, strict=True))
         last = next(reversed(self.tasks))
-        if type(left) is type(right) is Side and (rows := _rows_in_a_slice(left, right)):
-            with contextlib.suppress(CannotSliceError):
-                given = _Run(self, (left, right), given, rows).results()
+        with contextlib.suppress(CannotSliceError):
+            if type(left) is type(right) is Side and (plan := _plan(self, left, right)):
+                given = _Run(self, given, *plan).results()
+                del plan
                 left.close()
                 right.close()
                 let_go_of_inputs()
@@ -63,25 +72,58 @@ class Recipe:
         return _execute_subgraph(self.tasks, last, keys, *sides, *scalars)
 
 
-def _rows_in_a_slice(left: Side, right: Side) -> int:
-    """0 if the merge fits whole, or if slices would not help."""
-    small, large = sorted((left, right), key=lambda side: side.rows)
-    if large.rows < LEAST_SLICES * max(small.rows, 1) or not large.is_uniform:
-        return 0
-    frame = max(large.stored_size, 8 * large.rows * large.columns)
+def _plan(recipe: Recipe, left: Side, right: Side) -> tuple[Slicing, int] | None:
+    """With how many columns a total may take at once. None if slices would not help."""
+    at = int(right.rows > left.rows)
+    large, small = (left, right)[at], (left, right)[1 - at]
+    if not (large.is_uniform and large.rows):
+        return None
+    frame, cap = max(large.stored_size, 8 * large.rows * large.columns), memory_limit()
     # A heavy key may have the longest text, and Arrow doubles its buffer as it repeats that.
-    matched = 8 * small.columns + 2 * _longest_text(small.whole())
-    need = large.stored_size + 2 * frame + large.rows * (WORKING_BYTES + matched)
-    if need < MOST_WHOLE * (cap := memory_limit()):
-        return 0
-    rows = max(int(large.rows * SLICE * cap / need), small.rows, 1)  # each hashes the small side
-    return rows if large.rows >= LEAST_SLICES * rows else 0
+    row = frame // large.rows + WORKING_BYTES + 8 * small.columns + 2 * _longest_text(small.whole())
+
+    def need(count: int) -> int:
+        return large.stored_size + frame + count * row
+
+    def is_better_whole(count: int) -> bool:
+        return need(count) < MOST_WHOLE * cap or count < LEAST_SLICES * max(small.rows, 1)
+
+    def projected(side: int, whole: Any) -> Any:
+        return list(recipe.tasks.values())[side]({recipe.shuffles[side]: whole})
+
+    def slices() -> Iterator[Any]:
+        return (projected(at, each) for each in large.slices(step))
+
+    if is_better_whole(large.rows * max(small.rows, 1)):
+        return None
+    step = max(int(large.rows * SLICE * cap / need(large.rows)), small.rows, 1)
+    slicing = Slicing(recipe.how, recipe.on, at, slices, projected(1 - at, small.whole()), step)
+    if is_better_whole(large.rows * slicing.most_matches()):
+        return None
+    count = slicing.merged_rows() if slicing.most_matches() > 1 else large.rows
+    if is_better_whole(count) or count < LEAST_SLICES * step:
+        return None
+    room = MOST_WHOLE * cap - large.stored_size
+    return slicing, max(int((room / count - WORKING_BYTES) / COLUMN_BYTES), 1)
 
 
 def _longest_text(frame: Any) -> int:
-    """The most characters that one row can have."""
-    texts = (each for _, each in frame.items() if isinstance(each.dtype, pd.StringDtype))
-    return sum(int(each.str.len().fillna(0).max()) for each in texts) if len(frame) else 0
+    """The most bytes of Arrow's that one row can have. A merge copies them, unlike objects."""
+    arrays = (each.array for _, each in frame.items() if len(frame))
+    return sum(_longest(each) for each in arrays if isinstance(each, pd.arrays.ArrowExtensionArray))
+
+
+def _longest(array: Any) -> int:
+    import pyarrow as pa
+    import pyarrow.compute as pc
+
+    values = array.__arrow_array__()
+    if values.type in (pa.string(), pa.large_string(), pa.binary(), pa.large_binary()):
+        return int(pc.max(pc.binary_length(values)).as_py() or 0)
+    if pa.types.is_list(values.type) or pa.types.is_large_list(values.type):
+        lengths = pc.list_value_length(values)
+        return int(values.nbytes * (pc.max(lengths).as_py() or 0) // (pc.sum(lengths).as_py() or 1))
+    return max(int(values.nbytes) // len(values) - 8, 0)
 
 
 class _UnlikeError(Exception):
@@ -89,23 +131,20 @@ class _UnlikeError(Exception):
 
 
 class _Run:
-    def __init__(self, recipe: Recipe, sides: Sequence[Side], given: dict[Any, Any], rows: int):
+    def __init__(self, recipe: Recipe, given: dict[Any, Any], slicing: Slicing, width: int):
         self._tasks, self._steps, self._given = recipe.tasks, list(recipe.steps), given
         *self._taken, self._merge = list(recipe.tasks)[:3]
         self._last, self._total = next(reversed(recipe.tasks)), recipe.total
-        self._widest: Any = None  # a merged row, with the types of all the slices so far
-        large = int(sides[1].rows > sides[0].rows)
-        room = MOST_WHOLE * memory_limit() - sides[large].stored_size
-        self._width = max(int((room / sides[large].rows - WORKING_BYTES) / COLUMN_BYTES), 1)
-
-        def projected(side: int, frame: Any) -> Any:
-            return self._tasks[self._taken[side]]({recipe.shuffles[side]: frame})
-
-        def slices() -> Iterator[Any]:
-            return (projected(large, each) for each in sides[large].slices(rows))
-
-        other = projected(1 - large, sides[1 - large].whole())
-        self._slicing = Slicing(recipe.how, recipe.on, large, slices, other, rows)
+        self._slicing, self._width = slicing, width
+        self._is_numbered = [INDEX] not in recipe.on  # otherwise rows keep one side's labels
+        if not self._is_numbered and slicing.has_even_index():
+            raise CannotSliceError
+        # A merged row, with the types of all the slices so far, or of the whole if it `_is_known`.
+        pair = slicing.sample()
+        self._widest: Any = pair and _first_row(self._merge_of(pair))
+        self._is_known = pair is not None
+        if self._widest is not None and self._widest.empty:
+            raise CannotSliceError
 
     def results(self) -> dict[Any, Any]:
         """All that the rest of the task takes."""
@@ -151,7 +190,9 @@ class _Run:
             # Rows that a filter has dropped may still have set the merge's columns apart.
             alike = [groups for row, groups in layouts[key] if are_alike(row, samples[key])]
             groups = reduce(sharing.common, alike) if alike else []
-            samples[key] = _end_to_end(own, samples[key], count, groups)
+            indexes = (part.pop(0)() for part in own)
+            index = _numbers_left(indexes, count) if self._is_numbered else _labels(list(indexes))
+            samples[key] = _end_to_end(own, samples[key], index, groups)
         return samples
 
     def _with_rows(self) -> Iterator[dict[Any, Any]]:
@@ -163,7 +204,8 @@ class _Run:
         count = 0
         for merged in self._merged():
             values = self._given | {self._merge: merged}
-            merged.index = pd.RangeIndex(count, count := count + len(merged))
+            if self._is_numbered:
+                merged.index = pd.RangeIndex(count, count := count + len(merged))
             for key in self._steps[1:]:
                 value = values[key] = self._tasks[key](values)
                 if len(value) and key not in samples:
@@ -176,20 +218,33 @@ class _Run:
     def _merged(self) -> Iterator[Any]:
         """One row that matches nothing can turn a whole column of integers into floats."""
         for pair in self._slicing.pairs():
-            merged = self._tasks[self._merge](dict(zip(self._taken, pair, strict=True)))
+            merged = self._merge_of(pair)
             if len(merged) and self._widest is None:
                 self._widest = _first_row(merged)
             elif self._widest is not None and not are_alike(merged, self._widest):
-                widest = pd.concat([self._widest, merged.iloc[:1]]) if len(merged) else self._widest
-                if not are_alike(widest, self._widest):
-                    self._widest = _first_row(widest)
-                    raise _UnlikeError
-                groups = sharing.groups_of(merged)  # pandas widens a block as one
-                for at, (own, wide) in enumerate(zip(merged.dtypes, widest.dtypes, strict=True)):
-                    if not same_dtype(own, wide):
-                        merged.isetitem(at, merged.iloc[:, at].astype(wide))
-                merged = sharing.regrouped(merged, groups)
+                if len(merged) and not self._is_known:
+                    widest = pd.concat([self._widest, merged.iloc[:1]])
+                    if self._widest.index.names != merged.index.names:
+                        raise CannotSliceError
+                    if not are_alike(widest, self._widest):
+                        self._widest = _first_row(widest)
+                        raise _UnlikeError
+                merged = _with_types_of(self._widest, merged)
             yield merged
+
+    def _merge_of(self, pair: Pair) -> Any:
+        merged = self._tasks[self._merge](dict(zip(self._taken, pair, strict=True)))
+        return self._slicing.relabelled(pair, merged)
+
+
+def _with_types_of(sample: Any, frame: Any) -> Any:
+    groups = sharing.groups_of(frame)  # pandas widens a block as one
+    for at, (own, wide) in enumerate(zip(frame.dtypes, sample.dtypes, strict=True)):
+        if not same_dtype(own, wide):
+            frame.isetitem(at, frame.iloc[:, at].astype(wide))
+    if not same_dtype(frame.index.dtype, sample.index.dtype):
+        frame.index = frame.index.astype(sample.index.dtype)
+    return sharing.regrouped(frame, groups)
 
 
 def _first_row(value: Any) -> Any:
@@ -197,16 +252,15 @@ def _first_row(value: Any) -> Any:
 
 
 def _taken_apart(value: Any, shelf: scratch.Shelf) -> list[Any]:
-    """Its index, and then a function that gives each column."""
+    """A function that gives its index, and then one for each column."""
     if isinstance(value, pd.Index):
-        return [value]
+        return [shelf.put(value)]
     columns = [value] if value.ndim == 1 else (column for _, column in value.items())
-    return [value.index, *(shelf.put(each.reset_index(drop=True)) for each in columns)]
+    return [shelf.put(value.index), *(shelf.put(each.reset_index(drop=True)) for each in columns)]
 
 
-def _end_to_end(parts: list[list[Any]], sample: Any, count: int, groups: sharing.Groups) -> Any:
+def _end_to_end(parts: list[list[Any]], sample: Any, index: Any, groups: sharing.Groups) -> Any:
     """A column at a time, and on disk where the type allows, since the section fills memory."""
-    index = _labels((part.pop(0) for part in parts), count)
     if isinstance(sample, pd.Index):
         return index
     columns = (_joined([part.pop(0)() for part in parts]) for _ in repeat(0))
@@ -229,7 +283,18 @@ def _joined(pieces: list[Any]) -> Any:
     return column if is_arrow or isinstance(column.dtype, np.dtype) else scratch.moved(column)
 
 
-def _labels(indexes: Iterable[Any], count: int) -> Any:
+def _labels(indexes: list[Any]) -> Any:
+    """Joined as columns, since `append` would look through objects for another type."""
+    dtype, name = indexes[0].dtype, indexes[0].name
+    if isinstance(dtype, np.dtype):
+        labels = scratch.empty((1, sum(map(len, indexes))), dtype)[0]
+        np.concatenate(indexes, out=labels)
+    else:
+        labels = _joined([pd.Series(each.array, copy=False) for each in indexes]).array
+    return pd.Index(labels, dtype, copy=False, name=name, tupleize_cols=False)
+
+
+def _numbers_left(indexes: Iterable[Any], count: int) -> Any:
     """Of the merged rows that filters have left: a range, if pandas would have kept one."""
     is_left = np.zeros(count, bool)
     for each in indexes:
