@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
-from faults.copies import check_copies
+from faults.copies import check_copies, check_exchanges
 from faults.excuses import UNREPEATABLE, excuses
 from faults.names import check_names
 from faults.observer import DEFAULTS, MARGIN_SECONDS
@@ -25,7 +25,7 @@ MAY_DIVERGE = ("seen_fit", "written", "use_original", "original")
 
 def check(record: Record) -> None:
     of_copies = list(check_copies(record))  # first, since it finds what may be made again
-    for each in (_answers, _names, _memory, _executions, _logs):
+    for each in (_answers, _names, _memory, _executions, _logs, check_exchanges):
         record.violations += each(record)
     record.violations += of_copies
     for link in record.links:

@@ -32,6 +32,7 @@ class Needs:
         released: dict[int, float] = {}
         members: dict[int, int] = {}  # the fewest that each key was ever run with
         checksums: defaultdict[int, set[int]] = defaultdict(set)
+        meanings: dict[int, int] = {}  # by checksum
         sessions: dict[Link, int] = {}
         for said in record.said:
             match message := said.message:
@@ -51,6 +52,8 @@ class Needs:
                     )
                     record.exercised["tiles cut by workers"] += isinstance(message, workers.Cut)
                     record.exercised["runs of tiles"] += message.members > 1
+                case workers.Done() if message.meaning:
+                    meanings[message.checksum] = message.meaning
                 case clients.Release():
                     released.update(dict.fromkeys(message.keys, said.at))
                 case clients.Collected():
@@ -67,8 +70,13 @@ class Needs:
                 self._until[dep] = max(self._until[dep], wanted)
         # What comes from a result with two generations is rightly thrown away and redone.
         self.varying = set[int]()
+        self.changed = {
+            key
+            for key in self.tasks
+            if len({meanings.get(each, each) for each in checksums[key]}) > 1
+        }
         for key in sorted(self.tasks):
-            if len(checksums[key]) > 1 or self.varying.intersection(self.tasks[key].deps):
+            if key in self.changed or self.varying.intersection(self.tasks[key].deps):
                 self.varying.update(range(key, key + max(len(self.tasks[key].sections), 1)))
 
     def _follow_cuts(self, members: dict[int, int]) -> None:
@@ -170,6 +178,20 @@ def _reported(message: object) -> list[workers.Held] | list[workers.Done | worke
     if isinstance(message, workers.Register):
         return message.inventory
     return [message] if isinstance(message, workers.Done | workers.Fetched) else []
+
+
+def check_exchanges(record: Record) -> Iterator[Violation]:
+    """Jobs with exchanges are deterministic, so none of their tasks may have two generations."""
+    needs = Needs(record)
+    near = set[int]()
+    for key in sorted(needs.tasks, reverse=True):
+        if (task := needs.tasks[key]).sections or key in near:
+            near.update(task.deps, range(key, key + len(task.sections)))
+    for key in sorted(needs.tasks):
+        if near.intersection(needs.tasks[key].deps):
+            near.add(key)
+    for key in sorted(needs.changed & near):
+        yield Violation("two-generations", f"{needs.tasks[key].name} ({key}) came out differently")
 
 
 def check_copies(record: Record) -> Iterator[Violation]:

@@ -174,7 +174,7 @@ def test_a_merge_with_one_sides_index_is_sliced(monkeypatch, seed):
             (indexed, plain, {"right_on": "k", "left_index": True}),
         ]
     )
-    use = USES[pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "labels"])]
+    use = USES[pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "among"])]
     monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
     monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
     merged = left.merge(right, HOWS[seed % 4], **on, broadcast=False)

@@ -6,7 +6,7 @@ import pytest
 from msgspec.msgpack import encode
 
 from faults.checks import check
-from faults.copies import check_copies
+from faults.copies import check_copies, check_exchanges
 from faults.plan import Fault, NodePlan, Plan
 from faults.record import Call, Injected, Link, Outcome, Record, Said
 from slackwater.config.limits import MIB
@@ -76,6 +76,16 @@ def test_what_came_through_an_exchange_may_be_freed_only_if_its_source_changed(a
     story.tell(story.a, workers.Free([(user, 2)]))
     story.tell(story.client, clients.Collected(1, [clients.Value(user, 10, 79, b"", "")]))
     assert [violation.check for violation in check_copies(story.record)] == expected
+
+
+@pytest.mark.parametrize(("meaning", "expected"), [(5, []), (6, ["two-generations"])])
+def test_the_source_of_an_exchange_must_be_made_again_with_its_meaning(meaning, expected):
+    story, exchange = Story(), ANSWER + 1
+    task = clients.TaskSpec(exchange, "exchange", 0, [ANSWER], b"", sections=[0, 1])
+    story.say(story.client, clients.Submit(2, 2, "job", 2, ["group"], [task], [exchange]))
+    story.say(story.a, workers.Done(ANSWER, 2, 10, 78, 77, 0.1, meaning=5))
+    story.say(story.b, workers.Done(ANSWER, 2, 10, 79, 77, 0.1, meaning=meaning))
+    assert [violation.check for violation in check_exchanges(story.record)] == expected
 
 
 @pytest.mark.parametrize(("released", "expected"), [(True, []), (False, ["last-copy"])])
