@@ -1,13 +1,10 @@
 """Another version of pandas pickles an equal frame with other private fields."""
 
-import pytest
-
 from slackwater import wait
 
 EARLIER_PANDAS = "import pandas\npandas.DataFrame._metadata = ['_dropped_since']\n"
 
 
-@pytest.mark.xfail(strict=True, reason="a checksum from another version of pandas still binds")
 def test_a_dataset_is_made_again_under_a_later_pandas(fleet):
     def load():
         import pandas

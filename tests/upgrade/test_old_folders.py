@@ -93,7 +93,9 @@ def worker(cluster, spill, environment):
             process.send_signal(signal.SIGINT)
 
 
-@pytest.mark.parametrize(("version", "spilled"), [(1, False), (2, False), (2, True)])
+@pytest.mark.parametrize(
+    ("version", "spilled"), [(1, False), (2, False), (2, True), (3, False), (3, True)]
+)
 def test_published_data_and_unfinished_jobs_survive_an_upgrade(version, spilled, tmp_path):
     """Without the spill folder, results that a user has seen must be made again the same."""
     unpack(version, tmp_path)

@@ -21,13 +21,12 @@ from xxhash import xxh3_64
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.base import as_checksum
-from slackwater.serialization import arrow, canonical, masks, sets, values, views
+from slackwater.serialization import arrow, canonical, frames, masks, sets, values, views
 
 FOLLOWS_FROM_INPUTS = 1  # the meaning of what Slackwater's own code makes of its inputs alone
 MOST_GROWTH = 64  # of a pickle, when it repeats the parts that are one object
 
 _PIECE_BYTES = MIB
-_CACHES = "_cache", "_readonly"  # pandas' attributes
 # Whether equal objects of these packages are one object depends on what their process did before.
 _BY_VALUE = frozenset({"numpy", "pandas", "pyarrow", "dateutil", "pytz", "builtins"})
 
@@ -185,32 +184,6 @@ def _random_state(state: Any) -> Any:
     return (tuple, ("numpy.random",)) if is_global else NotImplemented
 
 
-def _columns(manager: Any) -> Any:
-    """Whichever blocks they are in."""
-    columns = map(manager.iget_values, range(len(manager.items)))
-    return tuple, (manager.axes, list(columns))
-
-
-def _nullable_column(column: Any) -> Any:
-    data = column.to_numpy(column._data.dtype, na_value=0) if column._mask.any() else column._data
-    return tuple, (type(column), data, column._mask)
-
-
-def _without_caches(value: Any) -> Any:
-    def cleaned(state: Any) -> Any:
-        if type(state) is dict:
-            return {name: each for name, each in sorted(state.items()) if name not in _CACHES}
-        if type(state) is tuple:  # whose dict is left out while it is empty
-            return [each for each in map(cleaned, state) if type(each) is not dict or each]
-        return state
-
-    reduced = value.__reduce_ex__(5)
-    if type(reduced) is not tuple:
-        return reduced
-    rebuild, arguments, state, *rest = (*reduced, None) if len(reduced) == 2 else reduced
-    return rebuild, arguments, cleaned(state) or None, *rest[:2]
-
-
 def _spline(spline: Any) -> Any:
     """FITPACK fills only the first part of its arrays, and two of them are its working space."""
     state = dict(vars(spline))
@@ -223,12 +196,7 @@ def _spline(spline: Any) -> Any:
 _REDUCERS: dict[tuple[str, str], canonical.Reducer] = {
     ("numpy", "MaskedArray"): _masked_array,
     ("numpy", "RandomState"): _random_state,
-    ("pandas", "BlockManager"): _columns,
-    ("pandas", "SingleBlockManager"): lambda manager: (tuple, (manager.axes, manager.array)),
-    ("pandas", "BaseMaskedArray"): _nullable_column,
-    ("pandas", "ArrowExtensionArray"): lambda a: (tuple, (type(a), a.dtype, a.__arrow_array__())),
-    ("pandas", "ExtensionArray"): _without_caches,
-    ("pandas", "ExtensionDtype"): _without_caches,
+    **frames.REDUCERS,
     ("pyarrow", "Array"): lambda array: (tuple, (array.type, arrow.digest_of([array]))),
     ("pyarrow", "ChunkedArray"): lambda a: (list, (a.type, arrow.digest_of(a.iterchunks()))),
     ("scipy", "UnivariateSpline"): _spline,

@@ -1,0 +1,108 @@
+"""What pandas' objects mean: see `meanings`.
+
+Their pickles have caches, blocks and private fields, which vary with a process's past and with
+pandas' version. These reducers go by what a user can see.
+"""
+
+from __future__ import annotations
+
+from typing import Any
+
+from slackwater.serialization.canonical import Reducer
+
+_CACHES = "_cache", "_readonly"
+
+
+def _is_pandas_own(value: Any) -> bool:
+    return type(value).__module__.partition(".")[0] == "pandas"
+
+
+def _kind(value: Any) -> Any:
+    """pandas moves its classes between modules."""
+    return type(value).__name__ if _is_pandas_own(value) else type(value)
+
+
+def _table(table: Any) -> Any:
+    manager = table._mgr
+    if table.ndim == 1:
+        columns = [table.name, manager.array]
+    else:
+        columns = list(map(manager.iget_values, range(table.shape[1])))
+    own = [] if _is_pandas_own(table) else [getattr(table, each, None) for each in table._metadata]
+    notes = table.attrs, table.flags.allows_duplicate_labels, own
+    return tuple, (_kind(table), table.axes, columns, notes)
+
+
+def _index(index: Any) -> Any:
+    import pandas as pd
+
+    if not _is_pandas_own(index):
+        return NotImplemented
+    labels: Any
+    if isinstance(index, pd.MultiIndex):
+        labels = list(index.levels), list(index.codes)
+    elif isinstance(index, pd.RangeIndex):
+        labels = index.start, index.stop, index.step
+    else:
+        labels = index.array, getattr(index, "freqstr", None)
+    return tuple, (_kind(index), list(index.names), labels)
+
+
+def _array(array: Any) -> Any:
+    import numpy as np
+    import pandas as pd
+
+    arrays = pd.arrays
+    if not _is_pandas_own(array):
+        return _without_caches(array)
+    parts: Any
+    if isinstance(array, arrays.IntegerArray | arrays.FloatingArray | arrays.BooleanArray):
+        parts = array.to_numpy(array.dtype.numpy_dtype, na_value=0), array.isna()
+    elif isinstance(array, arrays.DatetimeArray | arrays.TimedeltaArray | arrays.PeriodArray):
+        parts = array.asi8
+    elif isinstance(array, arrays.ArrowExtensionArray):
+        parts = array.__arrow_array__()
+    elif isinstance(array, arrays.NumpyExtensionArray):
+        parts = np.asarray(array)
+    elif isinstance(array, arrays.IntervalArray):
+        parts = array.left, array.right
+    elif isinstance(array, pd.Categorical):
+        parts = array.codes
+    elif isinstance(array, arrays.SparseArray):
+        parts = len(array), array.sp_index.to_int_index().indices, array.sp_values
+    else:
+        return _without_caches(array)
+    return tuple, (array.dtype, parts)
+
+
+def _dtype(dtype: Any) -> Any:
+    if not _is_pandas_own(dtype):
+        return _without_caches(dtype)
+    if dtype.name == "category":
+        return tuple, (dtype.categories, bool(dtype.ordered))
+    return tuple, (str(dtype), getattr(dtype, "storage", None))
+
+
+def _without_caches(value: Any) -> Any:
+    """For another library's extension of pandas."""
+
+    def cleaned(state: Any) -> Any:
+        if type(state) is dict:
+            return {name: each for name, each in sorted(state.items()) if name not in _CACHES}
+        if type(state) is tuple:  # whose dict is left out while it is empty
+            return [each for each in map(cleaned, state) if type(each) is not dict or each]
+        return state
+
+    reduced = value.__reduce_ex__(5)
+    if type(reduced) is not tuple:
+        return reduced
+    rebuild, arguments, state, *rest = (*reduced, None) if len(reduced) == 2 else reduced
+    return rebuild, arguments, cleaned(state) or None, *rest[:2]
+
+
+REDUCERS: dict[tuple[str, str], Reducer] = {
+    ("pandas", "NDFrame"): _table,
+    ("pandas", "Index"): _index,
+    ("pandas", "ExtensionArray"): _array,
+    ("pandas", "ExtensionDtype"): _dtype,
+}
