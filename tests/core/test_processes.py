@@ -88,10 +88,9 @@ def test_set_up_makes_only_its_own_user_load_again(slots):
 
 
 @pytest.mark.parametrize(
-    ("cached", "user", "pause", "is_kept"),
-    [(50, BOB, 1, True), (50, ANN, 1, False), (0, BOB, 1, True), (50, BOB, 11, False)],
+    ("cached", "user", "pause"), [(50, BOB, 1), (50, ANN, 1), (0, BOB, 1), (50, BOB, 11)]
 )
-def test_what_tasks_have_cached_outlives_other_users_set_up(cached, user, pause, is_kept):
+def test_set_up_reaches_every_users_later_tasks_whatever_they_have_cached(cached, user, pause):
     node = Forking(2)
     first = node.start()
     node.held[first.index] = held, _ = first.held // MIB + cached, 0
@@ -102,7 +101,7 @@ def test_what_tasks_have_cached_outlives_other_users_set_up(cached, user, pause,
     node.answer()
     node.end(other := node.start(user=user))
     assert other.origin is node.slots.setup.template
-    assert (node.start() is first) == is_kept
+    assert node.start().origin is node.slots.setup.template and first not in node.slots.all
 
 
 def test_a_value_that_is_small_only_as_stored_is_loaded_once():

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import inspect
 from collections.abc import Callable
 from typing import Any
@@ -18,8 +19,10 @@ from slackwater.client.session import UNNUMBERED
 from slackwater.client.waiting import fire_and_forget
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.protocol.clients import Options, UploadFile
+from slackwater.protocol.slots import NO_SUCH_PLUGIN
 from slackwater.serialization import serialize
 from slackwater.task import setup
+from slackwater.task.plugins import plugin_file
 from slackwater.task.setup import Callback
 
 ROLL_CALL_SECONDS = 2.0  # how often `run` checks that the workers it waits for are still there
@@ -68,7 +71,10 @@ class SettingUp(Operations):
     def register_plugin(
         self, plugin: Any, name: str | None = None, idempotent: bool | None = None
     ) -> dict[str, Any]:
-        """Sets a WorkerPlugin up on every worker, present and future. Raises what it raises."""
+        """Sets a WorkerPlugin up on every worker, present and future.
+
+        If its set-up raises, it is withdrawn, and this raises too.
+        """
         _check(plugin)
         name = name or getattr(plugin, "name", None) or f"{type(plugin).__name__}-{unique_token()}"
         once = getattr(plugin, "idempotent", False) if idempotent is None else idempotent
@@ -80,8 +86,19 @@ class SettingUp(Operations):
                 f"the plugin {name} pickles to {len(content):,} bytes, and the limit is "
                 f"{MAX_FILE_BYTES:,}; have its setup method load the data"
             )
-        self.session.commit(UploadFile(UNNUMBERED, setup.plugin_file(name), content))
-        return self.run(setup.check_plugin, name)
+        self.session.commit(UploadFile(UNNUMBERED, plugin_file(name), content))
+        try:
+            outcomes = self.run(setup.check_plugin, name, on_error="return")
+            errors = [each for each in outcomes.values() if isinstance(each, Exception)]
+            if failed := [each for each in errors if not isinstance(each, ClusterError)]:
+                raise failed[0]
+        except (Exception, KeyboardInterrupt):
+            with contextlib.suppress(ClusterError, ValueError):
+                self._withdraw(name)
+            raise
+        if errors:  # a worker has left, which is no fault of the plugin's
+            raise errors[0]
+        return outcomes
 
     def register_worker_plugin(self, plugin: Any, name: str | None = None) -> dict[str, Any]:
         return self.register_plugin(plugin, name)
@@ -91,10 +108,17 @@ class SettingUp(Operations):
         return self.register_plugin(Callback(setup, _takes_worker(setup)))
 
     def unregister_worker_plugin(self, name: str) -> dict[str, Any]:
-        if (found := self.run(setup.has_plugin, name)) and not any(found.values()):
-            raise ValueError(f"there is no worker plugin called {name!r}")
-        self.session.commit(UploadFile(UNNUMBERED, setup.plugin_file(name), b""))
+        self._withdraw(name)
         return self.run(setup.check_plugin, name)
+
+    def _withdraw(self, name: str) -> None:
+        """Asks no worker, as its set-up may be hanging."""
+        try:
+            self.session.commit(UploadFile(UNNUMBERED, plugin_file(name), b""))
+        except LimitExceeded as error:
+            if NO_SUCH_PLUGIN in str(error):
+                raise ValueError(f"there is no worker plugin called {name!r}") from None
+            raise
 
     def _await_present(self, futures: dict[str, Future[Any]]) -> None:
         while futures:

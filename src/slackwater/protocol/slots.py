@@ -43,7 +43,11 @@ class Context(Record):
     identity: Identity
     code: tuple[str, ...] = ()  # the uploaded files to import from: see INSTALLED
     plugins: tuple[str, ...] = ()  # preloads, and uploaded files that end in PLUGIN_SUFFIX
-    repeats: tuple[bytes, ...] = ()  # see Unforkable
+    repeats: tuple[bytes, ...] = ()  # see Prepared
+    needs: tuple[str, ...] = ()  # the plugins without which the task must not run
+    broken: tuple[str, ...] = ()  # those whose set-up or teardown ends the process that runs it
+    environment: dict[bytes, bytes | None] = {}  # what set-up has changed since the process began
+    refusal: str = ""  # why the task must fail
 
 
 class Execute(Message):
@@ -56,6 +60,7 @@ class Execute(Message):
     context: Context | None = None  # unless it is the last task's
     sets_up: bool = False  # task processes will be forked from this one afterwards
     logs: dict[str, int] | None = None  # as in Options
+    has_elders: bool = False  # if it `sets_up`: some tasks will stay in older processes
     members: int = 0  # as in Run
     keys: list[tuple[int, int]] = []  # for a tile: each input's, with its number of members
     most_bytes: int = 0  # that a tile may keep before it ends early; 0 if it may never
@@ -100,10 +105,20 @@ class Fork(Message):
     gate: str  # the path of the new process's page
 
 
-class Unforkable(Message):
-    """Comes just before the end of set-up after which a fork of this process could hang."""
+class Close(Message):
+    """Between tasks: tear plugins down, and exit."""
 
-    repeat: bytes = b""  # the call that was made, for task processes to make for themselves
+    is_final: bool  # the worker itself is ending
+
+
+class Prepared(Message):
+    """Comes just before the end of any set-up in a parent."""
+
+    environment: dict[bytes, bytes | None]  # the variables that it has set or removed
+    tears_down: bool  # a plugin has a teardown
+    failed_preload: str = ""  # what went wrong
+    is_forkable: bool = True  # or else a fork of this process could hang
+    repeat: bytes = b""  # if not: the call that was made, for task processes to make for themselves
 
 
 class Idle(Message):
@@ -156,14 +171,16 @@ class Raised(Message):
     cut: Cut | None = None  # if it is the failure of a tile's first member
 
 
-ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget
+ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget | Close
 _Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess
 _Watched = Sampled | Timed
 FromSlot = (
-    Idle | Stale | _Needs | Result | Raised | Output | _Watched | Unforkable | Importing | Secede
+    Idle | Stale | _Needs | Result | Raised | Output | _Watched | Prepared | Importing | Secede
 )
 
 INSTALLED = ""  # in `Context.code`: the files after it are others', and hide no installed module
 PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
+NO_SUCH_PLUGIN = "there is no such plugin"  # why an empty one is refused
 INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED
+TEARDOWN_SECONDS = 30.0  # at most
 DISK_FAILED_EXIT = 75  # how a task process ends when the spill file refuses its result

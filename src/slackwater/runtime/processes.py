@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import logging
 import os
 import signal
 import socket
@@ -14,18 +15,34 @@ import time
 from collections.abc import Awaitable, Callable, Container
 from dataclasses import dataclass
 from functools import partial
+from typing import TypeVar
 
 from msgspec.msgpack import Decoder
 
 from slackwater.net.channel import Channel, wrap
-from slackwater.protocol.live import Hold
+from slackwater.protocol.live import Hold, Stale
 from slackwater.protocol.memory import NeedMemory
-from slackwater.protocol.slots import Execute, Fork, FromSlot, Raised, Result, ToSlot
+from slackwater.protocol.slots import (
+    INTERRUPT_SIGNAL,
+    TEARDOWN_SECONDS,
+    Close,
+    Execute,
+    Fork,
+    FromSlot,
+    Raised,
+    Result,
+    ToSlot,
+)
 from slackwater.runtime.gate import Gate
 from slackwater.runtime.measures import command_line, process_tree
 from slackwater.system.kinship import adopt_orphans
 from slackwater.system.linux import pidfd_open
 
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+RETRY_SECONDS = 0.5  # after a process could not be started
+UNWIND_SECONDS = 2.0  # for a task, so that its process can tear plugins down
 CLEAN_UP_SECONDS = 0.3  # for what a dead task process leaves in its group
 _PROGRAM = (sys.executable, "-m", "slackwater.task")
 _FROM_SLOT: Decoder[FromSlot] = Decoder(FromSlot)
@@ -83,7 +100,7 @@ class TaskProcess:
         return bool(self.pid and self._channel and not self._killed)
 
     def tell(self, message: ToSlot) -> None:
-        if self._channel is None or (self._in_task and isinstance(message, Fork)):
+        if self._channel is None or (self._in_task and isinstance(message, Fork | Close)):
             self._held.append(message)
         else:
             if isinstance(message, Execute | Hold):
@@ -97,6 +114,25 @@ class TaskProcess:
     def kill(self) -> None:
         self._killed = True
         self._end_tree()
+
+    @property
+    def is_between_tasks(self) -> bool:
+        return self.is_up and not self._in_task
+
+    async def close(self, is_final: bool) -> None:
+        """Ends it once it has torn its plugins down."""
+        self.silence()
+        self.tell(Close(is_final))
+        for _ in range(int(UNWIND_SECONDS / 0.1)):
+            if self._in_task and not self.life.done():
+                self.send_signal(INTERRUPT_SIGNAL)
+                await asyncio.wait([self.life], timeout=0.1)
+        if not self._in_task:
+            await asyncio.wait([self.life], timeout=TEARDOWN_SECONDS)
+        self._end_tree()
+
+    def silence(self) -> None:
+        self._killed = True
 
     def _end_tree(self) -> None:
         """Spares multiprocessing's trackers, which remove shared memory that the dead left."""
@@ -114,7 +150,7 @@ class TaskProcess:
 
     def _hear(self, message: FromSlot) -> None:
         self.has_spoken = True
-        if isinstance(message, Result | Raised):
+        if isinstance(message, Result | Raised | Stale):
             self._in_task = False
             if self._held:
                 self._send_held()
@@ -127,10 +163,12 @@ class TaskProcess:
             self._said(self.index, need)
 
     async def _execute(self, command: Command) -> _Started | None:
-        if self._killed:
-            return None
+        return await _persist(lambda: None if self._killed else self._spawn(command))
+
+    def _spawn(self, command: Command) -> _Started:
         ours, theirs = socket.socketpair()
-        with theirs:
+        with theirs, contextlib.ExitStack() as on_failure:
+            on_failure.push(ours)
             child = subprocess.Popen(
                 [*_PROGRAM, str(theirs.fileno()), self.gate.path, *command.arguments],
                 stdin=subprocess.DEVNULL,
@@ -138,6 +176,7 @@ class TaskProcess:
                 env=command.environment,
                 process_group=0,
             )
+            on_failure.pop_all()
         return _Started(child.pid, ours, child.wait)
 
     def _fork(self, gate: str) -> Awaitable[_Started | None]:
@@ -153,10 +192,13 @@ class TaskProcess:
     async def _live(self, starting: Awaitable[_Started | None]) -> None:
         started = await starting
         if started is not None:
-            self.pid, handle = started.pid, pidfd_open(started.pid)
+            self.pid = started.pid
+            handle = await _persist(partial(pidfd_open, started.pid))
             if self._killed:
                 self._end_tree()
         code = -signal.SIGKILL if started is None else await self._attend(started, handle)
+        if not (self.has_spoken or self._killed):  # its successor would start at once
+            await asyncio.sleep(RETRY_SECONDS if started else RETRY_SECONDS / 10)
         self.gate.close()
         if not self._killed:
             self._died(self.index, code)
@@ -196,6 +238,16 @@ def reap_orphans(known: Container[int]) -> None:
             os.waitpid(ended.si_pid, 0)
 
 
+async def _persist(action: Callable[[], T]) -> T:
+    """Outlasts a lack of processes, memory or descriptors, or the swap of an environment."""
+    while True:
+        try:
+            return action()
+        except OSError as error:
+            log.warning("can't start a task process, and will try again: %s", error)
+        await asyncio.sleep(RETRY_SECONDS)
+
+
 async def _meet_fork(listener: socket.socket, parent: asyncio.Task[None]) -> _Started | None:
     loop = asyncio.get_running_loop()
     with listener:
@@ -204,6 +256,8 @@ async def _meet_fork(listener: socket.socket, parent: asyncio.Task[None]) -> _St
             await asyncio.wait([accepting, parent], return_when=asyncio.FIRST_COMPLETED)
             if accepting.cancel():
                 await asyncio.wait([accepting])
+                return None
+            if isinstance(accepting.exception(), OSError):  # the fork exits as this closes
                 return None
             link = accepting.result()[0]
             peer = link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)

@@ -44,6 +44,9 @@ class Errands:
         self._running.add(task := asyncio.create_task(errand))
         task.add_done_callback(self._ended)
 
+    async def wait(self) -> None:
+        await asyncio.gather(*self._running, return_exceptions=True)
+
     def _ended(self, task: asyncio.Task[None]) -> None:
         self._running.remove(task)
         if not task.cancelled():

@@ -31,6 +31,7 @@ from slackwater.protocol.slots import (
     NeedAccess,
     NeedInputs,
     NeedOutput,
+    Prepared,
     Raised,
     Result,
     ToSlot,
@@ -41,6 +42,7 @@ from slackwater.runtime.gate import Gate
 from slackwater.runtime.measures import anonymous_memory
 from slackwater.runtime.processes import Command, TaskProcess, reap_orphans
 from slackwater.runtime.recorder import Recorder
+from slackwater.runtime.serving import Errands
 from slackwater.runtime.sightings import Running, Sightings
 from slackwater.runtime.spill import SpillFile
 from slackwater.runtime.watchdog import Watchdog
@@ -87,17 +89,38 @@ class SlotDriver:
         self._watchdog = Watchdog(settings.memory_limit)
         self._processes: dict[int, TaskProcess] = {}
         self.recorder = Recorder(settings.memory_limit, self._running)
-        self._closed = self._has_forked = False
+        self._closed = self._has_forked = self._has_worked = False
+        self._errands = Errands()
+        self._unstored: dict[str, effects.Install] = {}  # that the disk has refused, by folder
         self._lease, self._suspended = 0.0, _seconds_suspended()
         shutil.rmtree(self._files, ignore_errors=True)
         self._measure()
 
     async def close(self) -> None:
         self._closed = True
-        for process in self._processes.values():
+        processes = list(self._processes.values())
+        if self._machine.slots.setup.tears_down:
+            await self._tear_down()
+        for process in processes:
             process.kill()
+        await asyncio.gather(*(each.life for each in processes), return_exceptions=True)
         shutil.rmtree(self._files, ignore_errors=True)
-        await asyncio.gather(*(p.life for p in self._processes.values()), return_exceptions=True)
+
+    async def _tear_down(self) -> None:
+        """Task processes go first, as the base may take away what they use."""
+        slots, processes = self._machine.slots, dict(self._processes)
+        for process in processes.values():
+            process.silence()
+        used = [each for each in slots.all if each.is_used or each.task]
+        base = [each for each in [slots.setup.base] if each and (each.is_idle or each.task)]
+        for turn in used, base:
+            closing = [(each, processes[each.index]) for each in turn if each.index in processes]
+            closing = [(each, process) for each, process in closing if process.pid]
+            for each, process in closing:
+                spare = max(self._machine.ledger.available, 0) // len(closing)
+                process.gate.allow(each.allowance + spare, denied=False)
+            await asyncio.gather(*(process.close(is_final=True) for _, process in closing))
+            await self._errands.wait()
 
     @property
     def must_watch(self) -> bool:
@@ -108,6 +131,8 @@ class SlotDriver:
         """Measures the node."""
         if self._has_forked:
             reap_orphans([process.pid for process in self._processes.values()])
+        for file in list(self._unstored.values()):
+            self._install(file)
         machine = self._machine
         overhead = self._measure()
         held = self._arena.resident
@@ -131,7 +156,10 @@ class SlotDriver:
             case effects.Tell():
                 self._tell(effect.slot, effect.message)
             case effects.Start():
-                self._start(effect.slot, effect.parent)
+                try:
+                    self._start(effect.slot, effect.parent)
+                except OSError as error:  # the machine would wait for it, so the worker ends
+                    raise RuntimeError(f"can't start a task process: {error}") from error
             case effects.End():
                 self._end(effect.slot)
             case effects.Interrupt():
@@ -140,7 +168,9 @@ class SlotDriver:
                 self._renew(effect.until)
             case effects.Install():
                 self._install(effect)
+                self._loop.call_soon(self._step)
             case effects.Uninstall():
+                self._unstored.pop(effect.folder, None)
                 shutil.rmtree(self._files / effect.folder, ignore_errors=True)
 
     def _renew(self, until: float) -> None:
@@ -195,6 +225,11 @@ class SlotDriver:
         if isinstance(message, Output) and self._congested():
             return
         slot, process = self._machine.slots.at(index), self._processes[index]
+        self._has_worked = True
+        if isinstance(message, Prepared) and message.failed_preload:
+            process.silence()
+            self._errands.start(_refuse(message.failed_preload))
+            return
         if isinstance(message, NeedAccess):
             assert slot.task is not None
             token = task_token(self._token, session_of(slot.task.run.key))
@@ -214,7 +249,7 @@ class SlotDriver:
         self._step()
 
     def _slot_died(self, index: int, code: int) -> None:
-        if not (self._processes[index].has_spoken or self._has_forked) and code >= 0:
+        if not self._has_worked and code >= 0:
             raise StartError(f"a task process could not start (exit code {code})")
         self.recorder.note(logging.WARNING, f"a task process ended with code {code}")
         gate = self._processes[index].gate
@@ -222,11 +257,20 @@ class SlotDriver:
         self._step()
 
     def _install(self, file: effects.Install) -> None:
+        """No task is given the file until the machine has heard that it is whole."""
+        folder, problem = self._files / file.folder, ""
         try:
-            (self._files / file.folder).mkdir(parents=True, exist_ok=True)
-            (self._files / file.folder / file.name).write_bytes(file.content)
+            folder.mkdir(parents=True, exist_ok=True)
+            (folder / file.name).write_bytes(file.content)
+            self._unstored.pop(file.folder, None)
         except (OSError, ValueError) as error:
-            log.error("can't store the uploaded file %r: %s", file.name, error)
+            shutil.rmtree(folder, ignore_errors=True)
+            if file.folder not in self._unstored:
+                log.error(
+                    "can't store the uploaded file %r, and will try again: %s", file.name, error
+                )
+            self._unstored[file.folder], problem = file, str(error)
+        self._report(events.Installed(file.folder, problem))
 
     def _start(self, index: int, parent: int | None) -> None:
         if self._closed:
@@ -255,12 +299,23 @@ class SlotDriver:
     def _end(self, index: int) -> None:
         def gone(_: object) -> None:
             del self._processes[index]
+            shutil.rmtree(links, ignore_errors=True)
             if not self._closed:
                 self._report(events.Ended(index))
                 self._step()
 
-        if process := self._processes.get(index):
-            if process.pid:
-                shutil.rmtree(self._files / str(process.pid), ignore_errors=True)
+        if not (process := self._processes.get(index)):
+            return
+        slots, links = self._machine.slots, self._files / str(process.pid)
+        slot = slots.at(index)
+        if slot.tears_down and process.is_between_tasks:
+            process.silence()
+            process.gate.allow(slot.allowance, denied=False)
+            self._errands.start(process.close(is_final=False))
+        else:
             process.kill()
-            process.life.add_done_callback(gone)
+        process.life.add_done_callback(gone)
+
+
+async def _refuse(reason: str) -> None:
+    raise StartError(reason)

@@ -14,6 +14,7 @@ from slackwater.protocol.slots import INSTALLED
 
 ARCHIVES = (".zip", ".egg", ".whl")
 MODULES = (".py", ".pyc", ".so")
+_VIEW = 200  # a descriptor that is the process's own folder of links, in every process
 KEPT_VERSIONS = 4  # sets of modules put aside, so that users who take turns import only once
 
 
@@ -22,7 +23,8 @@ class Code:
 
     All uploaded modules are then put aside together, because they may refer to each other.
     The files in use are linked into one folder, named after the process, so that a module finds
-    its data beside it.
+    its data beside it. All processes share `local_directory`, where each file's name leads to the
+    version of whichever process opens it.
     """
 
     def __init__(self, folder: str) -> None:
@@ -34,6 +36,16 @@ class Code:
         self._hidden: dict[str, ModuleType] = {}  # the installed ones, if they were imported
         self._aside: dict[tuple[str, ...], dict[str, ModuleType]] = {}
         self._path: list[str] = []
+        self._unlinked = ""  # why one of the user's own files is missing
+        self.local_directory = os.path.join(self._folder, "local")
+        self._make_local_directory()
+        os.dup2(opened := os.open("/proc/self/fd", os.O_PATH), _VIEW, inheritable=False)  # reserved
+        os.close(opened)
+
+    def obstacle(self) -> str:
+        if self._unlinked:
+            self._link_files()
+        return self._unlinked
 
     def would_leak(self, files: tuple[str, ...]) -> bool:
         """Whether libraries may have taken an upload for an installed module, and would keep it."""
@@ -87,25 +99,45 @@ class Code:
         self._link_files()  # the parent's links go when it does
 
     def _link_files(self) -> None:
+        self._unlinked = ""
+        self._make_local_directory()
         if not (self._files or self._path):
             return
         view = os.path.join(self._folder, str(os.getpid()))
         shutil.rmtree(view, ignore_errors=True)
-        with contextlib.suppress(OSError):  # the worker has logged why it could not store them
-            os.mkdir(view)
+        own = self._files[: (*self._files, INSTALLED).index(INSTALLED)]
         installed = [entry for entry in sys.path if entry not in self._path]
         path = [view]
         for file in self._modules:
             source = os.path.join(self._folder, file)
             link = os.path.join(view, os.path.basename(source))
             path += installed if file == INSTALLED else [source] * file.endswith(ARCHIVES)
+            try:
+                if file != INSTALLED:
+                    os.makedirs(view, exist_ok=True)
+                    os.link(source, link)
+                    self._show(link)
+            except OSError as error:
+                if file in own:
+                    self._unlinked = f"the uploaded {os.path.basename(file)} can't be used: {error}"
             with contextlib.suppress(OSError):
-                os.link(source, link)
                 # Bytecode may lie elsewhere, and Python tells versions only by second and size.
                 os.unlink(importlib.util.cache_from_source(link))
+        with contextlib.suppress(OSError):  # it has no file
+            os.dup2(opened := os.open(view, os.O_PATH), _VIEW, inheritable=False)
+            os.close(opened)
         self._path = [entry for entry in path if entry not in installed]
         sys.path[:] = dict.fromkeys(path + installed)
         importlib.invalidate_caches()
+
+    def _make_local_directory(self) -> None:
+        with contextlib.suppress(OSError):  # the disk is full
+            os.makedirs(self.local_directory, exist_ok=True)
+
+    def _show(self, link: str) -> None:
+        name = os.path.basename(link)
+        with contextlib.suppress(FileExistsError):
+            os.symlink(f"/proc/self/fd/{_VIEW}/{name}", os.path.join(self.local_directory, name))
 
     def _modules_in(self, file: str) -> set[str]:
         path = os.path.join(self._folder, file)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import io
 import os
 import sys
@@ -28,22 +29,47 @@ class Console:
         self._bytes = self._messages = 0
         self._sent_at = 0.0
         self._warned = False
-        self._files = [
-            io.TextIOWrapper(sink, "utf-8", "backslashreplace", write_through=True)
-            for sink in (_Sink(self, "stdout", 1), _Sink(self, "stderr", 2))
-        ]
+        self._files = [self._open(1), self._open(2)]
+        self._spares = [os.dup(1), os.dup(2)]
+        self._wrappers: dict[int, Any] = {}  # of user code's, which would close what they wrap
 
     def begin_task(self) -> None:
-        sys.stdout, sys.stderr = self._files
+        if sys.stdout is not self._files[0] or sys.stderr is not self._files[1]:
+            self._take_back()
         warnings.showwarning = self._warn
         self._bytes = self._messages = 0
 
     def end_task(self) -> None:
+        self._take_back()
         self._flush()
         if self._warned:
             self._warned = False
             with warnings.catch_warnings():  # forgets what was shown: the next user hasn't seen it
                 pass
+
+    def _open(self, descriptor: int) -> io.TextIOWrapper:
+        sink = _Sink(self, "stdout" if descriptor == 1 else "stderr", descriptor)
+        return io.TextIOWrapper(sink, "utf-8", "backslashreplace", write_through=True)
+
+    def _take_back(self) -> None:
+        """User code may have wrapped, detached or closed the streams and their descriptors."""
+        for at, name in enumerate(("stdout", "stderr")):
+            stream: Any = getattr(sys, name, None)
+            if stream is not self._files[at]:
+                with contextlib.suppress(Exception):
+                    stream.flush()
+                    is_ours = type(getattr(stream, "buffer", None)) is _Sink
+                    if stream.fileno() in (1, 2) and not is_ours:
+                        self._wrappers[id(stream)] = stream
+            if self._files[at].buffer is None:
+                self._files[at] = self._open(at + 1)
+            setattr(sys, name, self._files[at])
+        del stream
+        for descriptor, spare in enumerate(self._spares, 1):
+            try:
+                os.get_inheritable(descriptor)
+            except OSError:  # the next file to be opened would get what libraries log
+                os.dup2(spare, descriptor)
 
     def write(self, stream: str, data: bytes) -> bool:
         """False if no task is running, so that there is nobody to tell."""

@@ -4,25 +4,27 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
-import fcntl
 import gc
 import os
 import queue
 import re
 import socket
-import stat
 import sys
 import threading
 import time
+import weakref
 from pathlib import Path
 from typing import Any
 
 from slackwater.system.kinship import adopt_orphans, die_with_parent
+from slackwater.task.descriptors import open_files, part_offsets
 
+LOCK_SECONDS = 5.0  # for which a fork waits for other threads to let go of their locks
 _OMP_PAUSE_HARD = 2
-_SHAREABLE = ("/dev/null", "/dev/urandom", "/memfd:slackwater-", "anon_inode:[userfaultfd]")
+_LOCKS: tuple[type, ...] = type(threading.Lock()), type(threading.RLock())
 
 _own_files: set[tuple[int, int]] = set()
+_never_free: weakref.WeakSet[Any] = weakref.WeakSet()  # locks that were waited for in vain
 
 
 def fork(address: bytes, link: int, arena: int) -> bool:
@@ -32,20 +34,24 @@ def fork(address: bytes, link: int, arena: int) -> bool:
     """
     worker = os.getppid()
     with socket.socket(socket.AF_UNIX) as new_link:
+        new_link.setblocking(True)  # whatever default timeout user code has set
         try:
             new_link.connect(address)
         except OSError:  # it is no longer wanted
             return False
+        locks = _locks_of_threads()
         gc.freeze()  # a collection writes to every object, which would copy their pages
         adopt_orphans(False)
         spare = os.dup(arena)  # any fork loses the arena, so that a task's children can't write
+        _wait_until_free(locks)
         try:
             between = os.fork()
         except OSError:  # the worker sees the new link close
             between = -1
         if between:
             if between > 0:
-                os.waitpid(between, 0)
+                with contextlib.suppress(ChildProcessError):  # user code ignores SIGCHLD, or reaps
+                    os.waitpid(between, 0)
             os.close(spare)
             adopt_orphans()
             return False
@@ -66,6 +72,9 @@ def fork(address: bytes, link: int, arena: int) -> bool:
             os.write(link, os.getpid().to_bytes(4, "little"))
         except OSError:
             os._exit(1)
+    for lock in filter(_is_held, locks):  # by a thread that this process does not have
+        lock._at_fork_reinit()
+    part_offsets()
     _forget_pool_threads()
     return True
 
@@ -96,19 +105,6 @@ def note_own_files(spill_path: str) -> None:
     _own_files.update(open_files().values(), [(spill_file.st_dev, spill_file.st_ino)])
 
 
-def open_files() -> dict[int, tuple[int, int]]:
-    """By descriptor. Without those that several processes can use at once, such as logs."""
-    found = {}
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):
-            path = os.readlink(f"/proc/self/fd/{descriptor}")
-            flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_APPEND | os.O_ACCMODE)
-            if not (path.startswith(_SHAREABLE) or flags == os.O_APPEND | os.O_WRONLY):
-                status = os.fstat(descriptor)
-                found[descriptor] = status.st_dev, status.st_ino
-    return found
-
-
 def foreign_pool() -> str:
     """The name of a native thread that a fork would wait for in vain, or "".
 
@@ -125,25 +121,32 @@ def foreign_pool() -> str:
     return ""
 
 
-def connections() -> set[int]:
-    """The descriptors of open streams to servers. Processes that shared one would garble it."""
-    found = set()
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):
-            if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
-                with socket.socket(fileno=os.dup(descriptor)) as peer:
-                    if peer.type == socket.SOCK_STREAM and peer.getpeername():
-                        found.add(descriptor)
-    return found
+def _locks_of_threads() -> list[Any]:
+    """Those that another thread could hold. Some locks only signal, and are held while idle."""
+    if threading.active_count() == 1:
+        return []
+    gc.unfreeze()
+    conditions = _with_subclasses(threading.Condition)
+    found = gc.get_referrers(*_LOCKS, *conditions)
+    waiters = (list(each._waiters) for each in found if type(each) in conditions)
+    signals = {id(lock) for each in waiters for lock in each}
+    signals.update(id(getattr(each, "_tstate_lock", None)) for each in threading.enumerate())
+    return [each for each in found if type(each) in _LOCKS and id(each) not in signals]
 
 
-def disconnect(descriptors: set[int]) -> None:
-    """Makes connections look closed by their servers, in this process only."""
-    ours, theirs = socket.socketpair()
-    theirs.close()
-    with ours:
-        for descriptor in descriptors:
-            os.dup2(ours.fileno(), descriptor, inheritable=False)
+def _wait_until_free(locks: list[Any]) -> None:
+    """So that a fork does not find what they guard half changed."""
+    deadline = time.monotonic() + LOCK_SECONDS
+    while held := [each for each in locks if _is_held(each) and each not in _never_free]:
+        if time.monotonic() > deadline:
+            return _never_free.update(held)
+        time.sleep(0.002)
+
+
+def _is_held(lock: Any) -> bool:
+    if not hasattr(lock, "_is_owned"):
+        return bool(lock.locked())
+    return repr(lock).startswith("<locked") and not lock._is_owned()
 
 
 def _forget_pool_threads() -> None:

@@ -49,6 +49,9 @@ class Link:
         while rest:
             try:
                 count = call(self._descriptor, [rest])
+            except BlockingIOError:  # user code has changed its flags
+                os.set_blocking(self._descriptor, True)
+                continue
             except ConnectionError:
                 count = 0
             if not count:

@@ -7,13 +7,17 @@ entry again costs more than reading the page.
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import gc
 import mmap
 import os
 import resource
+import signal
+import warnings
 import weakref
 from collections.abc import Collection
+from pathlib import Path
 from typing import Any
 
 from slackwater.config.limits import MIB
@@ -23,6 +27,10 @@ from slackwater.system import pages
 
 COSTLY_TO_CHECK = 4 * MIB  # looking for writes in this much takes as long as 10 page faults
 _PIECE_BYTES = 8 * MIB
+_FORKS_ENDED = (
+    "a process that a task forked was ended, as it outlived the task's use of a large input. "
+    "Join it in the task, or start it with multiprocessing's 'spawn'"
+)
 # The last byte of an entry in pagemap is 0x80 if present, 0x40 if swapped, and 0x20 if a file's.
 _NOT_COPIED = bytes(byte for byte in range(256) if byte & 0x20 or not byte & 0xC0)
 
@@ -35,12 +43,46 @@ class ArenaMap:
         self._bytes = pages.view_of(self._address, span)
         self._window: weakref.ref[Any] | None = None
         self._lent: dict[tuple[int, int], int] = {}  # with the faults when it was last unchanged
+        self._elders: set[int] | None = None  # its children, when it first forked with a map in use
         self.is_spoilt = False
+        os.register_at_fork(before=self._before_fork, after_in_child=self._forget_forks)
 
     @property
     def is_referred_to(self) -> bool:
         """Whether anything that was lent is still in use, or was left to a task."""
-        return self.is_spoilt or (self._window is not None and self._window() is not None)
+        return self.is_spoilt or self._is_used_here or bool(self._forks())
+
+    @property
+    def _is_used_here(self) -> bool:
+        return self._window is not None and self._window() is not None
+
+    def end_forks(self) -> None:
+        """Ends the children that have an input mapped, as its space is about to be reused."""
+        forks, self._elders = self._forks(), None
+        for pid in forks:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        if forks:
+            with contextlib.suppress(Warning):
+                warnings.warn(_FORKS_ENDED, RuntimeWarning, stacklevel=1)
+
+    def _before_fork(self) -> None:
+        if self._elders is None and self._is_used_here and not self.is_spoilt:
+            self._elders = _descendants(os.getpid())
+
+    def _forget_forks(self) -> None:
+        self._elders = None
+
+    def _forks(self) -> list[int]:
+        """Those that were made while an input was mapped, and have not become other programs."""
+        if self._elders is None:
+            return []
+        found = []
+        for pid in _descendants(os.getpid()) - self._elders:
+            with contextlib.suppress(OSError):
+                if b"\n%x-" % self._address in b"\n" + Path(f"/proc/{pid}/maps").read_bytes():
+                    found.append(pid)
+        return found
 
     def read(self, offset: int, size: int) -> memoryview:
         """The stored bytes, for the caller to copy."""
@@ -89,6 +131,7 @@ class ArenaMap:
                 break
             gc.collect(generation)
         if is_free := not self.is_referred_to:
+            self._elders = None
             self.restore()
         return is_free
 
@@ -101,6 +144,7 @@ class ArenaMap:
 
     def leave_to_task(self) -> None:
         """Copies all that is lent, so that its space can be reused. Later inputs are copied."""
+        self.end_forks()
         for offset, size in self._lent:
             for start in range(offset, offset + size, mmap.PAGESIZE):
                 self._bytes[start] = self._bytes[start]
@@ -122,6 +166,17 @@ class ArenaMap:
         for at in range(0, size, _PIECE_BYTES):
             os.preadv(self.descriptor, [copy[at : at + _PIECE_BYTES]], offset + at)
         return copy
+
+
+def _descendants(pid: int) -> set[int]:
+    children: set[int] = set()
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError):
+                children.update(
+                    map(int, Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split())
+                )
+    return children.union(*map(_descendants, children))
 
 
 def _faults() -> int:

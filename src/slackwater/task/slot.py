@@ -5,6 +5,7 @@ from __future__ import annotations
 import gc
 import os
 import pickle
+import time
 from functools import partial
 from typing import NoReturn
 
@@ -14,7 +15,18 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.libraries import Import
 from slackwater.protocol.live import Stale
 from slackwater.protocol.observing import timed
-from slackwater.protocol.slots import Execute, Forget, Fork, Idle, Prepare, Raised, Result, Shrink
+from slackwater.protocol.slots import (
+    Close,
+    Execute,
+    Forget,
+    Fork,
+    Idle,
+    Prepare,
+    Raised,
+    Result,
+    Shrink,
+)
+from slackwater.serialization import pack_exception
 from slackwater.system.linux import trim_heap
 from slackwater.task import forking, staying, worker
 from slackwater.task.allowance import Allowance
@@ -43,7 +55,9 @@ class Slot:
         self._link = Link(link)
         self._console = Console(self._link)
         self._witness = Witness(self._link)
-        self._kept = Kept(ArenaMap(arena, arena_bytes), SpillFile(spill_path))
+        self._kept = Kept(
+            ArenaMap(arena, arena_bytes), SpillFile(spill_path), self._setup.plugins.hold_tasks_data
+        )
         self._allowance = Allowance(gate)
         self._prefaulter = Prefaulter(self._allowance)
         self._imports = ImportClock(self._link)
@@ -68,6 +82,8 @@ class Slot:
             elif isinstance(order, Forget):
                 for key in order.keys:
                     staying.kept.pop(key, None)
+            elif isinstance(order, Close):
+                self._close(order)
             del order
 
     def _shrink(self) -> None:
@@ -83,8 +99,8 @@ class Slot:
     def _prepare(self, order: Prepare) -> None:
         self._setup.begin()
         self._setup.use(order.context)
-        if unforkable := self._setup.finish(None):
-            self._link.send(unforkable)
+        self._stopper.after_user_code()
+        self._link.send(self._setup.finish(None))
         self._shrink()
 
     def _fork(self, order: Fork) -> None:
@@ -104,7 +120,12 @@ class Slot:
     def _give_up(self) -> NoReturn:
         self._link.send(Stale())
         while True:
-            self._link.receive()
+            if isinstance(order := self._link.receive(), Close):
+                self._close(order)
+
+    def _close(self, order: Close) -> NoReturn:
+        self._setup.plugins.close(order.is_final)
+        os._exit(0)
 
     def _leave_task(self) -> None:
         if self._kept.must_end:
@@ -142,13 +163,24 @@ class Slot:
             self._setup.use(order.context)
             self._kept.code = order.context.code
         worker.task = task = worker.Task(link, order.sets_up)
+        task.has_elders, staying.is_touched = order.has_elders, False
+        began = time.monotonic()
         self._witness.begin_task(order.logs, watch=not order.sets_up)
-        outcome = Execution(order, link, allowance, self._kept).run()
+        outcome: Result | Raised | None
+        if obstacle := self._setup.obstacle():
+            obstacle = f"a task can't run on the worker {worker.get_worker().name}, as {obstacle}"
+            error = pack_exception(RuntimeError(obstacle))
+            outcome = Raised(Failure(Cause.RAISED, f"RuntimeError: {obstacle}", error))
+        else:
+            outcome = Execution(order, link, allowance, self._kept).run()
+        self._stopper.after_user_code()
+        if staying.is_touched:
+            self._kept.surrender(began)
         self._witness.end_task()
         task.end()
         self._prefaulter.in_task = False
-        if order.sets_up and (unforkable := self._setup.finish(partial(self._repeatable, order))):
-            link.send(unforkable)
+        if order.sets_up:
+            link.send(self._setup.finish(partial(self._repeatable, order)))
         if self._stopper.stopped:  # whatever it made of the exception is not its result
             outcome = Raised(Failure(Cause.CANCELLED, "was cancelled"))
         seconds = program.laps.stop()
@@ -156,6 +188,7 @@ class Slot:
             link.send(notable)
         # An exception from outside can leave any library half-way through a change.
         tainted = not self._kept.arena.let_go() or (self._stopper.stopped and not staying.kept)
+        self._kept.arena.end_forks()
         if tainted and staying.kept:  # so this process can't be ended
             self._kept.arena.leave_to_task()
         with link.lock:

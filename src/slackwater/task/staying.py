@@ -17,11 +17,13 @@ from slackwater.task import worker
 REASON_CHARACTERS = 150  # so that a stub is tiny
 
 kept: dict[int, tuple[bytes, Any]] = {}  # by key, until the worker says Forget
+is_touched = False  # the running task has made or taken one, which may now refer to its inputs
 
 
 def keep(key: int, value: Any, error: Exception) -> Serialized:
     """No two stubs are equal, as nothing can show that a value was made again the same."""
-    mark = os.urandom(8)
+    global is_touched
+    is_touched, mark = True, os.urandom(8)
     kept[key] = mark, value
     return serialize(Call(_find, (key, mark, describe_exception(error)[:REASON_CHARACTERS])))
 
@@ -40,6 +42,8 @@ def iterators() -> tuple[int, ...]:
 
 
 def _find(key: int, mark: bytes, reason: str) -> Any:
+    global is_touched
+    is_touched = True
     found, value = kept.get(key, (b"", None))
     if found != mark:
         raise pickle.PicklingError(

@@ -32,6 +32,11 @@ class Stopper:
         self.stopped = False
         signal.signal(INTERRUPT_SIGNAL, self._interrupt)
 
+    def after_user_code(self) -> None:
+        """A timer that it left would stop somebody else's task."""
+        for timer in signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF:
+            signal.setitimer(timer, 0)
+
     def _interrupt(self, number: int, frame: FrameType | None) -> None:
         while frame and not self.stopped and not frame.f_code.co_filename.startswith(_DELICATE):
             if frame.f_code is program.Step.run.__code__:

@@ -62,7 +62,7 @@ class WorkerPlugin:
         """Runs before the worker's next task. Every task process inherits what it does."""
 
     def teardown(self, worker: Any) -> Any:
-        """Runs when the plugin is unregistered or replaced."""
+        """Runs when the plugin is unregistered or replaced, and when its worker ends."""
 
 
 class Task:
@@ -70,6 +70,7 @@ class Task:
 
     def __init__(self, link: Link, sets_up: bool) -> None:
         self.sets_up = sets_up  # it has no slot to give up
+        self.has_elders = False  # see Execute
         self.access: Access | None = None
         self.at_end: list[Callable[[], object]] = []
         self.cancel_children: Callable[[], object] | None = None

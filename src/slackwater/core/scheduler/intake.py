@@ -15,7 +15,7 @@ from slackwater.core.state.records import Result, Session
 from slackwater.core.state.stored import Shelf, StoredSession
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, session_of
-from slackwater.protocol.slots import PLUGIN_SUFFIX
+from slackwater.protocol.slots import NO_SUCH_PLUGIN, PLUGIN_SUFFIX
 
 
 class NoRoom(Exception):
@@ -126,7 +126,7 @@ class Intake:
                 self._names.unpublish(change.name)
             case link.UploadFile():
                 _check_file(change)
-                self._check_plugin_owner(session, change.name)
+                self._check_plugin(session, change)
                 self._check_room(session, len(change.content))
                 self._names.upload(session, change)
             case link.Unreadable():
@@ -189,18 +189,18 @@ class Intake:
         if found and not session.operator and (owner := found[1].user) not in ("", session.user):
             raise _Refusal(f"the dataset {name!r} is {owner}'s, and you are {session.user}")
 
-    def _check_plugin_owner(self, session: Session, name: str) -> None:
+    def _check_plugin(self, session: Session, change: link.UploadFile) -> None:
         """Other files are each user's own, but a plugin's newest version is everyone's."""
-        if name.endswith(PLUGIN_SUFFIX) and not session.operator:
-            versions = self._durable.files.versions
-            found = versions.get(
-                max((at for at in versions if versions[at].name == name), default=0)
-            )
-            if found and found.content and found.user not in ("", session.user):
-                plugin = name.removesuffix(PLUGIN_SUFFIX)
-                raise _Refusal(
-                    f"the plugin {plugin!r} is {found.user}'s, and you are {session.user}"
-                )
+        if not (name := change.name).endswith(PLUGIN_SUFFIX):
+            return
+        versions = self._durable.files.versions
+        found = versions.get(max((at for at in versions if versions[at].name == name), default=0))
+        if not (found and found.content):
+            if not change.content:
+                raise _Refusal(NO_SUCH_PLUGIN)
+        elif not session.operator and found.user not in ("", session.user):
+            plugin = name.removesuffix(PLUGIN_SUFFIX)
+            raise _Refusal(f"the plugin {plugin!r} is {found.user}'s, and you are {session.user}")
 
     def _check_room(self, session: Session, size: int) -> None:
         if objection := self._quota.objection(session.principal, size):

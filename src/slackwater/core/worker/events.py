@@ -112,6 +112,13 @@ class ReadBack(Struct, gc=False):
     size: int
 
 
+class Installed(Struct, gc=False):
+    """Answers an Install. After an error it comes again, for each further try."""
+
+    folder: str
+    error: str = ""
+
+
 class SlotSaid(Struct, gc=False):
     slot: int
     message: FromSlot | FromGate
@@ -135,4 +142,4 @@ class Ended(Struct, gc=False):
 NodeEvent = Found | Connected | Signal | Rates | Measured
 PeerEvent = Received | Requested | Lagging | Sent | Awaited
 CopyEvent = Written | Loaded | Checked | PeerEvent | FoundDamaged | ReadBack
-Event = ToWorker | NodeEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended
+Event = ToWorker | NodeEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended | Installed

@@ -167,8 +167,9 @@ class WorkerMachine:
                 self.health.sent, self.health.reading = event.sent, event.reading
                 self.store.disk.free_space = event.disk_free
             case ForgetFile():
-                contexts = (slot.context for slot in self.slots.everyone if slot.task)
-                self.slots.files.forget(event.version, [each.code for each in contexts if each])
+                self.slots.forget_file(event.version)
+            case events.Installed():
+                self.slots.files.installed(event, store.now)
             case events.Connected():
                 self._connecting = event
             case events.Signal.DISCONNECTED:

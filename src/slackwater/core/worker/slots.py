@@ -73,15 +73,14 @@ class Slots(Pool):
 
     def execute(self, slot: Process, task: Task, order: process.Execute) -> None:
         """Adds what depends on the process that is to run the task."""
-        code = self.files.code(task.run.files, session_of(order.key), task.run.user)
-        if (context := self.setup.context(slot, code)) != slot.context:
+        if (context := self.setup.context(slot, task.run)) != slot.context:
             slot.context = order.context = context
         if (run := task.run).members:
             order.members, order.keys = run.members, [(e.key, e.members) for e in run.inputs]
             # Twice what the client plans for, as it can only guess.
             order.most_bytes = 2 * self.share // TILE_SHARE if run.may_cut else 0
         if slot is self.setup.base:
-            order.sets_up = True
+            order.sets_up, order.has_elders = True, self.has_elders(task.run.user)
             self.setup.began(context)
         else:
             self.sharing.place(slot, task, order.inputs or [])
@@ -116,6 +115,10 @@ class Slots(Pool):
         self._start_ahead()
         self.holders.end_retired()
 
+    def forget_file(self, version: int) -> None:
+        contexts = (slot.context for slot in self.everyone if slot.task)
+        self.files.forget(version, [self.setup.settled, *(each.code for each in contexts if each)])
+
     def connected(self, settings: WorkerSettings, address: str) -> None:
         self.files.forget_all()
         name = settings.name or address
@@ -124,7 +127,7 @@ class Slots(Pool):
 
     def tick(self, blocked: bool, paused: bool) -> None:
         """`blocked` says that a task is waiting for memory."""
-        self.setup.catch_up()
+        self.setup.tick(self._store.now)
         self.holders.tick(blocked or paused or self._store.leaving > 0)
         self._sweep()
         self._end_spares(blocked or paused)
@@ -219,9 +222,11 @@ class Slots(Pool):
             slot.note_gain()
         if slot is self.setup.base:
             user = task.run.user if task else None
-            self.setup.finished(slot, user)
+            self.setup.finished(slot, task.run if task else None)
             self.setup.catch_up()
             return self._after_set_up(user)
+        if task and slot.kept and slot.kept[0].key == task.run.key:
+            slot.keeps_for = task.run.user
         if task and self.setup.has_own(slot, task.run.user):
             slot.users.add(task.run.user)
         if slot.taken:

@@ -125,7 +125,8 @@ class Spilling(Holdings):
         """Records a write that has succeeded."""
         self.spilled += copy.size
         self.newly_written.append(copy.key)
-        self.effects.append(Catalogue(copy, copy.disk, copy.recorded_by or self.scheduler))
+        if not copy.stays:  # a later worker would have the stub, but not its value
+            self.effects.append(Catalogue(copy, copy.disk, copy.recorded_by or self.scheduler))
 
     def reserve_disk(self, size: int, packed: bool = False, needed: bool = True) -> int | None:
         """Only what is `needed` displaces unclaimed copies, or counts as the disk's failure."""

@@ -74,8 +74,8 @@ class Tasks:
                 self._stop(slot, Reason.MOVED)
             case process.InputsCopied():
                 self._slots.unpin(slot)
-            case process.Unforkable():
-                self._slots.setup.spoilt(message.repeat)
+            case process.Prepared():
+                self._slots.setup.prepared(message)
             case process.Secede():
                 self._slots.secede(slot, message)
 

@@ -13,7 +13,7 @@ from slackwater import program
 from slackwater.protocol.live import LARGE_VALUE, Hold, Loaded
 from slackwater.protocol.slots import Placed
 from slackwater.system.collector import collector_paused
-from slackwater.task import forking, staying
+from slackwater.task import descriptors, forking, staying
 from slackwater.task.draws import Given, Noting
 from slackwater.task.live import native
 from slackwater.task.live.loading import CHEAP, LEAST_LAID_OUT, load_if_costly
@@ -53,7 +53,11 @@ class _Value:
 
 
 class Kept:
-    def __init__(self, arena: ArenaMap, spill_file: SpillFile) -> None:
+    def __init__(
+        self, arena: ArenaMap, spill_file: SpillFile, must_stay: Callable[[], bool]
+    ) -> None:
+        """`must_stay` says that the process has data that each of its forks would repeat."""
+        self._must_stay = must_stay
         self.code: tuple[str, ...] = ()
         self.arena = arena
         self.spill_file = spill_file
@@ -67,7 +71,7 @@ class Kept:
 
     @property
     def must_end(self) -> bool:
-        """An inherited value has been changed, and the process has nothing that must stay."""
+        """A change can't be undone in this process, which has nothing that must stay."""
         return bool(self._spoilt) and not staying.kept
 
     def has(self, placed: Placed) -> bool:
@@ -99,7 +103,7 @@ class Kept:
                     first.import_code()
                     for kept in own.values():
                         kept.watch.prime()
-                forkable = bool(own) and forking.can_fork_after_tasks()
+                forkable = bool(own) and forking.can_fork_after_tasks() and not self._must_stay()
                 if isinstance(ask(Loaded([key for key, _, _ in own], fresh, forkable)), Hold):
                     self._bequeath(own)
                     return None
@@ -118,7 +122,7 @@ class Kept:
         """False if it is not worth keeping."""
         from slackwater.task.live.watch import Watch  # few processes need it
 
-        files = forking.open_files()  # to a watch, a descriptor is only a number
+        files = descriptors.open_files()  # to a watch, a descriptor is only a number
         generators: list[Given] = []
         with Noting(generators, placed.key):
             if placed.on_disk:
@@ -132,7 +136,7 @@ class Kept:
         if value is CHEAP:
             return False
         kept = _Value(value, Watch(value), generators, placed.size >= LARGE_VALUE, time.monotonic())
-        kept.watch.sees_all &= forking.open_files().items() <= files.items()
+        kept.watch.sees_all &= descriptors.open_files().items() <= files.items()
         self._values[self._name(placed)] = kept
         return True
 
@@ -155,6 +159,14 @@ class Kept:
         """Of the values that were lent, so that the next task need not wait for it."""
         for name in [name for name, kept in self._values.items() if kept.is_lent or everything]:
             self._check(name)
+
+    def surrender(self, since: float) -> None:
+        """Lends out no more what a task was lent, as something that outlives it may refer to it."""
+        for name in [
+            name for name, kept in self._values.items() if kept.uses and kept.used_at >= since
+        ]:
+            if (kept := self._values.pop(name)).inherited:
+                self._spoilt.append(kept)
 
     def drop(self) -> None:
         self._values = {name: kept for name, kept in self._values.items() if kept.inherited}
@@ -181,6 +193,6 @@ class Kept:
         if (kept := self._values.get(name)) is None or kept.is_intact():
             return kept is not None
         del self._values[name]
-        if kept.inherited:
+        if kept.inherited or kept.watch.outlasts_loads:
             self._spoilt.append(kept)
         return False

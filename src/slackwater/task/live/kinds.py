@@ -52,7 +52,8 @@ _LEAF_NAMES = (  # how they start
     *("logging.Logger.", "logging.RootLogger.", "numpy.ufunc.", "numpy._ArrayFunctionDispatcher."),
     *("collections._tuplegetter.", "_collections._tuplegetter.", "torch.dtype.", "torch.device."),
 )
-_ARROW_LEAVES = {"Array", "ChunkedArray", "_Tabular", "Scalar", "Schema", "DataType", "Buffer"}
+_ARROW_DATA = {"Array", "ChunkedArray", "_Tabular", "Buffer"}
+_ARROW_LEAVES = {*_ARROW_DATA, "Scalar", "Schema", "DataType"}
 # Their attributes can't be watched: reading fills caches there, or they are native.
 _TABLE_NAMES = ("pandas.", "xarray.core.", "polars.dataframe.frame.", "polars.series.series.")
 # The pickles of these show all that a task can change, but for attributes that it adds.
@@ -69,6 +70,8 @@ _METHOD_CACHE = type(functools.cache(id))
 
 def classify(kind: type) -> int:
     """How native/live/walk.c is to watch its objects, whatever they choose to pickle."""
+    if issubclass(kind, enum.Enum) or is_arrow_data(kind):
+        return _OTHER
     if is_leaf(kind):
         return _LEAF
     base = next(each for each in kind.__mro__ if not _is_written_in_python(each))
@@ -102,6 +105,11 @@ def is_leaf(kind: type) -> bool:
     if kind.__module__ == "pyarrow.lib":
         return any(base.__name__ in _ARROW_LEAVES for base in kind.__mro__)
     return kind in SCALARS or issubclass(kind, _LEAF_BASES) or _is_in(kind, _LEAF_NAMES)
+
+
+def is_arrow_data(kind: type) -> bool:
+    """Its buffers can be written to through a view, and a table can be told to destroy itself."""
+    return kind.__module__ == "pyarrow.lib" and any(b.__name__ in _ARROW_DATA for b in kind.__mro__)
 
 
 def is_array(value: Any) -> bool:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import gc
 import mmap
 import weakref
 from typing import Any
@@ -35,13 +36,19 @@ def load_if_costly(placed: Placed, file: int, stored: memoryview) -> Any:
         return value if is_costly or is_lookup_table(value, placed) else CHEAP
     # Only loading shows which buffers a value copies, as a forest does, and which it points at.
     mapping = _Mapping(file, placed)
-    with native.laid_out_for_forks():
-        value = deserialize(mapping.bytes, copy=mapping.lend)
-    copied = placed.size - sum(map(len, mapping.lent.values()))
-    is_mapped = copied < placed.size // MOST_MAPPED and not placed.on_disk
-    if is_mapped and not is_lookup_table(value, placed):
-        return CHEAP
-    mapping.detach()
+    value = CHEAP
+    try:
+        with native.laid_out_for_forks():
+            value = deserialize(mapping.bytes, copy=mapping.lend)
+        copied = placed.size - sum(map(len, mapping.lent.values()))
+        is_mapped = copied < placed.size // MOST_MAPPED and not placed.on_disk
+        if is_mapped and not is_lookup_table(value, placed):
+            value = CHEAP
+    finally:  # loading may have put the value elsewhere too, as in a table of instances
+        for generation in range(3):
+            if value is CHEAP and mapping.lent:
+                gc.collect(generation)
+        mapping.detach()
     return value
 
 

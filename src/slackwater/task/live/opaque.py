@@ -69,11 +69,25 @@ class _Digester(pickle.Pickler):
         if not _may_pickle(part):
             raise pickle.PicklingError(f"{type(part)} may have state that its pickle lacks")
         if is_shown_by_pickle(type(part)):
-            if type(part).__module__.startswith("pandas") and not hasattr(type(part), "_engine"):
-                # Some would pickle their cache. An index doesn't, and has its hash table there.
-                getattr(part, "__dict__", {}).pop("_cache", None)
+            if type(part).__module__.startswith("pandas"):
+                _empty_cache(part)
             self._hash.update(ascii(_attributes(part)).encode())
         return None
+
+
+def _empty_cache(part: Any) -> None:
+    """A task can change what pandas caches, and some objects would pickle it.
+
+    pandas makes it all again when it is wanted. An index keeps its facts and its hash table.
+    """
+    attributes = getattr(part, "__dict__", {})
+    if not hasattr(type(part), "_engine"):
+        attributes.setdefault("_cache", {}).clear()
+        return
+    cache = attributes.get("_cache", {})
+    lasting = () if hasattr(part, "_range") else ("_engine",)  # a range's is over a cached array
+    for name in [n for n, each in cache.items() if type(each) not in SCALARS and n not in lasting]:
+        del cache[name]
 
 
 def _may_pickle(part: Any) -> bool:
@@ -84,7 +98,9 @@ def _may_pickle(part: Any) -> bool:
 
 def _attributes(part: Any) -> list[tuple[str, Any]]:
     """Enough to show that a task has set one that the pickle leaves out."""
-    own = getattr(part, "__dict__", {}).items()
+    own = list(getattr(part, "__dict__", {}).items())
+    if hasattr(type(part), "setflags"):  # NumPy's arrays
+        own.append(("writeable", part.flags.writeable))
     return [(name, type(each) in SCALARS and each) for name, each in own if name != "_cache"]
 
 

@@ -9,7 +9,9 @@ from __future__ import annotations
 import builtins
 import contextlib
 import ctypes
+import enum
 import functools
+import pickle
 import sys
 import time
 import types
@@ -19,7 +21,14 @@ from typing import Any
 
 from slackwater.program import pickled_classes
 from slackwater.task.live import opaque
-from slackwater.task.live.kinds import classify, goes_by_name, is_array, is_shown_by_pickle
+from slackwater.task.live.kinds import (
+    SCALARS,
+    classify,
+    goes_by_name,
+    is_array,
+    is_arrow_data,
+    is_shown_by_pickle,
+)
 from slackwater.task.live.native import HAS_IMMORTALS, IMMORTAL, library
 
 _HEADS, _TABLES = 0, 1
@@ -32,6 +41,7 @@ class Watch:
 
     def __init__(self, value: Any) -> None:
         self.sees_all = True  # or else `is_intact` means nothing
+        self.outlasts_loads = False  # a new load in this process would not undo every change
         self._native = native = library()
         self._watch: int = native.watch_new()
         weakref.finalize(self, native.watch_free, self._watch)
@@ -129,6 +139,10 @@ class Watch:
             return
         if is_array(other):
             self._watch_array(other)
+        elif isinstance(other, enum.Enum):
+            self._watch_member(other)
+        elif is_arrow_data(kind):
+            self._watch_arrow(other)
         elif kind is bytearray:
             self._mark(_HEADS, id(other) + 16, bytearray.__basicsize__ - 24)  # not its exports
             if other:
@@ -155,6 +169,25 @@ class Watch:
             named = vars(kind).items()
             self._classes[kind] = {n: each for n, each in named if not n.startswith(_DECLARATIONS)}
             self._walk(*self._classes[kind].values(), type(kind), *kind.__bases__)
+
+    def _watch_member(self, member: enum.Enum) -> None:
+        """A process makes an Enum's members once, even if their class comes by value."""
+        if type(member) in self._by_value:
+            self.outlasts_loads |= type(member._value_) not in SCALARS
+            self._walk(vars(member), type(member))
+
+    def _watch_arrow(self, data: Any) -> None:
+        def watch(buffer: pickle.PickleBuffer) -> None:
+            self._members.append(own := sys.modules["pyarrow"].py_buffer(buffer))
+            if own.size:
+                self._mark(_TABLES, own.address, own.size)
+
+        output = types.SimpleNamespace(write=len)
+        pickle.Pickler(output, 5, buffer_callback=watch).dump(data)
+        if (
+            hasattr(data, "num_columns") and data.is_cpu
+        ):  # which it notes in itself when first asked
+            self._mark(_HEADS, id(data) + 16, type(data).__basicsize__ - 16)
 
     def _watch_function(self, function: Any) -> None:
         """One that came by value brought globals of its own."""

@@ -15,6 +15,7 @@ from slackwater.protocol.slots import Granted
 
 MOST_FRESH = 8  # task processes that are new Pythons; a worker with more slots forks the rest
 SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
+FOR_TEARDOWN = 64 * MIB  # lent to a process that is ending, if that much is free
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
@@ -22,8 +23,8 @@ class Pool:
     """Processes are forked as tasks want them. With no template, a few are started ahead of need.
 
     A task that takes no loaded value runs in a fork of the template, so that it keeps no holder in
-    memory. A task may stay in an older process with its values, or with what its user's tasks have
-    cached, unless that user has set something up since.
+    memory. A task may stay in an older process with its values, unless its user has set something
+    up since.
     """
 
     def __init__(self, count: int, store: Store) -> None:
@@ -61,9 +62,13 @@ class Pool:
     def idle_for(self, task: Task) -> Process | None:
         """For a task that has a slot. If none can start it now, one may be started for it."""
         self.short = 0
+        setup, user = self.setup, task.run.user
+        is_behind = setup.catch_up()
+        if self.files.holds_up(task.run):
+            return None
         if task.run.sets_up:
-            return self.setup.idle_base()
-        if self.setup.catch_up() or task.run.depth < self.least_depth:
+            return None if is_behind else setup.idle_base()
+        if (is_behind and setup.holds_up(user)) or task.run.depth < self.least_depth:
             return None
         if task.stored and (keeper := self.keeper_for(task)):
             return keeper if keeper.is_idle else None
@@ -73,7 +78,7 @@ class Pool:
             if self.sharing.is_loading(values):
                 return None
             able = [p for p in self.all if p.is_idle and p.is_sound and not p.lacks(values)]
-            if owners := [each for each in able if self.setup.has_own(each, task.run.user)]:
+            if owners := [p for p in able if setup.has_own(p, user) and p.is_open_to(user)]:
                 return max(owners, key=lambda each: each.started)
             if self.sharing.must_take_turns(task, values):
                 return None
@@ -83,7 +88,7 @@ class Pool:
             must_be_new &= not (holder and holder.values.issuperset(values))
         for each in self.all:
             is_ready = each.state is State.IDLE and not (must_be_new and each.is_used)
-            if is_ready and self._is_of(each, holder, task.run.user):
+            if is_ready and self._is_of(each, holder) and each.is_open_to(user):
                 return each
         self._provide(task, holder)
         return None
@@ -109,11 +114,20 @@ class Pool:
         if process in self.all:
             for stub in filter(self._store.has, process.kept):
                 self._store.damaged(stub)  # its value is lost
+            if self.setup.tears_down and (process.is_used or process.task):
+                process.tears_down = True
+                process.grow(max(min(self._ledger.available, FOR_TEARDOWN), 0))
             self.tree.end(process)
         elif holder := next((each for each in self.holders.all if each.process is process), None):
             self.holders.end(holder)
         else:
             self.setup.end(process)
+
+    def has_elders(self, user: int) -> bool:
+        """Whether some tasks will stay in processes that this user's set-up does not reach."""
+        loaded = [each.process for each in self.holders.sound()] + [p for p in self.all if p.values]
+        keeps = any(copy.stays for each in self.all for copy in each.kept)
+        return keeps or any(each.users - {user} for each in loaded)
 
     def _after_set_up(self, user: int | None) -> None:
         """The base has taken a step. What only this user had loaded must be loaded again."""
@@ -128,7 +142,8 @@ class Pool:
         most = self.count + len(self.seceded)
         for each in self._idle() if len(self.all) > most else ():
             # The last fork of an image may have cached what its next task needs.
-            is_last = not any(self._is_of(o, each.holder) for o in self.all if o is not each)
+            others = (other for other in self.all if other is not each and not other.kept)
+            is_last = not any(self._is_of(other, each.holder) for other in others)
             is_stale = not is_last and self._store.now > each.started + SPARE_SECONDS
             if len(self.all) > most and (is_short or is_stale) and not each.values:
                 self.end(each)
@@ -186,10 +201,9 @@ class Pool:
         idle = [each for each in self.all if each.is_idle and not each.kept]
         return sorted(idle, key=lambda each: (bool(each.values), each.started))
 
-    def _is_of(self, process: Process, holder: Holder | None, user: int | None = None) -> bool:
+    def _is_of(self, process: Process, holder: Holder | None) -> bool:
         """Whether it is a fork of this holder, or else is as good as a fork of the template."""
         is_current = holder is not None or process.epoch == self.setup.epoch
-        is_current = is_current or (user in process.users and self.setup.has_own(process, user))
         return process.holder is holder and is_current and not process.is_spent
 
     def _is_useless(self, process: Process) -> bool:
@@ -198,7 +212,7 @@ class Pool:
         elif process.values and process.users:
             is_useless = False
         else:
-            is_old = process.epoch != self.setup.epoch and not process.users
+            is_old = process.epoch != self.setup.epoch
             is_useless = is_old or self.setup.has_only_copies(process)
         return (is_useless or process.is_spent) and not process.kept
 

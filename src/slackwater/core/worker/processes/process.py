@@ -48,10 +48,12 @@ class Process(Account):
     values: set[Value] = field(default_factory=set)  # that it has loaded for itself
     users: set[int] = field(default_factory=set)  # for whom it has values or caches
     kept: list[Copy] = field(default_factory=list)  # stubs of results that can't be pickled
+    keeps_for: int | None = None  # the user whose task made the first of those
     is_used: bool = False  # a task has ended in it
     has_imported: bool = False  # a library that could be shared
     has_copied: bool = False  # a task in it has used its holder's values
     is_spent: bool = False  # it takes only the tasks that can run nowhere else
+    tears_down: bool = False  # it is ending, and is to tear its plugins down first if it can
     claim: Task | None = None  # which waits for it to be idle
     # Its task.
     task: Task | None = None
@@ -94,6 +96,10 @@ class Process(Account):
         while origin := line[-1].origin:
             line.append(origin)
         return line
+
+    def is_open_to(self, user: int) -> bool:
+        """A task can end its process, so it stays away from the results that others keep there."""
+        return not self.kept or self.keeps_for == user
 
     def lacks(self, values: list[Value]) -> set[Value]:
         return set(values).difference(self.values, self.holder.values if self.holder else ())

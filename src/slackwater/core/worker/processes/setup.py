@@ -5,19 +5,34 @@ imports the large libraries that tasks do: with pandas, each task process would 
 own. After each step it is forked into a new template, which has no threads and is never busy, so
 it can fork at any moment. If either dies, a fork of the other takes its place. A worker that has
 needed no such step has neither.
+
+Plugins are given to the base one at a time, and to task processes only once the base has lived
+through them. So one that hangs or crashes does so in the base alone.
 """
 
 from __future__ import annotations
+
+from collections import Counter
+
+from msgspec.structs import replace
 
 from slackwater.core.worker.files import Code, Files
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.processes.tree import Tree
+from slackwater.protocol.base import session_of
 from slackwater.protocol.libraries import LIBRARIES, Import
-from slackwater.protocol.slots import Context, Identity, Prepare
+from slackwater.protocol.slots import Context, Identity, Prepare, Prepared
+from slackwater.protocol.tasks import Run
 
 WORTH_SHARING = 32  # copies of libraries that take less than this fraction of memory are left alone
 MOST_KEPT = 1.25  # a process that holds more times the template's size may have cached something
+MOST_DEATHS = 2  # of the base while it sets one plugin up, or tears it down
+WITHDRAWN_SECONDS = 2.0  # for which the set-up of a plugin that is no longer wanted may go on
+LOST = (
+    "what client.run had set up on this worker was lost, when the processes that kept it were "
+    "ended. Call client.run again"
+)
 
 
 class SetUp:
@@ -27,6 +42,8 @@ class SetUp:
         self.template: Process | None = None
         self.base: Process | None = None
         self.epoch = 0  # the set-ups so far
+        self.tears_down = False  # a plugin has had a teardown
+        self.settled: tuple[str, ...] = ()  # the plugins that the base has been through
         self._own_epoch: dict[int, int] = {}  # that of each user's latest
         self._tree = tree
         self._files = files
@@ -34,10 +51,14 @@ class SetUp:
         self._step: Import | Context | None = None  # that the base is taking
         self._spoilt = False  # a fork of it would not work afterwards
         self._held_before = 0  # by the base, when that began
-        self._tried: tuple[str, ...] = ()  # the plugins that the base has been given
-        self._new: set[str] = set()  # those of them that it is setting up
+        self._giving: tuple[str, ...] = ()  # the plugins that are settled after that step
+        self._withdrawn_at: float | None = None  # one of them
+        self._deaths: Counter[str] = Counter()
         self._apart: set[str] = set()  # plugins that each task process sets up for itself
         self._repeats: tuple[bytes, ...] = ()  # and calls that each makes for itself
+        self._environment: dict[bytes, bytes | None] = {}  # all that set-up has changed
+        self._callers: set[int] = set()  # the sessions whose calls the base has made
+        self._bereft: set[int] = set()  # and those whose calls were lost with it
         self._wanted: dict[str, None] = {}  # libraries that tasks have imported, in order
         self._shared: set[str] = set()  # those that the base has been given
         self._lacks: list[str] = []  # and is to be given
@@ -46,11 +67,21 @@ class SetUp:
     def is_importing(self) -> bool:
         return isinstance(self._step, Import) or bool(self._lacks and not self._step)
 
-    def context(self, process: Process, code: Code) -> Context:
-        plugins = self.preloads + self._files.plugins
-        if process is not self.base:
-            return Context(self.identity, code, plugins, self._repeats)
-        return Context(self.identity, code, tuple(p for p in plugins if p not in self._apart))
+    @property
+    def _plugins(self) -> tuple[str, ...]:
+        return self.preloads + self._files.plugins
+
+    def context(self, process: Process, run: Run) -> Context:
+        code, refusal = self._files.usable(run)
+        if process is self.base:
+            return replace(self._base_context(code, self.settled), refusal=refusal)
+        needs = tuple(each for each in self.settled if self._files.is_for(each, run.user))
+        environment = self._environment if process.epoch != self.epoch else {}
+        refusal = LOST if session_of(run.key) in self._bereft else refusal
+        plugins, broken = self.settled, self._broken()
+        return Context(
+            self.identity, code, plugins, self._repeats, needs, broken, environment, refusal
+        )
 
     def has_own(self, process: Process, user: int) -> bool:
         """Whether it has inherited all of this user's set-up."""
@@ -60,36 +91,63 @@ class SetUp:
         self.base = self.base or self._fork(self.template)
         return self.base if self.base.is_idle else None
 
+    def holds_up(self, user: int) -> bool:
+        """Whether this user's tasks must wait for a change of plugins."""
+        if (plugins := self._plugins) == self.settled:
+            return False
+        changed = set(plugins) ^ set(self.settled)
+        return any(self._files.is_awaited(each, user) for each in changed)
+
     def catch_up(self) -> bool:
-        """Gives the base its next step. True while tasks must wait for a change of plugins."""
-        is_behind = bool(self._new) or self.preloads + self._files.plugins != self._tried
+        """Gives the base its next step. True while it is behind with the plugins."""
+        plugins = self._plugins
+        is_behind = plugins != self.settled
         if (is_behind or self._lacks) and (base := self.idle_base()):
-            if is_behind:
-                base.context = self.context(base, self._files.newest_code())
-                self._tree.order(base, Prepare(base.context))
-                self.began(base.context)
-            else:
+            if not is_behind:
                 self._step, self._held_before = Import(self._lacks), base.held
                 self._lacks = []
                 self._tree.order(base, self._step)
+            elif (code := self._files.for_plugins()) is not None:
+                missing = [each for each in plugins if each not in self.settled]
+                giving = tuple(each for each in plugins if each not in missing[1:])
+                base.context = self._base_context(code, giving)
+                self._tree.order(base, Prepare(base.context))
+                self.began(base.context)
+                self._giving = giving
         return is_behind
 
+    def tick(self, now: float) -> None:
+        """Ends a base that is stuck in the set-up of a plugin that has been withdrawn."""
+        if not (self._step and set(self._giving).difference(self.settled, self._plugins)):
+            self._withdrawn_at = None
+        elif self._withdrawn_at is None:
+            self._withdrawn_at = now
+        elif self.base and now > self._withdrawn_at + WITHDRAWN_SECONDS:
+            self._giving = self.settled  # so that none is blamed
+            self.end(self.base)
+        self.catch_up()
+
     def began(self, context: Context) -> None:
-        """The base was given set-up, and with it the present plugins."""
-        plugins = self.preloads + self._files.plugins
         self._step, self._held_before = context, self.base.held if self.base else 0
-        self._new, self._tried = set(plugins) ^ set(self._tried), plugins
+        self._giving = self.settled
 
-    def spoilt(self, repeat: bytes) -> None:
-        self._spoilt = True
-        self._repeats += (repeat,) if repeat else ()
+    def prepared(self, report: Prepared) -> None:
+        self._spoilt = not report.is_forkable
+        self._repeats += (report.repeat,) if report.repeat else ()
+        self._environment = self._environment | report.environment
+        self.tears_down |= report.tears_down
 
-    def finished(self, base: Process, user: int | None) -> None:
-        """The base is idle. `user` is the one whose call it has just made."""
+    def finished(self, base: Process, call: Run | None) -> None:
+        """The base is idle, and has just made this call."""
         if isinstance(self._step, Context):
             self.epoch += 1
-        if user is not None:
-            self._own_epoch[user] = self.epoch
+            if self._spoilt:
+                self._apart.update(set(self._giving).difference(self.settled))
+            self.settled = self._giving
+        if call is not None:
+            self._own_epoch[call.user] = self.epoch
+            self._bereft.discard(session := session_of(call.key))
+            self._callers.update([] if self._spoilt else [session])
         if self._spoilt:
             self.end(base)
         elif self._step:
@@ -98,20 +156,21 @@ class SetUp:
                 self._tree.charge_for_freed(self.template, max(freed, 0))
                 self._tree.end(self.template)
             self.template = self._fork(base)
-        self._step, self._new = None, set()
+        self._step = None
 
     def end(self, process: Process) -> None:
         """Gives up the base or the template."""
         self._tree.end(process)
         if process is self.template:
             self.template = self._fork(self.base) if self.base else None
-            return
-        # If it never came up, another would fail to start in the same way.
-        self.base = self._fork(self.template) if self.template and process.was_up else None
-        plugins = self.preloads + self._files.plugins
-        self._apart |= self._new | set(plugins).difference(self._tried)
-        self._tried, self._new, self._lacks = plugins, set(), []
-        self._step, self._spoilt = None, False
+        else:
+            # If it never came up, another would fail to start in the same way.
+            self.base = self._fork(self.template) if self.template and process.was_up else None
+            if isinstance(self._step, Context):
+                self._deaths.update(set(self._giving) ^ set(self.settled))
+            self._step, self._spoilt, self._lacks = None, False, []
+        if self._callers and not (self.base or self.template):
+            self._bereft, self._callers = self._bereft | self._callers, set()
 
     def note_import(self, module: str) -> None:
         """By a task. The libraries are shared once the slots' copies would be large."""
@@ -144,6 +203,13 @@ class SetUp:
         self.template = self.base = self._step = None
         self._wanted, self._shared, self._lacks = {}, set(), []
         return True
+
+    def _base_context(self, code: Code, plugins: tuple[str, ...]) -> Context:
+        plugins = tuple(each for each in plugins if each not in self._apart)
+        return Context(self.identity, code, plugins, broken=self._broken())
+
+    def _broken(self) -> tuple[str, ...]:
+        return tuple(each for each, deaths in self._deaths.items() if deaths >= MOST_DEATHS)
 
     def _fork(self, origin: Process | None) -> Process:
         return self._tree.start(origin, self._tree.parents)

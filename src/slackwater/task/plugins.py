@@ -1,0 +1,233 @@
+"""Sets plugins and preloads up in one process, and tears them down."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import importlib.util
+import io
+import os
+import signal
+import sys
+import threading
+import traceback
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from slackwater.protocol.slots import PLUGIN_SUFFIX, TEARDOWN_SECONDS, Context
+from slackwater.serialization import describe_exception, deserialize
+from slackwater.task import descriptors
+from slackwater.task.worker import Worker
+
+_DEEPEST, _WIDEST = 3, 64  # of the search for what tasks have added to a plugin
+
+errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by name
+
+
+@dataclass(slots=True)
+class _Applied:
+    name: str
+    plugin: Any = None
+    teardown: str = ""  # the name of that hook, once set-up has succeeded
+    inheritable: bool = True  # it left no thread or connection, which a fork would lack
+    is_own: bool = True  # it was set up in this process
+    contents: Any = None  # before any task ran
+
+
+class Plugins:
+    """Each is set up before the first task that comes with it, unless it was inherited."""
+
+    def __init__(self, folder: str, worker: Worker) -> None:
+        self.opened: set[int] = set()  # connections
+        self._folder, self._worker = folder, worker
+        self._applied: dict[str, _Applied] = {}
+        self._repeated: set[str] = set()  # those that a parent set up well, for itself alone
+
+    @property
+    def have_teardown(self) -> bool:
+        return any(hasattr(each.plugin, each.teardown) for each in self._applied.values())
+
+    def use(self, context: Context) -> None:
+        for source in [each for each in self._applied if each not in context.plugins]:
+            applied = self._applied.pop(source)
+            self._worker.plugins.pop(applied.name, None)
+            errors.pop(applied.name, None)
+            if source not in context.broken:
+                self._tear_down(applied)
+        for source in context.plugins:
+            if source not in self._applied:
+                self._apply(source, context)
+
+    def failure(self, sources: tuple[str, ...]) -> str:
+        """What went wrong with the first of these that has failed, or ""."""
+        for source in sources:
+            if (name := _name(source)) in errors and source not in self._repeated:
+                kind = "plugin" if source.endswith(PLUGIN_SUFFIX) else "preload"
+                return f"the {kind} {name} failed: {describe_exception(errors[name])}"
+        return ""
+
+    def require(self, context: Context) -> str:
+        """Tries once more what a task needs, as its fault may have passed. Returns `failure`."""
+        for source in context.needs if errors else ():
+            if self.failure((source,)):
+                self._apply(source, context)
+        return self.failure(context.needs) if errors else ""
+
+    def note_contents(self) -> None:
+        for applied in self._applied.values():
+            applied.contents = self._contents(applied)
+
+    def hold_tasks_data(self) -> bool:
+        """Whether tasks have added to a plugin that may write that out in its teardown."""
+        return any(map(self._has_changed, self._applied.values()))
+
+    def close(self, is_final: bool) -> None:
+        """Unless the worker is ending, other processes go on using what this one inherited."""
+        for applied in reversed(self._applied.values()):
+            if is_final or applied.is_own or self._has_changed(applied):
+                self._tear_down(applied)
+            for owner in applied.plugin, self._worker:
+                for each in getattr(owner, "__dict__", {}).values():
+                    if isinstance(each, io.IOBase):
+                        with contextlib.suppress(Exception):
+                            each.flush()
+
+    def after_fork(self) -> None:
+        for source, applied in list(self._applied.items()):
+            applied.is_own = False
+            if not applied.inheritable:
+                del self._applied[source]
+                self._repeated.update([source] if applied.teardown else [])
+
+    def _apply(self, source: str, context: Context) -> None:
+        applied = self._applied[source] = _Applied(name := _name(source))
+        threads, before = set(threading.enumerate()), descriptors.unshareable()
+        connections = descriptors.connections()
+
+        def set_up() -> None:
+            if source in context.broken:
+                raise RuntimeError("its set-up ended the process that ran it, twice")
+            if source.endswith(PLUGIN_SUFFIX):
+                with open(os.path.join(self._folder, source), "rb") as file:
+                    applied.plugin = deserialize(memoryview(bytearray(file.read())))
+                self._worker.plugins[name], prefix = applied.plugin, ""
+            else:
+                applied.plugin, prefix = _preload(source), "dask_"
+            self._hook(applied.plugin, prefix + "setup")
+            applied.teardown = prefix + "teardown"
+
+        errors.pop(name, None)
+        if error := attempt(name, set_up):
+            errors[name] = error
+        self.opened |= descriptors.connections() - connections
+        left = descriptors.unshareable() - before or set(threading.enumerate()) - threads
+        applied.inheritable = not left
+        self.note_contents()
+
+    def _tear_down(self, applied: _Applied) -> None:
+        def tear_down() -> None:
+            with _time_limit(TEARDOWN_SECONDS):
+                self._hook(applied.plugin, applied.teardown)
+
+        attempt(applied.name, tear_down)
+
+    def _hook(self, plugin: Any, name: str) -> None:
+        if hasattr(plugin, name):
+            awaited(getattr(plugin, name)(self._worker))
+
+    def _contents(self, applied: _Applied) -> Any:
+        if not hasattr(applied.plugin, applied.teardown):
+            return None
+        added = {n: each for n, each in vars(self._worker).items() if n not in vars(Worker())}
+        return _outline([getattr(applied.plugin, "__dict__", None), added], _DEEPEST + 1)
+
+    def _has_changed(self, applied: _Applied) -> bool:
+        return bool(self._contents(applied) != applied.contents)
+
+
+def attempt(name: str, action: Callable[[], object]) -> Exception | None:
+    """One user's broken set-up must not fail other users' tasks, or end their process."""
+    try:
+        action()
+    except BaseException as error:
+        with contextlib.suppress(OSError):
+            text = f"set-up failed ({name}):\n{traceback.format_exc()}"
+            os.write(2, text.encode(errors="backslashreplace"))
+        if isinstance(error, Exception):
+            return error
+        return RuntimeError(f"its set-up raised {describe_exception(error)}")
+    return None
+
+
+def awaited(result: Any) -> Any:
+    if not hasattr(result, "cr_frame"):
+        return result
+    import asyncio  # few processes need it
+
+    return asyncio.run(result)
+
+
+def plugin_file(name: str) -> str:
+    """The name under which a plugin is uploaded."""
+    return name.replace("%", "%25").replace("/", "%2F") + PLUGIN_SUFFIX
+
+
+def _name(source: str) -> str:
+    if not source.endswith(PLUGIN_SUFFIX):
+        return source
+    stem = os.path.basename(source).removesuffix(PLUGIN_SUFFIX)
+    return stem.replace("%2F", "/").replace("%25", "%")
+
+
+@functools.cache
+def _preload(source: str) -> Any:
+    """Imports a module by its name, or a script by its path, whatever else has that name."""
+    if not (source.endswith(".py") or os.sep in source):
+        return importlib.import_module(source)
+    path = os.path.abspath(source)
+    sys.path.append(os.path.dirname(path))
+    name = os.path.basename(path).removesuffix(".py").replace(".", "_")
+    with contextlib.suppress(ValueError):  # for a module that has no spec
+        if (found := importlib.util.find_spec(name)) and found.origin == path:
+            return importlib.import_module(name)
+    while (name := name + "_preload") in sys.modules:
+        pass
+    loader = importlib.machinery.SourceFileLoader(name, path)
+    spec: Any = importlib.util.spec_from_file_location(name, path, loader=loader)
+    module = sys.modules[name] = importlib.util.module_from_spec(spec)
+    loader.exec_module(module)
+    return module
+
+
+def _outline(value: Any, depth: int) -> Any:
+    """Differs once rows or counts have been added. It runs none of the value's own code."""
+    kind = type(value)
+    if kind in (int, float):
+        return repr(value) if kind is float else value
+    base: Any = next((b for b in (dict, list, set, deque, bytearray) if issubclass(kind, b)), None)
+    if base is None:
+        is_instance = kind.__dictoffset__ and not issubclass(kind, type | type(os))
+        with contextlib.suppress(AttributeError):
+            if is_instance and depth:
+                return _outline(object.__getattribute__(value, "__dict__"), depth)
+        return None
+    if base.__len__(value) > _WIDEST or not depth:
+        return base.__len__(value)
+    members = list(dict.values(value) if base is dict else base.__iter__(value))
+    return [_outline(each, depth - 1) for each in members]
+
+
+@contextlib.contextmanager
+def _time_limit(seconds: float) -> Iterator[None]:
+    def expire(*_: object) -> None:
+        raise TimeoutError(f"its teardown took over {seconds:g} s")
+
+    former = signal.signal(signal.SIGALRM, expire)
+    signal.setitimer(signal.ITIMER_REAL, seconds)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, former or signal.SIG_DFL)
