@@ -57,7 +57,7 @@ class Files:
             self.code.cache_clear()
         elif file.version >= self._plugins.get(name, (0,))[0]:
             if file.version not in self._plugins.get(name, ()):
-                self._changers[name] = None
+                self._changers[name] = file.user if file.is_new else None
             self._plugins[name] = file.version, f"{folder}/{name}" if file.content else ""
             self._owners[f"{folder}/{name}"] = file.user
             self._registrar = file.session, file.user

@@ -36,6 +36,7 @@ class Files:
             self.versions[version] = file
             self.newest = max(self.newest, version)
             message = self.message(version)
+            message.is_new = True
         for worker in self._cluster.workers.values():
             self._cluster.tell(worker, message)
 
