@@ -64,6 +64,7 @@ class Execute(Message):
     members: int = 0  # as in Run
     keys: list[tuple[int, int]] = []  # for a tile: each input's, with its number of members
     most_bytes: int = 0  # that a tile may keep before it ends early; 0 if it may never
+    is_former: bool = False  # as in Run
 
 
 class Granted(Message):

@@ -21,6 +21,7 @@ from slackwater.serialization import (
     describe_exception,
     deserialize,
     exception_chain,
+    in_former_way,
     pack_exception,
     serialize,
     serialize_result,
@@ -63,6 +64,7 @@ class Execution:
 
         Nothing that the task made is alive afterwards, unless user code kept it.
         """
+        in_former_way.set(self._order.is_former)
         try:
             result = self._compute()
         except BaseException as error:

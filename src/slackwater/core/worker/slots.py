@@ -73,6 +73,7 @@ class Slots(Pool):
 
     def execute(self, slot: Process, task: Task, order: process.Execute) -> None:
         """Adds what depends on the process that is to run the task."""
+        order.is_former = task.run.is_former
         if (context := self.setup.context(slot, task.run)) != slot.context:
             slot.context = order.context = context
         if (run := task.run).members:
