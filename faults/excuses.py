@@ -4,13 +4,10 @@ from __future__ import annotations
 
 import math
 
-from faults.plan import CLIENTS, FORGETTING, SICKNESSES, SILENCES, Fault, Plan
-from faults.record import Injected, Outcome, Record
+from faults.plan import FORGETTING, SICKNESSES, Fault, Plan
+from faults.record import Outcome, Record
 
 SILENT_SECONDS = 30.0  # from a lock's holder, after which those who wait are told
-RETURN_SECONDS = 30.0  # for which a result that can't be made again is waited for
-DIAL_SECONDS = 15.0  # from the end of an outage until every worker must be back
-REDIAL_SECONDS = 4.0  # of that, which count towards a worker's absence
 UNREPEATABLE = {"ResultDiverged", "FileNotFoundError"}  # the second from `unseeded_once`
 _LOCKING = ("locked", "serialised")
 
@@ -26,11 +23,6 @@ def excuses(record: Record, outcome: Outcome) -> set[str]:
     if (outcome.copies or 1) <= _copies_destroyed(record.plan, faults):
         allowed |= UNREPEATABLE
     if forgot and not outcome.copies:  # the folder may lack the first result's checksum
-        allowed |= UNREPEATABLE
-    if outcome.kind != "original" and any(
-        began + RETURN_SECONDS < (outcome.ended or 0) and outcome.began < ended + DIAL_SECONDS
-        for began, ended in long_absences(before)
-    ):
         allowed |= UNREPEATABLE
     # Its name is not in this state folder. Originals were published before any copy was made.
     emptied = [f for f in faults if f.kind == "restart-stale"] + met
@@ -49,19 +41,6 @@ def excuses(record: Record, outcome: Outcome) -> set[str]:
     if outcome.kind in _LOCKING and any(fault.seconds > SILENT_SECONDS for fault in faults):
         allowed.add("HolderSilent")
     return allowed
-
-
-def long_absences(injected: list[Injected]) -> list[tuple[float, float]]:
-    """The times for which a worker may have been away so long that its results were given up."""
-    spans: list[tuple[float, float]] = []
-    for each in sorted(injected, key=lambda each: each.began):
-        kind, victim, manner = each.fault.kind, each.fault.victim, each.fault.manner
-        if kind in SILENCES and victim not in CLIENTS and manner not in ("peers", "port"):
-            if spans and each.began < spans[-1][1] + REDIAL_SECONDS:
-                spans[-1] = spans[-1][0], max(spans[-1][1], each.ended)
-            else:
-                spans.append((each.began, each.ended))
-    return [span for span in spans if span[1] + REDIAL_SECONDS - span[0] > RETURN_SECONDS]
 
 
 def _empties(fault: Fault) -> bool:

@@ -23,7 +23,6 @@ import uvloop
 
 from faults.checks import check
 from faults.cluster import Cluster
-from faults.excuses import DIAL_SECONDS, long_absences
 from faults.inject import Injector
 from faults.observer import DEFAULTS
 from faults.plan import CLIENTS, ETCD, FORGETTING, OF_STANDBYS, RESTARTING, Plan, make_plan
@@ -33,6 +32,7 @@ from faults.router import ISOLATED
 from faults.standbys import StandbyCluster
 from slackwater.deploy.machine import raise_file_limit
 
+DIAL_SECONDS = 15.0  # from the end of an outage until every worker must be back
 HANG_SECONDS = 60.0
 TIDY_SECONDS = 15.0
 SHUNNED_SECONDS = 30.0  # for which a worker that nobody could read from gets no work
@@ -169,9 +169,7 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
     record.began, injector = time.monotonic(), Injector(cluster)
     with injector.lasting:
         await injector.inject_all()
-        if long_absences(record.injected):
-            await _await_return(cluster)
-        elif plan.routed:  # the last jobs get no help from a wait
+        if plan.routed:  # the last jobs get no help from a wait
             cluster.spawn(_await_return(cluster))
         assert clients.child.stdin
         clients.child.stdin.close()
@@ -188,7 +186,7 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
 
 
 async def _await_return(cluster: Cluster) -> None:
-    """A result that was given up is back only with its holder, which may be in mid-dial."""
+    """Every worker must be back soon after the last fault."""
     deadline = time.monotonic() + DIAL_SECONDS
     while len((await cluster.observer.ask("status"))["workers"]) < len(cluster.nodes):
         if time.monotonic() > deadline:

@@ -63,3 +63,15 @@ def test_stale_rows_of_a_catalogue_are_left_out():
     node = Node(found=[newest, same_key, overlapping, past_the_limit], spill_limit=8 * MIB)
     assert node.store.copies == {5: newest}
     assert node.take(effects.Punch)[0].offset == MIB
+
+
+def test_a_disk_that_is_still_writing_at_the_deadline_is_waited_for():
+    node = Node(drain_timeout=0)
+    keys = {node.acquire(20 * MIB).key for _ in range(3)}
+    node.tell(events.Signal.TERMINATED)
+    for write in node.take(effects.Write):
+        node.wait(4)
+        assert not node.take(effects.Exit)
+        node.tell(events.Written(write.copy, ""))
+    assert node.take(effects.Exit)
+    assert {each.copy.key for each in node.take(effects.Catalogue)} == keys

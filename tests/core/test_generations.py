@@ -221,3 +221,17 @@ def test_an_answer_goes_at_once_if_the_disk_already_says_that_its_inputs_were_de
     rig.history.take()
     rig.history.confirm(rig.history.taken)
     assert rig.collect(rig.made(model)).final
+
+
+def test_an_earlier_holder_is_waited_for_when_the_last_is_gone(second_run):
+    rig, model = model_on_a()
+    rig.collect(model)
+    original = copy_of(model)
+    rig.join("c", holding=[original])
+    rig.freeze("a")
+    rig.kill("c")
+    second_run(rig, model)
+    rig.pass_time(2 * RETURN_SECONDS)
+    assert state(model) == "missing"
+    rig.join("a", holding=[original])
+    assert (holders(model), model.error) == ({"a"}, None)

@@ -2,8 +2,9 @@
 
 from core.desk import Desk
 
-from slackwater.core.scheduler.events import Closed
+from slackwater.core.scheduler.events import Closed, WorkerSpoke
 from slackwater.protocol import workers
+from slackwater.protocol.base import basis_of
 
 
 def test_a_restarted_scheduler_tells_a_drained_worker_from_a_lost_one():
@@ -31,3 +32,15 @@ def test_a_worker_that_dies_while_it_is_drained_is_not_called_retired():
         ann.answer(request).error
         == "a was lost before it had been drained; it will be if it returns"
     )
+
+
+def test_the_last_worker_to_be_stopped_finishes_its_task_first():
+    desk = Desk()
+    desk.worker("a")
+    key = desk.client(1).submit()
+    desk.handle(WorkerSpoke("a", [workers.Health(draining=True)]))
+    desk.wait(10)
+    assert not desk.heard("a", workers.Stop)
+    desk.handle(WorkerSpoke("a", [workers.Done(key, 1, 10_000, 7, basis_of([]), 10.0)]))
+    desk.wait(1)
+    assert desk.heard("a", workers.Stop)

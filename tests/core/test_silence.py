@@ -5,6 +5,7 @@ from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.events import Closed, Tick, WorkerSpoke
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.protocol import workers
+from tests.core.desk import Desk
 
 
 def test_silence_counts_only_while_every_link_is_being_read():
@@ -23,3 +24,17 @@ def test_silence_counts_only_while_every_link_is_being_read():
     assert list(machine.cluster.workers) == ["w1", "w2"]
     wait(1.5, False)
     assert list(machine.cluster.workers) == ["w1"]
+
+
+def test_a_scheduler_that_hears_nobody_ends_no_session():
+    desk = Desk(client_grace=3.0)
+    desk.worker("a")
+    ann = desk.client(1)
+    key = ann.submit()
+    desk.handle(Closed(ann.link))
+    for _ in range(round(30 / TICK_SECONDS)):
+        desk.now += TICK_SECONDS
+        desk.handle(Tick([]))
+    assert desk.cluster.result(key).holds
+    desk.wait(4)  # the network is back, and the client is not
+    assert not desk.cluster.sessions

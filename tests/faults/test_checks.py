@@ -503,14 +503,14 @@ def test_logs_are_quiet_in_a_calm_run_of_large_tasks_too():
     [
         ("use_original", 10, 1, 6, ["lost-original"]),
         ("use_original", 35, 1, 20, ["lost-original"]),
-        ("use_original", 35, 1, 34, []),
+        ("use_original", 35, 1, 34, ["lost-original"]),
         ("use_original", 35, 60, 61, ["lost-original"]),
         ("original", 35, 36, 37, ["lost-original"]),
         ("seen_fit", 10, 1, 6, ["error"]),
-        ("seen_fit", 35, 1, 34, []),
+        ("seen_fit", 35, 1, 34, ["error"]),
     ],
 )
-def test_an_absent_holder_is_waited_for_30_s(kind, away, began, ended, expected):
+def test_an_absent_holder_is_waited_for_however_long(kind, away, began, ended, expected):
     story = Story()
     story.record.injected.append(Injected(Fault(0, "freeze", "a", "", away), 0, away))
     lost = {"error": "ResultDiverged", "text": "unseeded_fit", "copies": int("original" in kind)}

@@ -1,11 +1,8 @@
 """The only worker is retired while its task waits for a child, which has nowhere to run."""
 
-import pytest
-
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="a waiting task counts as a retirement's progress for ever")
 def test_a_retirement_that_cannot_finish_gives_the_worker_back(fleet):
     begun, go = fleet.folder / "begun", fleet.folder / "go"
 

@@ -1,12 +1,9 @@
 """`drain_timeout` bounds the hand-over, and what is left then goes to the spill folder."""
 
-import pytest
-
 from slackwater import wait
 from tests.found.operating import make_counted, runs
 
 
-@pytest.mark.xfail(strict=True, reason="the worker exits at the deadline with results unwritten")
 def test_what_is_not_handed_over_in_time_is_written(fleet):
     client = fleet.start(workers=1, flags=["--drain-timeout=0"])
     parts = client.map(make_counted(fleet.folder), range(8))

@@ -8,6 +8,7 @@ from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.membership import Membership
+from slackwater.core.scheduler.strays import Strays
 from slackwater.core.state.history import History
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.slots import Slots
@@ -91,6 +92,8 @@ BREAKAGES = {
     "freed pages are never punched": (Ledger, "settle", lambda _: None, "promise 3: .* holds"),
     "inventories are ignored": (Membership, "join", ignore_inventories, "promise 4"),
     "a crash goes unnoticed": (Tasks, "died", lambda *_: None, "hang"),
+    "leases are not awaited": (Strays, "left", Strays._give_up, "after it had started elsewhere"),
+    "old runs are adopted": (Strays, "superseded", lambda *_: False, "had started elsewhere"),
     "the journal keeps batches": (History, "emptied", lambda *_: None, "leak: journal"),
 }
 

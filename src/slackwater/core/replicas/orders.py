@@ -262,7 +262,9 @@ class Orders:
     def _is_stuck(self, worker: Worker) -> bool:
         now = self._cluster.now
         left, since = self._progress.get(worker, (-1, now))
-        if left != len(worker.held) or worker.has_tasks or worker.sending:
+        # A task that has seceded may wait for others, which run only if some worker is staying.
+        works = worker.assigned or worker.strays or (worker.seceded and self._cluster.staying)
+        if left != len(worker.held) or works or worker.sending:
             self._progress[worker] = len(worker.held), now
             return False
         return now - since > ORDER_SECONDS or not self._cluster.staying

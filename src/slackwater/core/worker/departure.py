@@ -4,16 +4,21 @@ from __future__ import annotations
 
 from math import inf
 
+from slackwater.config.limits import GIB, MIB
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.store import Store
 
 WRITES_AT_ONCE = 4_096
+# Past its deadline, a worker gives up on a disk that finishes no write for this long, and for as
+# long again as those that are under way could take.
+HUNG_SECONDS, LEAST_RATE, LARGEST_WRITE = 5.0, 10 * MIB, 2 * GIB
 
 
 class Departure:
     """Waits for the scheduler to take the results away, and writes out those that it can't.
 
-    A worker that later starts in the same folder offers what was written.
+    A worker that later starts in the same folder offers what was written. The deadline ends the
+    wait for tasks and for the scheduler, but not the writing.
     """
 
     def __init__(self, store: Store, timeout: float) -> None:
@@ -23,27 +28,40 @@ class Departure:
         self._released = False  # the scheduler will take no more
         self._unsaved: list[Copy] = []
         self._listed_at = -inf
+        self._listed_up_to = -1  # a copy's number
+        self._written, self._writing_since, self._was_writing = 0, 0.0, False
 
     def begin(self, released: bool) -> None:
         self._released |= released
         self.deadline = min(self.deadline, self._store.now + self._timeout)
-        self._listed_at = -inf
+        self._listed_at, self._listed_up_to = -inf, -1
 
     def advance(self, has_tasks: bool) -> bool:
         """True once the worker may exit."""
         store = self._store
-        if store.now >= self.deadline:
-            return True
+        if not self._released and store.now >= self.deadline:
+            self.begin(released=True)
         if not (self._released or store.connected or store.copies or has_tasks):
             return True  # with anything to hand over, it waits for the scheduler to come back
         in_doubt = not store.connected or store.now > self.deadline - self._timeout / 2
-        return (self._released or in_doubt) and self._save() and self._released
+        is_saved = (self._released or in_doubt) and self._save()
+        is_hung = self._is_disk_hung()
+        return self._released and (is_saved or (is_hung and store.now >= self.deadline))
+
+    def _is_disk_hung(self) -> bool:
+        store = self._store
+        if store.spilled != self._written or not self._was_writing:
+            self._written, self._writing_since = store.spilled, store.now
+        self._was_writing = bool(store.leaving)
+        patience = HUNG_SECONDS + min(store.leaving, LARGEST_WRITE) / LEAST_RATE
+        return bool(store.leaving) and store.now > self._writing_since + patience
 
     def _save(self) -> bool:
         """Starts some writes. True once everything that the disk will take is on it."""
         store = self._store
-        if not self._unsaved and store.now > self._listed_at + 1:  # running tasks may add more
-            self._listed_at = store.now
+        has_more = self._released and store.last_number != self._listed_up_to  # from running tasks
+        if not self._unsaved and (has_more or store.now > self._listed_at + 1):
+            self._listed_at, self._listed_up_to = store.now, store.last_number
             self._unsaved = [copy for copy in store.copies.values() if copy.disk < 0]
         while self._unsaved and not store.leaving:
             for copy in self._unsaved[-WRITES_AT_ONCE:]:

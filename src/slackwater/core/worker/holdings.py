@@ -80,7 +80,7 @@ class Holdings:
         self.effects = ledger.effects  # these two are for every part of the worker to add to
         self.outbox: list[link.FromWorker] = []
         self.disk = Disk(disk_limit, self.effects)
-        self._last_number = 0
+        self.last_number = 0
 
     def has(self, copy: Copy) -> bool:
         """False once it has been deleted or replaced."""
@@ -95,7 +95,7 @@ class Holdings:
     def number(self, copy: Copy) -> None:
         """Names a copy as it goes on record. No two have the same number."""
         self.unclaimed.discard(copy)
-        self._last_number = copy.number = self._last_number + 1
+        self.last_number = copy.number = self.last_number + 1
 
     def rest(self, copy: Copy, used: bool = True) -> None:
         """Puts a copy where it belongs once something has finished with it."""
