@@ -1,0 +1,15 @@
+# joblib calls that write into a shared memory map write into copies
+
+Status: open
+
+- **Found by:** an independent test of the clients and connectors
+- **Showed as:** joblib's own recipe for shared output, a writable `np.memmap` given to each call,
+  leaves the file all zeros, with no error or warning. joblib's default backend fills it; its
+  backend for dask.distributed gives the same zeros. `da.store` into the same map is refused by
+  name.
+- **Cause:** `client/joblib_backend.py` (`_share`, `submit`) pickles or scatters the map by value,
+  and has no check like that of `graph/hazards.py`.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:**
+  `tests/found/test_joblib_memmap_writes_vanish.py::test_writes_to_a_memory_map_arrive_or_are_refused`

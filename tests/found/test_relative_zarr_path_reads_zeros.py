@@ -1,0 +1,26 @@
+"""The client's working folder is not the workers'."""
+
+import dask.array as da
+import pytest
+
+zarr = pytest.importorskip("zarr")
+
+
+@pytest.mark.parametrize(
+    "is_relative",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="chunks go to the workers' folder")
+        ),
+    ],
+)
+def test_to_zarr_writes_where_the_client_means(fleet, tmp_path, monkeypatch, is_relative):
+    fleet.start(workers=1, cap="512MiB")
+    client = fleet.client(set_as_default=True)
+    (folder := tmp_path / "client").mkdir()
+    monkeypatch.chdir(folder)
+    path = "out.zarr" if is_relative else str(folder / "out.zarr")
+    with client:
+        da.ones(4, chunks=2).to_zarr(path)
+    assert zarr.open_array(path)[:].tolist() == [1, 1, 1, 1]
