@@ -29,15 +29,28 @@ spec:
           readinessProbe:
             httpGet: { path: /health, port: 8787, scheme: HTTPS }
             timeoutSeconds: 5
+          # It listens only once it has read its state folder, which may take minutes.
+          startupProbe:
+            httpGet: { path: /health, port: 8787, scheme: HTTPS }
+            timeoutSeconds: 5
+            failureThreshold: 180
+          livenessProbe:
+            httpGet: { path: /health, port: 8787, scheme: HTTPS }
+            timeoutSeconds: 10
+            failureThreshold: 12
+          resources:
+            requests: { cpu: "2", memory: 8Gi }
           volumeMounts: [{ name: state, mountPath: /state }]
   volumeClaimTemplates:
     - metadata: { name: state }
       spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 50Gi } } }
 ---
 apiVersion: apps/v1
-kind: Deployment
+kind: StatefulSet # so that a worker finds its spill folder again
 metadata: { name: slackwater-workers }
 spec:
+  serviceName: slackwater-workers
+  podManagementPolicy: Parallel
   replicas: 8
   selector: { matchLabels: { app: slackwater-worker } }
   template:
@@ -62,4 +75,6 @@ spec:
             requests: { cpu: "4", memory: 16Gi }
             limits: { memory: 16Gi } # the worker reads its cap from this
           volumeMounts: [{ name: spill, mountPath: /spill }]
-      volumes: [{ name: spill, emptyDir: { sizeLimit: 100Gi } }]
+  volumeClaimTemplates:
+    - metadata: { name: spill }
+      spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 100Gi } } }

@@ -10,7 +10,7 @@ SLACKWATER_TOKEN=$(python3 -c 'import secrets; print(secrets.token_hex(32))')
 export SLACKWATER_TOKEN
 state=$(mktemp -d)
 
-# SIGINT lets the workers delete what they spilled, and srun then reports their status 130.
+# SIGINT lets `nodes` delete its temporary folder, and srun then reports their status 130.
 stop() {
     kill "${scheduler:-}" || true  # without cgroups, Slurm would not find it
     scancel --signal=INT "$SLURM_JOB_ID"

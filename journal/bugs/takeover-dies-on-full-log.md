@@ -1,13 +1,10 @@
-# A standby that can't print exits as it takes over
+# A standby that could not print died as it took over
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
-- **Showed as:** A standby whose standard output is on a full disk, or is a terminal that has
-  closed, is in step for as long as it follows. When the leader goes, it wins the election and exits
-  with status 1, so nobody leads.
-- **Cause:** `cli/servers.py` prints `Scheduler at ...` only on leading, and lets the OSError end
-  the program.
-- **Fix:** not tried yet
+- **Showed as:** With its output on a full disk, it won the election and exited.
+- **Cause:** The line with its address is printed only on leading, and the error ended it.
+- **Fix:** A failure to print that line is ignored.
 - **Cost:** none
-- **Test:** `tests/found/test_takeover_dies_on_full_log.py::test_a_standby_takes_over_though_it_cannot_print`
+- **Test:** `tests/found/test_takeover_dies_on_full_log.py`

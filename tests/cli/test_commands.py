@@ -167,6 +167,12 @@ def test_nodes_that_start_again_in_one_folder_recompute_nothing(start, tmp_path)
         assert client.submit(bytes, noise).result() == seen
         nodes.send_signal(signal.SIGINT)
         nodes.wait(60)
+        nodes = start("nodes", cluster.scheduler_address, *flags)
+        assert client.submit(bytes, noise, pure=False).result() == seen
+        del noise
+        eventually(lambda: not any(each["on_disk"] for each in client.ask("workers")))
+        nodes.terminate()
+        nodes.wait(60)
     assert not [path for path in (tmp_path / "d").rglob("*")]
 
 

@@ -275,14 +275,103 @@ def test_an_old_folder_gives_an_error_for_what_has_changed_until_it_is_replaced(
     assert do(bob, 1, steps.Read("set")).items == [Item(b"new")]
 
 
+def rejoined(desk, journal, stamps, **settings):
+    later = Desk(journal, desk.now + 1, **settings)
+    later.worker("w", stamps=stamps)
+    later.wait(2)
+    return later
+
+
+def hear(stamps, desk):
+    for news in desk.heard("w", Stamps):
+        stamps.merge(news)
+    return copy.deepcopy(stamps)
+
+
+def set_many(client, count):
+    for number in range(count):
+        assert do(client, number + 1, steps.Set(f"other {number}", Item(b""))).done
+
+
+@pytest.mark.parametrize("mistake", ["empty", "old"])
+def test_what_was_done_on_a_wrong_folder_is_not_held_against_the_right_one(mistake):
+    desk, stamps = Desk(), Stamps()
+    desk.worker("w")
+    ann = desk.client(1)
+    backup = copy.deepcopy(desk.journal) if mistake == "old" else None
+    do(ann, 1, steps.Append("payments", Item(b"one"), 0))
+    wrong = rejoined(desk, backup, hear(stamps, desk))
+    set_many(wrong.client(2), 600)
+    right = rejoined(wrong, desk.journal, hear(stamps, wrong))
+    assert do(right.client(3), 1, steps.Take("payments", 0)).items == [Item(b"one")]
+
+
+def test_an_old_folder_is_noticed_after_a_wrong_one_and_spares_what_has_not_changed():
+    desk, stamps = Desk(), Stamps()
+    desk.worker("w")
+    ann, names = desk.client(1), [f"name {number}" for number in range(50)]
+    for number, name in enumerate(names, 1_000):
+        do(ann, number, steps.Set(name, Item(b"old")))
+    backup = copy.deepcopy(desk.journal)
+    set_many(ann, 100)
+    do(ann, 999, steps.Set(names[0], Item(b"new")))
+    wrong = rejoined(desk, None, hear(stamps, desk))
+    bob = rejoined(wrong, backup, hear(stamps, wrong)).client(2)
+    changed, *rest = (do(bob, number, steps.Read(name)) for number, name in enumerate(names, 1))
+    assert "older copy" in changed
+    assert rest == [Outcome(items=[Item(b"old")])] * 49
+
+
+def test_an_idle_old_folder_waits_for_a_late_worker_before_it_gives_a_value():
+    desk = Desk()
+    desk.worker("w")
+    ann = desk.client(1)
+    do(ann, 1, steps.Set("v", Item(b"old")))
+    ann.say(Goodbye())
+    desk.wait(2)
+    backup = copy.deepcopy(desk.journal)
+    do(desk.client(2), 1, steps.Set("v", Item(b"new")))
+    old = Desk(backup, desk.now + 1, recovery_wait=10.0)
+    bob = old.client(3)
+    do(bob, 1, steps.Read("v"))
+    old.wait(3)
+    old.worker("w", stamps=remembered(desk, "w"))
+    old.wait(0.1)
+    assert "older copy" in outcome(bob, 1)
+
+
+@pytest.mark.parametrize("was_cleared", [False, True])
+def test_a_holder_puts_its_lease_back_only_into_a_folder_that_lacks_it(was_cleared):
+    desk = Desk()
+    desk.worker("w")
+    ann = desk.client(1)
+    desk.wait(1)
+    backup = copy.deepcopy(desk.journal)
+    given = acquire(ann, 1)
+    lease = steps.HeldLease(given.leased, 1, process(ann), desk.instance, given.stamp)
+    if was_cleared:
+        do(ann, 2, steps.Clear("lock"))
+    journal, number = desk.journal if was_cleared else backup, receipt_number(1, 1)
+    later = rejoined(desk, journal, remembered(desk, "w"), recovery_wait=10.0)
+    bob = later.client(2)
+    acquire(bob, 1)
+    hello = ClientHello(1, "ann", unsettled=[number], leases={number: lease})
+    later.handle(events.ClientSpoke("holder", [hello]))
+    later.wait(11)
+    assert bool(outcome(bob, 1)) is was_cleared
+    later.handle(events.ClientSpoke("holder", [Settle(1, number, True)]))
+    later.wait(0.5)
+    assert outcome(bob, 1).done
+
+
 def test_a_few_workers_hear_of_each_change_at_once_and_all_soon_after():
     desk, names = Desk(), [f"w{number}" for number in range(10)]
     for number, name in enumerate(names):
         desk.worker(name, process=number)
     do(desk.client(1), 1, steps.Set("variable", Item(b"")))
-    assert sum(bool(remembered(desk, name).latest) for name in names) == FIRST_WITNESSES
+    assert sum(bool(remembered(desk, name).items) for name in names) == FIRST_WITNESSES
     desk.wait(RETELL_SECONDS + 1)
-    assert all(remembered(desk, name).latest for name in names)
+    assert all(remembered(desk, name).items for name in names)
 
 
 def state(machine):

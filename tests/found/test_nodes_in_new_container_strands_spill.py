@@ -1,6 +1,5 @@
 """A new container has a new host name, but the same `--name` and `--spill-dir`."""
 
-import pytest
 
 from slackwater import wait
 from tests.found.operating import SLACKWATER, make_counted, run, runs
@@ -12,7 +11,6 @@ os.uname = lambda: os.uname_result((real[0], os.environ["CONTAINER"], *real[2:])
 """
 
 
-@pytest.mark.xfail(strict=True, reason="`nodes` names its spill folders after the host")
 def test_nodes_finds_its_results_by_its_name(fleet):
     (site := fleet.folder / "site").mkdir()
     (site / "sitecustomize.py").write_text(RENAMED)

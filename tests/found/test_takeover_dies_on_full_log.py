@@ -1,6 +1,5 @@
 """A standby prints nothing until it leads, and by then its output's disk may be full."""
 
-import pytest
 
 from slackwater import Client, Variable
 from tests.cluster.fleet import TOKEN
@@ -8,7 +7,6 @@ from tests.deploy.processes import eventually
 from tests.found.operating import Schedulers, joins
 
 
-@pytest.mark.xfail(strict=True, reason="a failed print ends the new leader")
 def test_a_standby_takes_over_though_it_cannot_print(fleet):
     schedulers = Schedulers(fleet)
     schedulers.start("a")

@@ -81,7 +81,7 @@ def test_a_changed_byte_is_found_wherever_it_is(tmp_path, at):
 def test_a_worker_that_does_not_compress_reads_what_an_earlier_one_packed(tmp_path):
     spilled = Spilled(tmp_path, CODES)
     spilled.file.catalogue.add(spilled.copy, AT, 1)
-    spilled.file.close(keep=True)
+    spilled.file.close()
     os.close(spilled.file.descriptor)
     spilled.file = SpillFile(WorkerSettings(spill_dir=spilled.folder), spilled.arena)
     assert len(spilled.file.find_leftovers()[0]) == 1

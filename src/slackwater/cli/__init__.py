@@ -30,21 +30,22 @@ def main(argv: Sequence[str] | None = None) -> int:
     arguments = list(sys.argv[1:] if argv is None else argv)
     # A shell starts background jobs with SIGINT ignored, and we are stopped by it.
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    outcome_file = None
+    outcome_file, is_server = None, False
     try:
         if arguments and arguments[0] in DELEGATED:
             return int(importlib.import_module(DELEGATED[arguments[0]]).main(arguments[1:]))
         options = build_parser().parse_args(arguments)
-        outcome_file = options.outcome_file
+        outcome_file, is_server = options.outcome_file, options.module in ("servers", "groups")
         _start_logging(options.log_level or os.environ.get("SLACKWATER_LOG_LEVEL") or "warning")
         module = importlib.import_module(f"slackwater.cli.{options.module}")
         getattr(module, options.command)(options)
         sys.stdout.flush()
     except KeyboardInterrupt:
         return INTERRUPTED
-    except BrokenPipeError:  # as in `slackwater status | head`
-        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
     except (CommandError, SettingError, StartError, OSError) as error:
+        if isinstance(error, BrokenPipeError) and not is_server:  # as in `slackwater status | head`
+            os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+            return 0
         message = " ".join(str(error).splitlines())
         if outcome_file:
             Outcome(error=message).write(outcome_file)

@@ -21,6 +21,7 @@ from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.addresses import contact_of
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.text import size_text
+from slackwater.runtime.owners import owner_of
 
 
 def up(options: argparse.Namespace) -> None:
@@ -76,7 +77,7 @@ def nodes(options: argparse.Namespace) -> None:
     terminated: list[int] = []
     signal.signal(signal.SIGTERM, lambda number, _: terminated.append(number))
     with contextlib.ExitStack() as stack:
-        folders = [_lasting_folder(settings.spill_dir, index) for index in range(count)]
+        folders = [_lasting_folder(settings, index) for index in range(count)]
         for lasting in filter(None, folders):
             stack.callback(_remove_if_empty, lasting)
         supervisor = stack.enter_context(contextlib.closing(Supervisor(settings.spill_dir)))
@@ -93,9 +94,14 @@ def nodes(options: argparse.Namespace) -> None:
             time.sleep(POLL_SECONDS)
 
 
-def _lasting_folder(spill_dir: str, index: int) -> Path | None:
-    """The same at the next start, so that its worker can offer what is in it."""
-    return Path(spill_dir, f"{os.uname().nodename}-{index}").absolute() if spill_dir else None
+def _lasting_folder(settings: WorkerSettings, index: int) -> Path | None:
+    """Found at the next start by its worker's name or else by the host's, as either may change."""
+    if not settings.spill_dir:
+        return None
+    place = Path(settings.spill_dir).absolute()
+    files = sorted(place.glob(f"*-{index}/spill-*"))
+    own = (file.parent for file in files if owner_of(file) == f"{settings.name}-{index}")
+    return next(own, place / f"{os.uname().nodename}-{index}")
 
 
 def _remove_if_empty(folder: Path) -> None:

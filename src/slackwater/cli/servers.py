@@ -48,7 +48,8 @@ def scheduler(options: argparse.Namespace) -> None:
             if options.outcome_file:
                 Outcome(port, dashboard_port).write(options.outcome_file)
             else:
-                print(f"Scheduler at {address}", flush=True)
+                with contextlib.suppress(OSError):  # a full or closed log must not end a takeover
+                    os.write(sys.stdout.fileno(), f"Scheduler at {address}\n".encode())
 
         try:
             contact = contact_of(settings.contact_address, name, settings.port or 1)

@@ -95,6 +95,14 @@ class _Shared:
             raise
         if result.went_back or not outcome.has_receipt:
             session.unsettled.discard(result.receipt)
+        elif isinstance(step, steps.Acquire):
+            session.leases[result.receipt] = steps.HeldLease(
+                outcome.leased,
+                step.limit,
+                step.process,
+                client.link.welcome.instance,
+                outcome.stamp,
+            )
         if outcome.silent_holder:
             raise HolderSilent(
                 f"{outcome.silent_holder}. It may still be running, so it keeps its lease. "
@@ -147,6 +155,7 @@ class _Result:
         """If the session is lost first, the next one's greeting leaves the receipt out."""
         link = self.client.link
         link.session.unsettled.discard(self.receipt)
+        link.session.leases.pop(self.receipt, None)
         if not wait:
             link.session.settle(self.receipt, undo)
         elif self.client.status != "closed":

@@ -172,7 +172,9 @@ class Link:
                     return await self._greet(token or "no token")
             except WrongToken:
                 token_deadline = token_deadline or self._loop.time() + TOKEN_FILE_SECONDS
-                if self._token or self._loop.time() >= min(deadline, token_deadline):
+                # One that has worked is refused by a scheduler on the wrong folder, which may pass.
+                is_wrong = first and (self._token or self._loop.time() >= token_deadline)
+                if is_wrong or self._loop.time() >= deadline:
                     raise WrongToken(
                         f"the scheduler at {self.address} "
                         + ("has a different token" if token else "needs a token")
@@ -194,7 +196,9 @@ class Link:
         channel = await self._schedulers.connect(token)
         try:
             replaced, process = superseded(self._instances), this_process(channel.local_host)
-            channel.send([self.session.hello(self._user, replaced, process)])
+            hello = self.session.hello(self._user, replaced, process)
+            hello.met = self._instances[-1] if self._instances else 0
+            channel.send([hello])
             async with asyncio.timeout(SILENT_TICKS * TICK_SECONDS):
                 frame: list[ToClient] = []
                 while not frame:

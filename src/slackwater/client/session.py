@@ -53,7 +53,7 @@ from slackwater.protocol.clients import (
     Value,
     Want,
 )
-from slackwater.protocol.coordination import Coordinate, Process, Step, receipt_number
+from slackwater.protocol.coordination import Coordinate, HeldLease, Process, Step, receipt_number
 from slackwater.protocol.parts import PART_BYTES, Part, in_parts
 from slackwater.serialization import Serialized
 
@@ -118,6 +118,7 @@ class Session:
         self.next_id = self.number << COUNTER_BITS
         self.last_id = self.next_id + (1 << COUNTER_BITS) - 1
         self.unsettled: set[int] = set()  # receipts that are in use; shared with its successors
+        self.leases: dict[int, HeldLease] = {}  # those of them that are leases; shared likewise
         self._former: list[int] = []
         self._wake = wake
         self._posted: deque[Outgoing | Hold] = deque()
@@ -278,13 +279,15 @@ class Session:
     # For the link's thread.
 
     def hello(self, user: str, superseded: list[int], process: Process) -> ClientHello:
-        return ClientHello(self.number, user, superseded, process, self._former, [*self.unsettled])
+        held = [*self.unsettled], self.leases.copy()
+        return ClientHello(self.number, user, superseded, process, self._former, *held)
 
     def successor(self, was_known: bool) -> Session:
         """Takes over its locks. Unless it `was_known`, its number is another client's."""
         session = Session(self._wake)
         if was_known:
             session._former, session.unsettled = [*self._former, self.number], self.unsettled
+            session.leases = self.leases
         return session
 
     def resume(self, seq: int) -> bool:

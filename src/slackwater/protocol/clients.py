@@ -16,7 +16,7 @@ from slackwater.protocol.base import (
     Record,
     Rejected,
 )
-from slackwater.protocol.coordination import Coordinate, Process
+from slackwater.protocol.coordination import Coordinate, HeldLease, Process
 from slackwater.protocol.parts import Part
 
 Key = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
@@ -31,6 +31,8 @@ class ClientHello(Message):
     process: Process | None = None  # its own
     former: list[int] = []  # its earlier sessions, which it has given up
     unsettled: list[int] = []  # the receipts that it still has a use for, such as its leases
+    leases: dict[int, HeldLease] = {}  # by receipt
+    met: int = 0  # the instance of the scheduler that last welcomed it
 
 
 class ClientWelcome(Message):

@@ -44,6 +44,16 @@ class Acquire(Message):
     process: Process
 
 
+class HeldLease(Record):
+    """What a client knows of a lease, so that it can put it back into a folder that lacks it."""
+
+    names: list[str]
+    limit: Positive
+    process: Process
+    instance: int  # of the scheduler that gave it
+    stamp: int  # that scheduler's newest, then
+
+
 class Set(Message):
     """Makes this the name's only item."""
 
@@ -125,3 +135,5 @@ class Outcome(Record):
     silent_holder: str = ""  # describes it
     listed: list[InUse] = []
     tentative: bool = False  # until a `Keep`
+    leased: list[str] = []
+    stamp: int = 0  # for a HeldLease

@@ -17,6 +17,7 @@ import threading
 import time
 from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import chain, count
 from pathlib import Path
 
 import xxhash
@@ -29,6 +30,7 @@ from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.catalogue import Catalogue
+from slackwater.runtime.owners import note_owner, owner_of
 from slackwater.runtime.rates import Rate
 from slackwater.system import compression
 from slackwater.system.folders import is_in_memory
@@ -47,19 +49,19 @@ class Damaged(OSError):
     pass
 
 
-def _claim(folder: Path) -> tuple[Path, int]:
-    """Opens the first spill file that no live worker has locked."""
-    number = 0
+def _claim(folder: Path, name: str) -> tuple[Path, int]:
+    """Opens a spill file that no live worker has locked: its own, else another, else a new one."""
+    found = [path for path in sorted(folder.glob("spill-*")) if path.name[6:].isdecimal()]
+    found = sorted(filter(Path.is_file, found), key=lambda path: owner_of(path) != name)
+    paths = chain(found, (folder / f"spill-{number}" for number in count()))
     while True:
-        path = folder / f"spill-{number}"
-        descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DIRECT, 0o600)
-        try:
+        descriptor = os.open(path := next(paths), os.O_RDWR | os.O_CREAT | os.O_DIRECT, 0o600)
+        with contextlib.suppress(BlockingIOError):
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            os.close(descriptor)
-            number += 1
-        else:
-            return path, descriptor
+            if os.fstat(descriptor).st_nlink:  # or else its worker has just left
+                note_owner(path, name)
+                return path, descriptor
+        os.close(descriptor)
 
 
 def _new_buffer() -> memoryview:
@@ -108,7 +110,7 @@ class SpillFile:
             place.mkdir(mode=0o700, parents=True, exist_ok=True)
             if is_in_memory(place):
                 raise StartError(f"the spill folder {place} is on tmpfs, which is memory, not disk")
-            self.path, self.descriptor = _claim(place)
+            self.path, self.descriptor = _claim(place, settings.name)
             self.catalogue = Catalogue(self.path.with_name(f"catalogue-of-{self.path.name}"))
         except OSError as error:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None
@@ -181,12 +183,13 @@ class SpillFile:
         finally:
             self._stream_buffers.put_nowait(buffer)
 
-    def close(self, keep: bool) -> None:
-        """With `keep`, the file stays for the next worker if it holds anything."""
-        keep = keep and bool(self.catalogue)
+    def close(self) -> None:
+        """The file stays for the next worker if it holds anything."""
+        keep = bool(self.catalogue)
         self._writers.shutdown(wait=False, cancel_futures=True)
         self.catalogue.close(keep)
         if not keep:
+            note_owner(self.path, "")
             with contextlib.suppress(OSError):
                 self.path.unlink()
 

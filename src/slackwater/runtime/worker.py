@@ -31,7 +31,7 @@ from slackwater.net import links
 from slackwater.net.addresses import contact_of
 from slackwater.net.channel import Channel
 from slackwater.net.interfaces import outward_host
-from slackwater.net.schedulers import Schedulers, giving_up_after
+from slackwater.net.schedulers import NoScheduler, Schedulers, giving_up_after
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.exchanges import MeasureSections
@@ -42,7 +42,7 @@ from slackwater.runtime.arena import Arena
 from slackwater.runtime.gathering import Gathering, count_links
 from slackwater.runtime.peers import Peers
 from slackwater.runtime.sections import Sections
-from slackwater.runtime.serving import listen_or_refuse, stop_on_error
+from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, stop_on_error
 from slackwater.runtime.sightings import Sightings
 from slackwater.runtime.slots import SlotDriver
 from slackwater.runtime.spill import SpillFile, batches
@@ -109,22 +109,24 @@ class Worker:
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
-        self._keeps_results = True
+        self._has_served = False
+        self._ending: Exception | None = None
         self._report(events.Found(*spill.find_leftovers()))
 
     async def run(self) -> None:
         settings, loop = self._settings, self._loop
         stop_on_error(self._stopped)
-        loop.add_signal_handler(signal.SIGINT, self._interrupt)
+        loop.add_signal_handler(signal.SIGINT, self._stop)
         loop.add_signal_handler(signal.SIGTERM, self._act_on, events.Signal.TERMINATED)
         try:
+            self._bound = _resolve(settings)  # once, as a later look-up may fail for a while
             peers = count_links(settings.memory_limit) + COPY_LINKS
             self._listener = await listen_or_refuse(
                 settings.host, settings.port, self._token, self._peers.serve, peers
             )
             self._act_on(events.Signal.TICK)
             gc.freeze()
-            duties: asyncio.Future[Any] = asyncio.gather(self._stay_connected(), self._keep_time())
+            duties: asyncio.Future[Any] = asyncio.gather(self._serve(), self._keep_time())
             try:
                 await asyncio.wait([duties, self._stopped], return_when=asyncio.FIRST_COMPLETED)
                 (duties if duties.done() else self._stopped).result()
@@ -133,16 +135,23 @@ class Worker:
                 with contextlib.suppress(asyncio.CancelledError):
                     await duties
         finally:
-            self._spill.close(self._keeps_results)
+            self._spill.close()
             await self._slots.close()
 
-    def _interrupt(self) -> None:
-        self._keeps_results = False
-        self._stop()
-
     def _stop(self) -> None:
-        if not self._stopped.done():
-            self._stopped.set_result(None)
+        end(self._stopped, self._ending)
+
+    async def _serve(self) -> None:
+        """A worker that can't go on first writes out its results, for its next start."""
+        try:
+            await self._stay_connected()
+        except (StartError, NoScheduler) as error:
+            self._ending = error
+            if self._channel is not None:
+                self._channel.abort()
+                self._channel = None
+                self._report(events.Signal.DISCONNECTED)
+            self._hear([link.Stop()])
 
     async def _stay_connected(self) -> None:
         process_id, known = int.from_bytes(os.urandom(7)), versions()
@@ -161,18 +170,21 @@ class Worker:
             await asyncio.sleep(RECONNECT_SECONDS)
 
     async def _connect(self) -> Channel:
+        said = ""
         while True:
             try:
                 return await self._schedulers.connect(self._token, CONNECT_SECONDS)
             except (links.WrongToken, links.WrongVersion) as error:
-                raise StartError(str(error)) from None
+                if not self._has_served or isinstance(error, links.WrongVersion):
+                    raise StartError(str(error)) from None
+                if said != (said := str(error)):  # a state folder of its own has its own token
+                    log.warning("waiting for a scheduler with the right state folder: %s", said)
             except OSError as error:
                 log.debug("waiting for the scheduler: %s", error)
             await asyncio.sleep(RECONNECT_SECONDS)
 
     def _address(self, channel: Channel) -> str:
-        host = self._settings.host
-        bound = ipaddress.ip_address(socket.getaddrinfo(host, None)[0][4][0])
+        host, bound = self._settings.host, self._bound
         contact = self._settings.contact_address
         if bound.is_loopback and channel.encrypted and not contact:
             raise StartError(
@@ -187,6 +199,7 @@ class Worker:
         for message in messages:
             if isinstance(message, link.WorkerWelcome):
                 self._listener.use_certificate(message.certificate)
+                self._has_served = True
             elif isinstance(message, Ping):
                 self._schedulers.learn(message.schedulers)
             elif isinstance(message, Rejected):
@@ -263,12 +276,12 @@ class Worker:
             self._lingering = None
         messages, start = self._unsent, 0
         self._unsent = []
-        for end, message in enumerate(messages, 1) if self._channel else ():
+        for count, message in enumerate(messages, 1) if self._channel else ():
             # An exception may be several MiB.
-            if type(message) is Erred or end in (len(messages), start + MOST_MESSAGES):
+            if type(message) is Erred or count in (len(messages), start + MOST_MESSAGES):
                 assert self._channel is not None
-                self._channel.send(messages[start:end])
-                start = end
+                self._channel.send(messages[start:count])
+                start = count
 
     def _perform(self, asked: list[effects.Effect]) -> None:
         arena, spill = self._arena, self._spill
@@ -336,6 +349,13 @@ class Worker:
                 self._loop.call_soon_threadsafe(report)
 
         work.add_done_callback(wake)
+
+
+def _resolve(settings: WorkerSettings) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
+    try:
+        return ipaddress.ip_address(socket.getaddrinfo(settings.host, None)[0][4][0])
+    except OSError as error:
+        raise cannot_listen(settings.host, settings.port, error) from None
 
 
 def _checked(copy: effects.Copy, intact: tuple[bool, bool]) -> list[events.Event]:

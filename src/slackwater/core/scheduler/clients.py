@@ -96,6 +96,7 @@ class Clients:
         for former in filter(None, map(self._cluster.sessions.get, hello.former)):
             if former.user == user and former is not session:
                 self.end(former)
+        self._coordination.reinstate(session, hello.former, hello.leases)
         self._coordination.inherit(session, hello.former, hello.unsettled)
         for refusal in stored.refusals:
             self._cluster.reply(session, refusal)

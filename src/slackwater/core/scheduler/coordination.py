@@ -88,6 +88,7 @@ class Coordination:
         self._changed: dict[str, None] = {}  # names whose waiters may now be served
         self._silence: dict[int, float] = {}  # in seconds, of sessions that have leases
         self._heirs: dict[int, int] = {}  # for each session that was lost, its client's present one
+        self._reinstated: set[int] = set()  # each only once, since a user may clear it
 
     def ask(self, session: Session, message: steps.Coordinate) -> None:
         deadline = inf if message.seconds is None else self._cluster.now + message.seconds
@@ -95,7 +96,8 @@ class Coordination:
         self._withdraw(waiter.number)
         if (receipt := self._shared.receipt(waiter.number)) is not None:
             return self._answer(waiter, self._outcome_of(receipt))
-        if (self._early or self._names.doubts_items) and not isinstance(waiter.step, steps.Acquire):
+        self._begin_early()
+        if self._is_early(waiter):
             self._early[waiter.number] = waiter
         else:
             self._begin(waiter)
@@ -135,6 +137,19 @@ class Coordination:
                     self._durable.commit(Shelf.RECEIPT, number, StoredReceipt(receipt.user))
         self._serve()
 
+    def reinstate(
+        self, session: Session, former: list[int], held: dict[int, steps.HeldLease]
+    ) -> None:
+        """Puts back the leases that a client has, and that a wrong or old state folder lacks."""
+        for number, lease in held.items():
+            is_own = session_of(number) in (session.number, *former)
+            is_new = number not in self._reinstated and self._shared.receipt(number) is None
+            if is_own and is_new and self._names.lacks(lease.instance, lease.stamp):
+                self._reinstated.add(number)
+                names = list(dict.fromkeys(lease.names))
+                receipt = StoredReceipt(session.user, names, lease.limit, lease.process)
+                self._durable.commit(Shelf.RECEIPT, number, receipt)
+
     def inherit(self, session: Session, former: list[int], unsettled: list[int]) -> None:
         """A client keeps those receipts of its earlier sessions that it still has a use for."""
         for number, receipt in self._receipts(*former):
@@ -164,8 +179,7 @@ class Coordination:
         self._serve()
 
     def tick(self) -> None:
-        while self._early and not self._names.doubts_items:
-            self._begin(self._early.pop(next(iter(self._early))))
+        self._begin_early()
         for waiter in list(self._stalled.values()):
             self._try(waiter)
         for waiter in [w for w in self._waiters.values() if w.deadline <= self._cluster.now]:
@@ -184,6 +198,14 @@ class Coordination:
                 if isinstance(waiter.step, steps.Acquire) and (who := self._obstacle(waiter.step)):
                     self._answer(waiter, Outcome(done=False, silent_holder=who))
             self._serve()
+
+    def _is_early(self, waiter: _Waiter) -> bool:
+        is_lease = isinstance(waiter.step, steps.Acquire)
+        return self._names.doubts_leases if is_lease else self._names.doubts_items
+
+    def _begin_early(self) -> None:
+        for waiter in [each for each in self._early.values() if not self._is_early(each)]:
+            self._begin(self._early.pop(waiter.number))
 
     def _begin(self, waiter: _Waiter) -> None:
         self._waiters[waiter.number] = waiter
@@ -321,6 +343,7 @@ class Coordination:
                 free.append(name)
         if len(free) < step.needed:
             return None
+        self._names.leased()
         lease = StoredReceipt(waiter.session.user, free[: step.needed], step.limit, step.process)
         return self._record(waiter, replace(lease, tentative=not at_once))
 
@@ -381,7 +404,10 @@ class Coordination:
     def _outcome_of(self, receipt: StoredReceipt) -> Outcome:
         taken = [_item_of(self._shared.items[row]) for row in receipt.taken]
         items = [receipt.read] if receipt.read else taken
-        return Outcome(items=items, has_receipt=True, tentative=receipt.tentative)
+        outcome = Outcome(items=items, has_receipt=True, tentative=receipt.tentative)
+        if receipt.leased:
+            outcome.leased, outcome.stamp = receipt.leased, self._names.newest_stamp
+        return outcome
 
     def _settle(self, number: int, undo: bool) -> None:
         shared = self._shared

@@ -19,6 +19,7 @@ from slackwater.protocol.viewers import key_for
 
 FREES_AT_ONCE = 20_000  # in one message, which a worker holds outside its ledger
 REVOKED = "its token has been revoked; ask an operator for a new one"
+UNKNOWN_TOKEN = "its token is not in the state folder, which is another or an older one"
 
 
 @dataclass(slots=True)
@@ -151,6 +152,8 @@ class Links:
         if self._is_fenced(link, hello.superseded):
             return
         if not self._clients.accepts(ticket):
+            if hello.met and self._names.strangers([hello.met]):
+                return self._reject(link, Rejected(UNKNOWN_TOKEN, final=False))
             return self._reject(link, Rejected(REVOKED))
         session, identity = self._clients.join(hello, ticket), self.identity
         if session is not None:

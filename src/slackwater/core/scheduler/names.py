@@ -17,13 +17,11 @@ from slackwater.core.state.records import Session, Worker
 from slackwater.core.state.stored import Shelf, StoredDataset, StoredFile, StoredFolder, StoredUser
 from slackwater.core.state.users import User, number_of
 from slackwater.protocol.clients import FORMAT_1_FILES, Publish, UploadFile
-from slackwater.protocol.stamps import REMEMBERED_NAMES, Stamps
+from slackwater.protocol.stamps import SHARED_STAMPS, Stamps
 
 REMEMBERED_INSTANCES = 64
 WITNESS_SECONDS = 0.5  # after a start, in which any live worker has called
-# Variables, events and queues share this many stamps, so that they can't crowd out the others.
-ITEM_STAMPS = REMEMBERED_NAMES // 2
-# They change often, so a few workers hear of each change, and the others at intervals.
+# Items and leases change often, so a few workers hear of each change, and the rest at intervals.
 FIRST_WITNESSES = 4
 RETELL_SECONDS = 2.0
 OLD_FOLDER = "the scheduler was started from an older copy of its state folder"
@@ -39,13 +37,37 @@ class Names:
         self._instance = 0
         self._last_inherited = 0  # the row of the last item that an earlier scheduler wrote
         self._untold, self._told_at = Stamps(), cluster.now
+        self._found = 0  # the newest stamp in the folder at this start
+        self._is_restart = self._has_witness = self._lacks_leases = False
 
     @property
     def awaits_witnesses(self) -> bool:
         """Whether a worker may be about to show that the state folder is an old one."""
         cluster = self._cluster
-        just_started = cluster.now - cluster.started <= WITNESS_SECONDS
-        return cluster.recovering or (just_started and not cluster.workers)
+        if cluster.recovering or self._has_witness:
+            return cluster.recovering
+        age = cluster.now - cluster.started
+        if age < cluster.settings.recovery_wait and set(self._durable.roster) - {*cluster.workers}:
+            return True
+        return age <= WITNESS_SECONDS and not cluster.workers
+
+    @property
+    def doubts_leases(self) -> bool:
+        """Whether the holder of a lease that this folder lacks may be about to call."""
+        cluster = self._cluster
+        if not self._is_restart or cluster.now - cluster.started >= cluster.settings.recovery_wait:
+            return False
+        return self._lacks_leases or (not self._has_witness and self.awaits_witnesses)
+
+    @property
+    def newest_stamp(self) -> int:
+        return self._durable.folder.stamps.newest
+
+    def lacks(self, instance: int, stamp: int) -> bool:
+        """Whether this folder was found without a change that an earlier scheduler had made."""
+        return instance != self._instance and (
+            stamp > self._found or bool(self.strangers([instance]))
+        )
 
     @property
     def doubts_items(self) -> bool:
@@ -53,10 +75,13 @@ class Names:
 
     def lead(self, instance: int) -> None:
         folder = self._durable.folder
-        self._instance, self._on_disk = instance, folder.stamps
+        self._instance, self._on_disk = instance, folder.stamps.copy()
+        self._found, self._is_restart = folder.stamps.newest, bool(folder.instances)
+        for each in [instance] if folder.stamps.starts else [*folder.instances, instance]:
+            self._on_disk.started(each)  # formats before 4 kept only the instances
         self._last_inherited = max(self._durable.shared.items, default=0)
         instances = [*folder.instances[-REMEMBERED_INSTANCES:], instance]
-        self._durable.commit(Shelf.FOLDER, 0, StoredFolder(instances, folder.stamps))
+        self._durable.commit(Shelf.FOLDER, 0, StoredFolder(instances, self._on_disk))
 
     def publish(self, session: Session, change: Publish) -> None:
         if former := self._durable.datasets.get(change.name):
@@ -81,8 +106,11 @@ class Names:
     def items_changed(self, name: str) -> None:
         self._stamp(Shelf.ITEM, name, FIRST_WITNESSES)
 
+    def leased(self) -> None:
+        self._stamp(Shelf.RECEIPT, "", FIRST_WITNESSES)
+
     def cycle(self) -> None:
-        if self._untold.latest and self._cluster.now - self._told_at >= RETELL_SECONDS:
+        if self._untold.newest and self._cluster.now - self._told_at >= RETELL_SECONDS:
             untold, self._untold, self._told_at = self._untold, Stamps(), self._cluster.now
             self._announce(untold, self._on_disk, None)
 
@@ -94,27 +122,28 @@ class Names:
         files = self._durable.files
         for version in sorted(files.versions):
             self._cluster.tell(worker, files.message(version))
-        if self._on_disk.latest:
-            self._cluster.tell(worker, self._on_disk)
+        self._cluster.tell(worker, self._on_disk)
 
     def compare(self, remembered: Stamps) -> None:
         """Withdraws whatever a worker knows to have changed since this folder last did."""
-        durable, known = self._durable, self._durable.folder.stamps
-        if remembered == known:
-            return
-        news = {
-            name: stamp
-            for name, stamp in remembered.latest.items()
-            if stamp > known.latest.get(name, known.forgotten)
-        }
-        if not news:
-            return
-        too_old_to_tell = remembered.forgotten > self._latest_stamp()
+        ours = self._durable.folder.stamps
+        for stamps in (remembered, *remembered.others):
+            self._has_witness |= bool(stamps.starts) and stamps.starts[0][0] == ours.starts[0][0]
+            if stamps.newest and (news := stamps.ahead_of(self._durable.folder.stamps)).newest:
+                self._withdraw(news)
+
+    def _withdraw(self, news: Stamps) -> None:
+        durable = self._durable
+        too_old_to_tell = news.forgotten > max(self._found, durable.folder.stamps.forgotten)
 
         def has_changed(shelf: Shelf, name: str) -> bool:
-            return too_old_to_tell or _digest(shelf, name) in news
+            digest = _digest(shelf, name)
+            if shelf is Shelf.ITEM and digest not in news.items:
+                digest %= SHARED_STAMPS
+            return too_old_to_tell or digest in news.latest or digest in news.items
 
-        self._note(Stamps(news, remembered.forgotten), [self._instance])
+        self._note(news, [self._instance])
+        self._lacks_leases |= has_changed(Shelf.RECEIPT, "")
         outdated = [name for name in durable.datasets if has_changed(Shelf.DATASET, name)]
         for row, dataset in [durable.datasets[name] for name in outdated]:
             durable.commit(Shelf.DATASET, row, replace(dataset, outdated=True))
@@ -132,27 +161,24 @@ class Names:
             if has_changed(Shelf.USER, user.name):
                 revoked = StoredUser(user.name, 0, user.weight, user.state_quota, user.kept_quota)
                 durable.commit(Shelf.USER, user.number, revoked)
-        text = (
-            f"the state folder lacks the latest changes to {len(news)} names that workers remember"
-        )
+        count = len(news.latest) + len(news.items)
+        text = f"the state folder lacks the latest changes to {count} names that workers remember"
         self._cluster.note("old-folder", None, None, text)
-
-    def _latest_stamp(self) -> int:
-        return max(self._durable.folder.stamps.latest.values(), default=0)
 
     def _next_stamp(self) -> int:
         """The time in microseconds, so that no old folder hands out a stamp for a second time."""
-        used = max(self._latest_stamp(), self._durable.files.newest, FORMAT_1_FILES)
+        used = max(self.newest_stamp, self._durable.files.newest, FORMAT_1_FILES)
         return max(int(self._cluster.now * 1e6), used + 1)
 
     def _stamp(self, shelf: Shelf, name: str, witnesses: int | None = None) -> int:
         stamp = self._next_stamp()
-        self._note(Stamps({_digest(shelf, name): stamp}), self._durable.folder.instances, witnesses)
+        news = Stamps()
+        (news.items if shelf is Shelf.ITEM else news.latest)[_digest(shelf, name)] = stamp
+        self._note(news, self._durable.folder.instances, witnesses)
         return stamp
 
     def _note(self, news: Stamps, instances: list[int], witnesses: int | None = None) -> None:
-        known = self._durable.folder.stamps
-        stamps = Stamps(dict(known.latest), known.forgotten)
+        stamps = self._durable.folder.stamps.copy()
         stamps.merge(news)
         self._durable.commit(Shelf.FOLDER, 0, StoredFolder(instances, stamps))
         self.last_write = self._cluster.history.taken + 1
@@ -167,5 +193,4 @@ class Names:
 
 
 def _digest(shelf: Shelf, name: str) -> int:
-    digest = number_of(f"{shelf.value} {name}")
-    return digest % ITEM_STAMPS if shelf is Shelf.ITEM else digest
+    return number_of(f"{shelf.value} {name}")
