@@ -366,6 +366,7 @@ def test_a_holder_puts_its_lease_back_only_into_a_folder_that_lacks_it(was_clear
 
 def test_a_few_workers_hear_of_each_change_at_once_and_all_soon_after():
     desk, names = Desk(), [f"w{number}" for number in range(10)]
+    desk.client(2).ask("set_user", name="bob", ticket=5)  # all hear of a folder's first change
     for number, name in enumerate(names):
         desk.worker(name, process=number)
     do(desk.client(1), 1, steps.Set("variable", Item(b"")))

@@ -1,6 +1,5 @@
 """A new container has a new host name, but the same `--name` and `--spill-dir`."""
 
-
 from slackwater import wait
 from tests.found.operating import SLACKWATER, make_counted, run, runs
 

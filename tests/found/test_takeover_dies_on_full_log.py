@@ -1,6 +1,5 @@
 """A standby prints nothing until it leads, and by then its output's disk may be full."""
 
-
 from slackwater import Client, Variable
 from tests.cluster.fleet import TOKEN
 from tests.deploy.processes import eventually

@@ -122,7 +122,8 @@ class Names:
         files = self._durable.files
         for version in sorted(files.versions):
             self._cluster.tell(worker, files.message(version))
-        self._cluster.tell(worker, self._on_disk)
+        if self._on_disk.newest:
+            self._cluster.tell(worker, self._on_disk)
 
     def compare(self, remembered: Stamps) -> None:
         """Withdraws whatever a worker knows to have changed since this folder last did."""
@@ -185,6 +186,8 @@ class Names:
         self._cluster.history.after_disk(partial(self._announce, news, stamps, witnesses))
 
     def _announce(self, news: Stamps, stamps: Stamps, witnesses: int | None) -> None:
+        if not self._on_disk.newest:  # no worker has been told which folder this is
+            news, witnesses = stamps, None
         self._on_disk = stamps
         if witnesses is not None and len(self._cluster.workers) > witnesses:
             self._untold.merge(news)
