@@ -28,7 +28,7 @@ from slackwater.protocol.slots import (
 )
 from slackwater.serialization import pack_exception
 from slackwater.system.linux import trim_heap
-from slackwater.task import forking, staying, worker
+from slackwater.task import forking, owners, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
 from slackwater.task.execution import Execution
@@ -165,6 +165,7 @@ class Slot:
         worker.task = task = worker.Task(link, order.sets_up)
         task.has_elders, staying.is_touched = order.has_elders, False
         began = time.monotonic()
+        owners.begin_task()
         self._witness.begin_task(order.logs, watch=not order.sets_up)
         outcome: Result | Raised | None
         if obstacle := self._setup.obstacle():

@@ -5,14 +5,16 @@ What is stored is a stub. The worker starts every task that takes one in that sa
 
 from __future__ import annotations
 
+import contextlib
 import os
 import pickle
 from collections.abc import Iterator
 from typing import Any
 
-from slackwater.serialization import Serialized, describe_exception, serialize
+from slackwater.serialization import Serialized, describe_exception, deserialize, serialize
 from slackwater.serialization.canonical import Call
 from slackwater.task import worker
+from slackwater.task.owners import OwnsFiles
 
 REASON_CHARACTERS = 150  # so that a stub is tiny
 
@@ -25,6 +27,9 @@ def keep(key: int, value: Any, error: Exception) -> Serialized:
     global is_touched
     is_touched, mark = True, os.urandom(8)
     kept[key] = mark, value
+    if isinstance(error, OwnsFiles):
+        with contextlib.suppress(Exception):  # it can't be pickled either
+            return serialize(Call(_find_or_copy, (key, mark, serialize(value).tobytes())))
     return serialize(Call(_find, (key, mark, describe_exception(error)[:REASON_CHARACTERS])))
 
 
@@ -39,6 +44,12 @@ def keep_referents(key: int) -> None:
 def iterators() -> tuple[int, ...]:
     """The keys of the results that are used up by reading them."""
     return tuple(key for key, (_, value) in kept.items() if issubclass(type(value), Iterator))
+
+
+def _find_or_copy(key: int, mark: bytes, stored: bytes) -> Any:
+    if kept.get(key, (b"",))[0] == mark:
+        return _find(key, mark, "")
+    return deserialize(memoryview(stored), copy=True)
 
 
 def _find(key: int, mark: bytes, reason: str) -> Any:

@@ -29,7 +29,7 @@ def is_lookup_table(value: Any, placed: Placed) -> bool:
         return False
     indexes = [
         index
-        for index in _instances(value, pandas.Index)
+        for index in instances(value, pandas.Index)
         if len(index) >= LEAST_LABELS and not isinstance(index, pandas.RangeIndex)
     ]
     if placed.size + BYTES_A_LABEL * sum(map(len, indexes)) > memory_limit() / 2:
@@ -47,7 +47,7 @@ def _numbers_rows(index: Any) -> bool:
     return bool(index.isin(index[:SAMPLED]).sum() > SAMPLED)
 
 
-def _instances(value: Any, kind: type) -> Iterator[Any]:
+def instances(value: Any, kind: type | tuple[type, ...]) -> Iterator[Any]:
     """Runs none of the value's own code."""
     seen: set[int] = set()
     waiting = [value]
