@@ -191,7 +191,7 @@ class StandIn:
         self.work([self.finish(run)])
 
     def finish(self, run: link.Run) -> link.Done:
-        basis = basis_of((each.checksum for each in run.inputs), run.members)
+        basis = basis_of(each.checksum for each in run.inputs)
         seconds = max(self.fleet.pace * run.steps, LEAST_SECONDS)
         done = link.Done(
             run.key, 1, max(run.members, 1) * MIB, as_checksum(run.key), basis, seconds
@@ -201,7 +201,7 @@ class StandIn:
             if run.members > 1:  # a bundle is too large to travel in the report
                 done.size, done.data = run.members * SUMMARY.size, None
         self.held[run.key] = link.Held(run.key, 1, done.size, done.checksum, basis, False)
-        self.recent.append((run.key, done.checksum, basis, done.checksums))
+        self.recent.append((run.key, done.checksum, basis))
         if run.group not in self.spent:
             self.spent[run.group] = GroupTime(run.group, seconds, 0.0)
         self.spent[run.group].running += seconds

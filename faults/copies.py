@@ -6,12 +6,9 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from msgspec.msgpack import decode
-
 from faults.plan import FORGETTING
 from faults.record import Link, Record, Said, Violation
 from faults.stranded import Stranded
-from slackwater.config.limits import MOST_MEMBERS
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import session_of
 from slackwater.protocol.stamps import Stamps
@@ -30,7 +27,6 @@ class Needs:
         self._welcomed: dict[tuple[str, int], int] = {}  # the seq that a scheduler began with
         made: dict[int, float] = {}
         released: dict[int, float] = {}
-        members: dict[int, int] = {}  # the fewest that each key was ever run with
         checksums: defaultdict[int, set[int]] = defaultdict(set)
         meanings: dict[int, int] = {}  # by checksum
         sessions: dict[Link, int] = {}
@@ -46,12 +42,6 @@ class Needs:
                     for task in message.tasks:
                         self.tasks[task.key] = task
                         self._sent[task.key].append((said, message.seq))
-                case workers.Run() | workers.Cut() if message.members:
-                    members[message.key] = min(
-                        message.members, members.get(message.key, MOST_MEMBERS)
-                    )
-                    record.exercised["tiles cut by workers"] += isinstance(message, workers.Cut)
-                    record.exercised["runs of tiles"] += message.members > 1
                 case workers.Done() if message.meaning:
                     meanings[message.checksum] = message.meaning
                 case clients.Release():
@@ -63,7 +53,6 @@ class Needs:
             for result in _reported(message):
                 made.setdefault(result.key, said.at)
                 checksums[result.key].add(result.checksum)
-        self._follow_cuts(members)
         for key in sorted(self.tasks, reverse=True):
             for dep in self.tasks[key].deps:
                 wanted = min(made.get(key, math.inf), self._until[key])
@@ -78,24 +67,6 @@ class Needs:
         for key in sorted(self.tasks):
             if key in self.changed or self.varying.intersection(self.tasks[key].deps):
                 self.varying.update(range(key, key + max(len(self.tasks[key].sections), 1)))
-
-    def _follow_cuts(self, members: dict[int, int]) -> None:
-        """Replaces each tile by the pieces in which it ran, with the inputs that those took."""
-        tiles = [task for task in self.tasks.values() if task.members]
-        piece_of: dict[int, int] = {}  # by member
-        for tile in tiles:
-            piece = tile.key
-            for key in range(tile.key, tile.key + tile.members):
-                piece = piece_of[key] = key if key in members else piece
-        for tile in tiles:
-            roster = decode(tile.roster, type=clients.Roster)
-            for key in {piece_of[tile.key + at] for at in range(tile.members)}:
-                takes = roster.takes[key - tile.key :][: members.get(key, 0)]
-                sources = {roster.sources[place] for places in takes for place in places}
-                deps = sorted({piece_of.get(source, source) for source in sources} - {key})
-                name = roster.names[key - tile.key]
-                self.tasks[key] = clients.TaskSpec(key, name, tile.group, deps, b"")
-                self._sent[key] = self._sent[tile.key]
 
     def is_needed(self, key: int, order: Said) -> bool:
         """And known to the scheduler that gave the order: a new one lacks unacknowledged tasks."""
@@ -143,12 +114,12 @@ class OldFolders:
                 case workers.WorkerWelcome() if message.strangers:
                     self._keeping.add(said.link)
                 case Stamps():
-                    for stamp in message.latest.values():
+                    for stamp in (message.latest | message.items).values():
                         announced.setdefault(stamp, said)
-                case workers.Register(stamps=Stamps(latest)) if said.passed < math.inf:
+                case workers.Register(stamps=Stamps(latest, _, items)) if said.passed < math.inf:
                     if any(
                         first.link.scheduler != scheduler and moment < self._began[scheduler]
-                        for first in filter(None, map(announced.get, latest.values()))
+                        for first in filter(None, map(announced.get, (latest | items).values()))
                         for moment in self._between(copied, first, -CROSSING_SECONDS)
                     ):
                         self._noticed.setdefault(scheduler, said.passed)

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from multiprocessing import Pool
 
-from simulator import chaos, takeovers, tiles
+from simulator import chaos, takeovers, webs
 from simulator.clock import Violation
 from simulator.world import World
 
@@ -56,9 +56,9 @@ def main(arguments: list[str] | None = None) -> int:
     parser.add_argument("--trace", action="store_true", help="print every message and fault")
     kind = parser.add_mutually_exclusive_group()
     kind.add_argument("--standbys", action="store_true", help="run several schedulers on etcd")
-    kind.add_argument("--tiles", action="store_true", help="have clients send graphs as tiles")
+    kind.add_argument("--webs", action="store_true", help="wide graphs, of which a few tasks raise")
     options = parser.parse_args(arguments)
-    build = takeovers.build if options.standbys else tiles.build if options.tiles else chaos.build
+    build = takeovers.build if options.standbys else webs.build if options.webs else chaos.build
     if options.jobs < 1:
         parser.error("--jobs must be at least 1")
     if options.seeds is None:

@@ -141,17 +141,32 @@ class Step:
                 _evaluate(call[2], None, {})
 
 
-def load(payload: bytes) -> list[Step]:
-    return begin(pickle.loads(payload))
+class _StepOfTile(Step):
+    """Its expression numbers its inputs among those of a whole tile."""
+
+    __slots__ = ("_places",)
+
+    def __init__(self, positions: dict[int, int], step: tuple[Any, ...]) -> None:
+        super().__init__(*step)
+        self._places = {positions[place]: place for place in self.inputs}
+        self.inputs = list(self._places)
+
+    def run(self, carried: Any, values: Mapping[int, Any]) -> Any:
+        return super().run(carried, {place: values[at] for at, place in self._places.items()})
 
 
-def begin(steps: list[tuple[Any, ...]]) -> list[Step]:
+def load(payload: bytes, key: int = 0) -> list[Step]:
     """Begins a task, but runs none of its code: a step reports a missing module itself."""
     while _added_attributes:
         kind, name = _added_attributes.pop()
         if name in vars(kind):
             type.__delattr__(kind, name)
-    return list(itertools.starmap(Step, steps))
+    if type(steps := pickle.loads(payload)) is list:
+        return list(itertools.starmap(Step, steps))
+    first, _, _, members = steps  # a tile, from a format 3 state folder: see `scheduler.old_tiles`
+    places = dict.fromkeys(place for step in members[key - first] for place in step[1])
+    positions = {place: position for position, place in enumerate(places)}
+    return [_StepOfTile(positions, step) for step in members[key - first]]
 
 
 def forget_functions() -> None:

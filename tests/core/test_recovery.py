@@ -1,17 +1,14 @@
 """What a restarted scheduler waits for, and what it learns again from workers."""
 
-from array import array
-
 import pytest
 from core.desk import Desk
 
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.tuning import LAST_WORKERS_SECONDS, RETURN_SECONDS
-from slackwater.core.state.history import encode
 from slackwater.core.state.records import RUNNING
 from slackwater.protocol.base import Cause, basis_of
-from slackwater.protocol.clients import Cancel, Delivered, Detach, Release, Roster, SeenFinished
+from slackwater.protocol.clients import Cancel, Delivered, Detach, Release, SeenFinished
 from slackwater.protocol.workers import Done, Held, Run
 
 
@@ -141,35 +138,10 @@ def test_a_fired_task_whose_end_was_not_written_does_not_run_again(detach_was_wr
     finish(desk, "a", ended, 111)
     assert ended not in desk.cluster.tasks  # so its copy was freed
     desk = desk.restarted()
-    desk.worker("a", slots=2, recent=[(ended, 111, basis_of([]), b"")])
+    desk.worker("a", slots=2, recent=[(ended, 111, basis_of([]))])
     ann = desk.client(1)
     if not detach_was_written:
         fire(ann)
     desk.wait(2)
     assert [run.key for run in desk.heard("a", Run)] == [unfinished]
     assert set(desk.cluster.tasks) == set(desk.restarted().cluster.tasks) == {unfinished}
-
-
-@pytest.mark.parametrize(
-    ("source", "crashes"),
-    [("recent", True), ("inventory", True), ("done", True), ("inventory", False)],
-)
-def test_a_bundles_checksum_comes_with_its_members(source, crashes):
-    desk, members, basis = Desk(), array("q", [5, 6]).tobytes(), basis_of([], 2)
-    ann = desk.client(1)
-    roster = Roster([], [[], []], ["x", "y"], ["group"] * 2, [1, 1], [1, 1])
-    key = ann.submit(steps=2, members=2, roster=encode(roster))
-    if crashes:
-        desk = desk.restarted()
-        desk.client(1)
-    if source == "recent":
-        desk.worker("a", recent=[(key, 111, basis, members)])
-    elif source == "done":
-        desk.worker("a")
-        desk.handle(events.WorkerSpoke("a", [Done(key, 1, MIB, 111, basis, 1, checksums=members)]))
-    else:
-        desk.worker("a", inventory=[Held(key, 1, MIB, 111, basis, False, checksums=members)])
-    desk.wait(2)
-    for each in (desk, desk.restarted()):
-        task = each.cluster.tasks[key]
-        assert (task.result.checksum, task.tile.checksums) == (111, members)

@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 import pytest
-from msgspec.msgpack import encode
 
 from faults.checks import check
 from faults.copies import check_copies, check_exchanges
@@ -132,20 +131,6 @@ def test_a_wrong_state_folder_is_no_excuse_for_a_drop(state):
     story.say(successor, workers.Fetched(SOURCE, 2, 77))
     story.tell(successor, workers.Free([(SOURCE, 2)]))
     assert story.broken() == ["last-copy"]
-
-
-@pytest.mark.parametrize(("cut", "expected"), [(True, []), (False, ["last-copy"])])
-def test_a_tile_needs_only_what_its_remaining_members_take(cut, expected):
-    story, tile = Story(), ANSWER + 1
-    roster = clients.Roster([SOURCE], [[], [0]], ["first", "second"], ["", ""], [1, 1], [1, 1])
-    spec = clients.TaskSpec(tile, "first", 0, [SOURCE], b"", members=2, roster=encode(roster))
-    story.say(story.client, clients.Submit(2, 2, "job", 2, ["group"], [spec], [tile]))
-    story.tell(story.b, workers.Run(tile, 0, b"", [], 1, 0, 0, False, 0, members=2))
-    story.say(story.b, *[workers.Cut(tile, 1)] * cut)
-    story.tell(story.a, workers.Free([(SOURCE, 1)]))
-    story.say(story.b, workers.Done(tile, 2, 10, 78, 77, 0.1))
-    story.tell(story.client, clients.Collected(1, [clients.Value(tile, 10, 78, b"", "")]))
-    assert [violation.check for violation in check_copies(story.record)] == expected
 
 
 def test_running_what_a_worker_holds():

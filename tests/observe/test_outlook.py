@@ -89,7 +89,7 @@ def test_handing_tasks_over_is_not_starting_processes_on_any_machine(slower, imp
     assert main_cause(finished(group, [SlotTime(running=3.2)] * 2 * slower))[0] == cause
 
 
-def test_short_tasks_that_run_in_tiles_are_not_blamed_on_handing_them_over():
+def test_short_tasks_that_run_in_chains_are_not_blamed_on_handing_them_over():
     group = GroupReport("f", 100_000, 60.0, runs=1_000, slot_time=SlotTime(running=64.0))
     assert main_cause(finished(group, [SlotTime(running=8.0)] * 8))[0] == "running"
 

@@ -27,7 +27,6 @@ from slackwater.graph.groups import group_of
 from slackwater.graph.nodes import name_of
 from slackwater.observe.profiles import Profile, dumped_stack
 from slackwater.protocol.views import Report
-from slackwater.tile import Tile, run_alone
 
 MOST_REPORTED_JOBS = 50  # in a performance report, which keeps the failed and the longest
 
@@ -118,14 +117,12 @@ class Debugging(Operations):
     def _run_here(self, future: Future[Any], origin: bool) -> Any:
         session = self.session
         recipe = self.ask("recipe", key=usable(future, session).hold.id, origin=origin)
-        payload, key, members, inputs = recipe
-        leases = [session.holds.with_id(id) or session.want([(n, id)])[0] for n, id, _ in inputs]
+        payload, key, inputs = recipe
+        leases = [session.holds.with_id(id) or session.want([(n, id)])[0] for n, id in inputs]
         found = collect(self.link, session, [lease.hold.id for lease in leases])
-        values = [found[id] for _, id, _ in inputs]
-        if members:
-            return run_alone(Tile(payload, key, members, [each[1:] for each in inputs]), values)
+        values = [found[id] for _, id in inputs]
         result = None
-        for step in program.load(payload):
+        for step in program.load(payload, key):
             result = step.run(result, {at: values[at] for at in step.inputs})
         return result
 

@@ -92,7 +92,7 @@ def _decisive(report: Report) -> float:
 
 def _is_tiny(report: Report, in_tasks: float, in_slots: float) -> bool:
     """On a slow machine, what tells is that a slot spends longer on the hand-over than the task."""
-    tasks = _total(report, "runs")  # a chain or a tile is handed over once
+    tasks = _total(report, "runs")  # a chain is handed over once
     if tasks < MANY_TASKS or any(each.running for g in report.groups for each in g.slowest):
         return False
     is_over = report.job.state == "finished"  # until then, running tasks pass for hand-overs

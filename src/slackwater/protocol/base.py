@@ -32,9 +32,9 @@ def as_checksum(digest: int) -> int:
     return digest & KEY_MASK or 1
 
 
-def basis_of(checksums: Iterable[int], members: int = 0) -> int:
-    """Names the exact inputs, in order, that a result was computed from, and a tile's length."""
-    basis = members
+def basis_of(checksums: Iterable[int]) -> int:
+    """Names the exact inputs, in order, that a result was computed from."""
+    basis = 0
     for checksum in checksums:
         basis = (basis * 1_000_003 + checksum) & KEY_MASK
     return basis

@@ -85,19 +85,8 @@ class TaskSpec(Record):
     literal: Literal | None = None
     divided: bool = False  # unused; stored batches have it
     sections: list[int] = []  # makes it an exchange: result key + i is sections[i] of all its deps
-    members: Count = 0  # if the payload is a tile's: they have the keys from `key` on
-    roster: bytes = b""  # then an encoded Roster; `deps` has the first keys of other tiles
-
-
-class Roster(Record):
-    """What the scheduler needs to make tasks of a tile's members. It is read only then."""
-
-    sources: list[int]  # the keys that members take
-    takes: list[list[int]]  # for each member, its places in those
-    names: list[str]
-    groups: list[str]
-    uses: list[int]
-    steps: list[int]
+    members: Count = 0  # only stored batches have these two: see `core.scheduler.old_tiles`
+    roster: bytes = b""
 
 
 class Change(Message):

@@ -52,16 +52,5 @@ class Recount(Message):
     keep: int | None = None  # if it holds more than this, its free heap goes too
 
 
-class Halt(Message):
-    """The running tile is to begin no further member. Answered by Halted."""
-
-    key: int
-
-
-class Halted(Message):
-    key: int
-    begun: int  # members; the last may yet turn out not to have
-
-
-FromGate = Holding | NeedMemory | Halted
-ToGate = Allow | Recount | Halt
+FromGate = Holding | NeedMemory
+ToGate = Allow | Recount

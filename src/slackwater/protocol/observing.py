@@ -63,7 +63,6 @@ class Sighting(Record):
     looks: int = 0  # those whose threads were looked at,
     computing: int = 0  # and were on a core or waiting for one
     key: int = 0  # of the one that has been in one step for longest, if that is long
-    member: int = 0  # its place, if that task is a tile
     step: str = ""  # its name, unless its process is too deep in C to say
     seconds: float = 0.0
 

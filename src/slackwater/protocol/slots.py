@@ -11,7 +11,6 @@ from slackwater.protocol.base import Failure, Message, Output, Record
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Hold, Loaded, Stale
 from slackwater.protocol.observing import Sampled, Timed
-from slackwater.protocol.tasks import Cut
 
 
 class Placed(Record):
@@ -61,9 +60,6 @@ class Execute(Message):
     sets_up: bool = False  # task processes will be forked from this one afterwards
     logs: dict[str, int] | None = None  # as in Options
     has_elders: bool = False  # if it `sets_up`: some tasks will stay in older processes
-    members: int = 0  # as in Run
-    keys: list[tuple[int, int]] = []  # for a tile: each input's, with its number of members
-    most_bytes: int = 0  # that a tile may keep before it ends early; 0 if it may never
     is_former: bool = False  # as in Run
 
 
@@ -162,14 +158,11 @@ class Result(Message):
     stays: bool = False  # see Done.stays
     keeps: bool = False  # the process has its value, or holds the futures in it, until Forget
     drew: dict[int, str] | None = None  # see Done.drew
-    cut: Cut | None = None  # if a tile ended early
-    checksums: bytes = b""  # as in Done
 
 
 class Raised(Message):
     failure: Failure
     tainted: bool = False  # as in Result, or the task was interrupted
-    cut: Cut | None = None  # if it is the failure of a tile's first member
 
 
 ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget | Close

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from slackwater.protocol.base import Failure, Message, Output, Record
 
-Made = tuple[int, int, int, bytes]  # a result's key, checksum, basis and checksums, as in Done
+Made = tuple[int, int, int]  # a result's key, checksum and basis, as in Done
 
 
 class Input(Record):
@@ -15,7 +15,6 @@ class Input(Record):
     data: bytes | None = None
     single: bool = False  # one of a kind, and held or taken by several: likely to be used again
     stays: bool = False  # see Done.stays
-    members: int = 1  # with more, it is a tile's bundle
 
 
 class Run(Message):
@@ -40,14 +39,12 @@ class Run(Message):
     depth: int = 0  # deeper ones start first, since their parents wait for them
     group: int = 0  # to which its slot time is charged
     logs: dict[str, int] | None = None  # as in Options
-    members: int = 0  # if the payload is a tile's: how many to run, from `key` on
-    may_cut: bool = False  # it may end early, after a Cut
     most_scratch: int = 0  # that any similar task has needed lately
     is_former: bool = False  # it is from a state folder of format 1 to 3: see `in_former_way`
 
 
 class Recall(Message):
-    """Give these tasks back if they have not started, or else a tile's tail.
+    """Give these tasks back if they have not started.
 
     With `stop`, end them even if they have started, and with `at_once` without unwinding.
     """
@@ -102,7 +99,6 @@ class Done(Message):
     meaning: int = 0  # see Serialized.meaning
     stays: bool = False  # the value is kept in the process that made it, and the bytes are a stub
     drew: dict[int, str] | None = None  # the marks of task/draws.py, each with its step's name
-    checksums: bytes = b""  # of a tile's members' values, as 64-bit integers, if it has several
 
 
 def same_numbers(step: str, earlier: str) -> str:
@@ -112,15 +108,6 @@ def same_numbers(step: str, earlier: str) -> str:
         "each task gets a copy of it. Give each its own, as from rng.spawn(n), or a seed. "
         "If they should draw the same, use copy.deepcopy(rng) in the task"
     )
-
-
-class Cut(Message):
-    """A running tile will end after this many members. The others are given back."""
-
-    key: int
-    members: int
-    failure: Failure | None = None  # of the first of those, which has run
-    unsuited: bool = False  # its results were too large to keep together, or could not be stored
 
 
 class Erred(Message):
@@ -148,4 +135,4 @@ class Describe(Message):
 
 
 ToTasks = Run | Recall | Lease | File | ForgetFile
-FromTasks = Done | Cut | Erred | Returned | Seceded | Describe | Renew | Output
+FromTasks = Done | Erred | Returned | Seceded | Describe | Renew | Output

@@ -86,7 +86,7 @@ class JobError(Struct):
 
 
 class TaskTime(Struct):
-    """One of the user's tasks, however it was fused or tiled."""
+    """One of the user's tasks, however it was fused."""
 
     name: str
     worker: str
@@ -251,7 +251,7 @@ class GroupReport(Struct):
     slot_time: SlotTime = field(default_factory=SlotTime)  # as far as `starting`
     running: list[float] = []  # slots, on average, in each step of the timeline
     waiting: list[float] = []
-    runs: int = 0  # as `tasks`, but with a chain or a tile as one
+    runs: int = 0  # as `tasks`, but with a chain as one
     starting: float = 0.0  # of `slot_time.running`, in imports or loading what tasks share
     slowest: list[TaskTime] = []  # first
     looks: int = 0  # at its running tasks,

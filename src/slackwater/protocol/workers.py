@@ -11,7 +11,6 @@ from slackwater.protocol.coordination import Process
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
 from slackwater.protocol.stamps import Stamps
-from slackwater.protocol.tasks import Cut as Cut
 from slackwater.protocol.tasks import Describe as Describe
 from slackwater.protocol.tasks import Done as Done
 from slackwater.protocol.tasks import Erred as Erred
@@ -33,7 +32,6 @@ class Held(Record):
     basis: int
     on_disk: bool
     stays: bool = False  # see Done.stays
-    checksums: bytes = b""  # as in Done, if it was made here lately
 
 
 class Inventory(Message):
@@ -189,6 +187,21 @@ class Keep(Message):
     key: int
 
 
+class Unbundle(Message):
+    """This copy has the results of several tasks, whose keys follow its own. Unbundled answers."""
+
+    key: int
+    copy: int
+
+
+class Unbundled(Message):
+    """That copy is gone, and these have taken its place."""
+
+    key: int
+    checksum: int
+    members: list[Held]
+
+
 class Stop(Message):
     """The worker is drained, and exits."""
 
@@ -196,5 +209,5 @@ class Stop(Message):
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
 FromWatchers = Spent | Seen | Timed | Probed | Awaited
-FromWorker = Inventory | Register | Health | FromWatchers | FromStore | FromTasks
-ToWorker = WorkerWelcome | Rejected | Stamps | Stop | Ping | Probe | ToStore | ToTasks
+FromWorker = Inventory | Register | Health | FromWatchers | FromStore | FromTasks | Unbundled
+ToWorker = WorkerWelcome | Rejected | Stamps | Stop | Ping | Probe | ToStore | ToTasks | Unbundle

@@ -77,15 +77,9 @@ class Gate:
         for descriptor in (self._file, self.bell, self._bell_write_end):
             os.close(descriptor)
 
-    @property
-    def member(self) -> int:
-        """The place in its tile of the member that is running."""
-        return max(int(self._page.begun) - 1, 0)
-
     def begin_task(self, limit: int) -> None:
         page = self._page
         page.refused = page.peak = page.waited = page.stage = page.denied = 0
-        page.begun, page.halt = 1, 0
         page.limit, page.in_task = limit, 1
         if page.dozing:
             page.dozing = 0
@@ -96,12 +90,6 @@ class Gate:
         self._page.lease = int(until * 1e6)
         self._page.answers += 1
         wake_sleepers(self._answers)
-
-    def halt(self) -> int:
-        """Keeps a tile from beginning further members. Returns how many it may have begun."""
-        self._page.halt = 1
-        wake_sleepers(self._answers)  # a system call, so that the write comes before the read
-        return int(self._page.begun)
 
     def allow(self, limit: int, denied: bool) -> None:
         page = self._page

@@ -29,7 +29,6 @@ REMEMBERED_GROUPS = 256
 class Running(NamedTuple):
     key: int
     group: int
-    member: int  # of a tile
     started: float
     pid: int
 
@@ -40,7 +39,6 @@ class Sightings:
         self._cores = Cores()
         self._times: tuple[float, CoreTimes] | None = None  # with when they were read
         self._looked = 0.0
-        self._began: dict[tuple[int, int, float], float] = {}  # the running members of tiles
         self._steps: dict[int, tuple[str, float, float]] = {}  # by key: since when, and said when
         self._slowest: dict[int, list[float]] = {}  # by group: the longest times that were sent
 
@@ -66,16 +64,11 @@ class Sightings:
             return
         self._looked = now
         self._steps = {k: step for k, step in self._steps.items() if now - step[2] < STALE_SECONDS}
-        earlier, self._began = self._began, {}
         groups = {each.group: Sighting(each.group) for each in running}
         for each in running:
-            member = each.key, each.member, each.started
-            if each.member and member not in earlier:  # what was said may be of an earlier one
-                self._steps.pop(each.key, None)
-            began = self._began[member] = earlier.get(member, now if each.member else each.started)
-            step, began, _ = self._steps.get(each.key, ("", began, now))
+            step, began, _ = self._steps.get(each.key, ("", each.started, now))
             if now - began > max((seen := groups[each.group]).seconds, LONG_SECONDS):
-                seen.key, seen.member, seen.step = each.key, each.member, step
+                seen.key, seen.step = each.key, step
                 seen.seconds = now - began
         sample = random.sample(running, min(len(running), MOST_SAMPLED))
         computing = [e for e in sample if any(map(self._cores.is_computing, process_tree(e.pid)))]

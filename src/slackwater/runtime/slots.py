@@ -20,7 +20,7 @@ from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
 from slackwater.protocol.live import Loaded
-from slackwater.protocol.memory import Allow, Halt, Halted, NeedMemory, Recount, ToGate
+from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
 from slackwater.protocol.observing import Timed
 from slackwater.protocol.slots import (
     INTERRUPT_SIGNAL,
@@ -181,7 +181,7 @@ class SlotDriver:
 
     def _running(self) -> list[Running]:
         return [
-            Running(task.run.key, task.run.group, each.gate.member, slot.started, each.pid)
+            Running(task.run.key, task.run.group, slot.started, each.pid)
             for slot in self._machine.slots.all
             if (task := slot.task) and (each := self._processes.get(slot.index)) and each.is_up
         ]
@@ -199,9 +199,6 @@ class SlotDriver:
         process, slot = self._processes[index], self._machine.slots.at(index)
         if isinstance(message, Recount):
             process.gate.trim(message.keep, partial(self._recount, process))
-        elif isinstance(message, Halt):
-            self._report(events.SlotSaid(index, Halted(message.key, process.gate.halt())))
-            self._loop.call_soon(self._step)
         elif isinstance(message, Allow):
             process.gate.allow(message.allowance, message.denied)
         else:

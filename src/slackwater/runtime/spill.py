@@ -64,7 +64,7 @@ def _claim(folder: Path, name: str) -> tuple[Path, int]:
         os.close(descriptor)
 
 
-def _new_buffer() -> memoryview:
+def new_buffer() -> memoryview:
     return memoryview(mmap.mmap(-1, BUFFER_BYTES, mmap.MAP_PRIVATE))
 
 
@@ -129,7 +129,7 @@ class SpillFile:
         self._local = threading.local()
         self._stream_buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
         for _ in range(threads + 2):
-            self._stream_buffers.put_nowait(_new_buffer())
+            self._stream_buffers.put_nowait(new_buffer())
         self._fallocate = ctypes.CDLL(None).fallocate64
         self._fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 
@@ -153,6 +153,13 @@ class SpillFile:
     def write(self, copies: list[Copy]) -> Future[list[str]]:
         """Takes one of `batches`. Gives each copy's error, or ""."""
         return self._writers.submit(self._write_all, copies, self._punching)
+
+    async def write_from(self, buffer: memoryview, size: int, position: int) -> str:
+        """Writes the start of a `new_buffer` where a page begins. Gives the error, or ""."""
+        if self._punching is not None:
+            await asyncio.wrap_future(self._punching)
+        work = self._writers.submit(self._write, buffer[: whole_pages(size)], position)
+        return await asyncio.wrap_future(work)
 
     def read(self, copies: list[Copy]) -> Future[list[bool]]:
         """Takes one of `batches`. Gives whether each copy is intact."""
@@ -196,7 +203,7 @@ class SpillFile:
     def _buffer(self) -> memoryview:
         """This thread's own."""
         if not hasattr(self._local, "buffer"):
-            self._local.buffer = _new_buffer()
+            self._local.buffer = new_buffer()
         buffer: memoryview = self._local.buffer
         return buffer
 

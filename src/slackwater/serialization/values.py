@@ -149,8 +149,7 @@ def deserialize(
     buffers: list[Any] = []
     if count:
         take = copy if callable(copy) else bytearray if copy else memoryview
-        for size in struct.unpack_from(f"<{count}Q", view, _HEADER.size):
-            start = end + -end % ALIGNMENT
+        for start, size in buffer_spans(view):
             end = start + size
             buffers.append(take(view[start:end]))
     if end > len(view):
@@ -163,6 +162,16 @@ def deserialize(
         return pickle.loads(stream, buffers=buffers)
     finally:
         buffers.clear()  # a module that was imported meanwhile may hold on to this frame
+
+
+def buffer_spans(head: memoryview) -> list[tuple[int, int]]:
+    """The start and size of each buffer in the serialised value that begins with these bytes."""
+    _, _, count, length = _HEADER.unpack_from(head)
+    spans, end = [], _HEADER.size + 8 * count + length
+    for size in struct.unpack_from(f"<{count}Q", head, _HEADER.size):
+        spans.append((start := end + -end % ALIGNMENT, size))
+        end = start + size
+    return spans
 
 
 def buffer_head(size: int) -> bytes:

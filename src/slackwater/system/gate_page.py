@@ -26,9 +26,7 @@ class SizedFile(ctypes.Structure):
 
 class Page(ctypes.Structure):
     _fields_ = (
-        *_cells(
-            "limit denied largest refused free_heap untidy peak waited stage begun halt in_task"
-        ),
+        *_cells("limit denied largest refused free_heap untidy peak waited stage in_task"),
         *_cells("lease fenced"),
         *_cells("shared correction surveyed in_maps foreign surge stopped outgrew dozing closed"),
         *_cells("root first_files own_files arena arena_inode"),

@@ -1,4 +1,4 @@
-"""Times the steps of one task: the user's tasks that are fused into a chain, or into a tile."""
+"""Times the steps of one task: the user's tasks that are fused into a chain."""
 
 from __future__ import annotations
 

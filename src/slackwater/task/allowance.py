@@ -47,10 +47,6 @@ class Allowance:
         """Waits for the worker's lease. Until `rest`, all is held still whenever that lapses."""
         _gate.slackwater_begin_task()
 
-    def begin_member(self) -> bool:
-        """False if the worker may have given this member of a tile back."""
-        return bool(_gate.slackwater_begin_member())
-
     def claim_output(self) -> bool:
         """False if the worker may have taken back the space that it set aside for the result."""
         return bool(_gate.slackwater_begin_storing())

@@ -80,13 +80,13 @@ class Noting:
             self._into.append(Given(generator, name or place))
 
 
-def marks(steps: dict[Given, str], earlier_members: dict[int, str]) -> dict[int, str]:
+def marks(steps: dict[Given, str]) -> dict[int, str]:
     """Of the generators that a task's steps took, once it has ended."""
-    found = dict(earlier_members)
+    found: dict[int, str] = {}
     if worker.task is not None and worker.task.may_repeat_draws:
         return found
     for given, step in steps.items():
-        mark = given.mark() if len(found) - len(earlier_members) < MOST_MARKS else 0
+        mark = given.mark() if len(found) < MOST_MARKS else 0
         if mark and (earlier := found.setdefault(mark, step)) != step:
             raise ValueError(same_numbers(step, earlier))
     return found

@@ -1,12 +1,10 @@
-"""Runs one task: a chain of steps or a tile of chains, and then the storing of its result."""
+"""Runs one task: a chain of steps, and then the storing of its result."""
 
 from __future__ import annotations
 
 import contextlib
 import errno
 import time
-import warnings
-from collections.abc import Sequence
 from typing import Any
 
 from slackwater import program
@@ -15,7 +13,6 @@ from slackwater.protocol import slots
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.memory import Stage
 from slackwater.protocol.observing import PLUMBING
-from slackwater.protocol.tasks import Cut
 from slackwater.serialization import (
     Serialized,
     describe_exception,
@@ -34,13 +31,8 @@ from slackwater.task.link import Link
 from slackwater.task.live.kept import Kept
 from slackwater.task.outputs import write_all
 from slackwater.task.witness import traceback_text
-from slackwater.tile import Tile
 
 WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
-
-
-class _CannotStay(Exception):
-    """A later member of a tile has made a value that can't be stored."""
 
 
 class Execution:
@@ -51,8 +43,6 @@ class Execution:
         self._placed = dict(enumerate(order.inputs or ()))
         self._is_stepwise = order.inputs is None  # each step asks for its own inputs
         self._may_lack = False  # an input that should be loaded here already
-        self._tile: Tile | None = None
-        self._bundles: dict[int, Any] = {}  # those of `_placed` that a tile has opened
         self._carried: Any = None
         self._report = slots.Result(0, 0, 0.0)  # filled in as it goes
         self._given: dict[draws.Given, str] = {}  # with the name of the step that took each
@@ -68,72 +58,36 @@ class Execution:
         try:
             result = self._compute()
         except BaseException as error:
-            failure, tile = self._describe(error), self._tile
-            if tile is None or not self._order.most_bytes or failure.cause is not Cause.RAISED:
-                return slots.Raised(failure)
-            if not len(tile):
-                return slots.Raised(failure, cut=Cut(self._order.key, 1))
-            self._report.cut, result = Cut(self._order.key, len(tile), failure), tile.result()
+            return slots.Raised(self._describe(error))
         finally:
-            self._report.checksums = self._tile.checksums.tobytes() if self._tile else b""
-            self._carried = self._tile = None
+            self._carried = None
             self._given.clear()
-            self._bundles.clear()
         return None if result is None else self._store(result)
 
     def _compute(self) -> Serialized | None:
         order, inputs = self._order, self._placed.values()
         self._doing = "the task can't be loaded on the worker"
-        if order.members:
-            self._tile = Tile(order.payload, order.key, order.members, order.keys)
-        steps = program.load(order.payload) if self._tile is None else self._tile.next_steps()
+        steps = program.load(order.payload, order.key)
         self._name, self._doing = steps[0].name, "an input can't be loaded on the worker"
         if (seconds := self._kept.load_reused(inputs, steps[0], self._ask)) is None:
             return None
         self._link.seconds_waited = seconds
-        bundles = [each for each, (_, count) in zip(inputs, order.keys, strict=False) if count > 1]
-        self._arena.prepare(inputs, bundles)
+        self._arena.prepare(inputs)
         self._may_lack = any(each.is_absent for each in inputs)
-        if self._tile is None:
-            result = self._run_chain(steps, is_last=True)
-        else:
-            result = self._run_members(self._tile, steps)
+        result = self._run_chain(steps)
         if not self._report.stays:
             staying.keep_referents(order.key)
         return result
 
-    def _run_members(self, tile: Tile, steps: list[program.Step]) -> Serialized:
-        order = self._order
-        while True:
-            try:
-                value = self._run_chain(steps, tile.is_at_last)
-            except _CannotStay:
-                text = f"{self._name} will start again by itself, as its result can't be pickled"
-                warnings.warn(text, RuntimeWarning, stacklevel=1)
-                self._report.cut = Cut(order.key, len(tile), unsuited=True)
-                return tile.result()
-            unsuited = self._report.stays or 0 < order.most_bytes < tile.size + value.size
-            goes_on = not (tile.is_at_last or unsuited) and self._allowance.begin_member()
-            tile.finish(steps, value, is_last=not goes_on)
-            self._carried = None
-            del value
-            if not goes_on:
-                if len(tile) < order.members:
-                    self._report.cut = Cut(order.key, len(tile), unsuited=unsuited)
-                return tile.result()
-            steps = tile.next_steps()
-
-    def _run_chain(self, steps: list[program.Step], is_last: bool) -> Serialized:
-        tile = self._tile
+    def _run_chain(self, steps: list[program.Step]) -> Serialized:
         last_taker = max((at for at, step in enumerate(steps) if step.inputs), default=0)
         for at, step in enumerate(steps):
             self._name = step.name
             if self._may_lack and not self._is_stepwise:
-                positions = step.inputs if tile is None else tile.positions(step)
-                self._is_stepwise = any(map(self._lacks, positions))
-            self._carried = self._run_step(step, is_last and at >= last_taker)
+                self._is_stepwise = any(map(self._lacks, step.inputs))
+            self._carried = self._run_step(step, at >= last_taker)
         if self._given:
-            self._report.drew = draws.marks(self._given, self._report.drew or {})
+            self._report.drew = draws.marks(self._given)
             self._given.clear()
         self._doing = "the task's result can't be pickled"
         try:
@@ -141,47 +95,16 @@ class Execution:
         except Exception as error:
             if self._order.sets_up or any(map(_is_refusal, exception_chain(error))):
                 raise
-            if tile is not None and self._order.members > 1:  # a bundle can't stay
-                if not self._order.most_bytes:
-                    raise
-                if len(tile):
-                    raise _CannotStay from None
             self._report.stays = True
             return staying.keep(self._order.key, self._carried, error)
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
         """`is_last` says that no later step of the task takes an input."""
-        tile = self._tile
         self._doing = "an input can't be loaded on the worker"
         given: list[draws.Given] = []
-
-        def load(position: int) -> Any:
-            return self._load(position, step.only_reads, given)
-
-        def bundle(position: int) -> Any:
-            if position not in self._bundles:
-                if is_last:  # each is then used once, and all of them may not fit beside the values
-                    self._bundles.clear()
-                self._bundles[position] = self._load(position, True, [])
-            return self._bundles[position]
-
-        values = {}
-        turns = self._turns(step)
-
-        def is_mapped(position: int) -> bool:
-            return len(turns) == 1 and self._placed[position].shared
-
-        for positions, places in turns:
-            if positions:
-                self._stage(positions)
-            for at in places:
-                if tile is None:
-                    values[at] = load(at)
-                    continue
-                with draws.Noting(given, tile.sources[at]):
-                    values[at] = tile.value(at, load, bundle, is_mapped)
-        if is_last:
-            self._bundles.clear()
+        if self._is_stepwise and step.inputs:
+            self._stage(list(dict.fromkeys(step.inputs)))
+        values = {at: self._load(at, step.only_reads, given) for at in step.inputs}
         self._doing = ""
         if is_last and worker.task is not None:
             worker.task.let_go = self._let_go
@@ -215,25 +138,12 @@ class Execution:
                 return self._spill_file.load(placed)
             return self._arena.load(placed, only_read)
 
-    def _turns(self, step: program.Step) -> list[tuple[list[int], Sequence[int]]]:
-        """The inputs to ask for at a time, if any, each with the step's inputs to load then.
-
-        What is taken from a bundle is a copy, so bundles need not be in memory together.
-        """
-        tile = self._tile
-        if tile is None:
-            return [(list(dict.fromkeys(step.inputs)) if self._is_stepwise else [], step.inputs)]
-        if not self._is_stepwise:
-            return [([], sorted(step.inputs, key=tile.sources.__getitem__))]
-        return tile.turns(step)
-
     def _lacks(self, position: int) -> bool:
         placed = self._placed[position]
         return placed.is_absent and not self._kept.has(placed)
 
     def _stage(self, positions: list[int]) -> None:
         """Swaps the inputs in place for those of the next step."""
-        self._bundles.clear()
         if not (self._arena.is_spoilt or self._arena.let_go()):
             with contextlib.suppress(Exception):
                 self._carried = _private_copy(self._carried)

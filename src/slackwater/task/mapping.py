@@ -90,12 +90,11 @@ class ArenaMap:
             return self._bytes[offset : offset + size]
         return self._copy(offset, size)
 
-    def prepare(self, inputs: Collection[Placed], bundles: list[Placed]) -> None:
+    def prepare(self, inputs: Collection[Placed]) -> None:
         """Spares a task with a large input the look for writes, if it has no other faults."""
         if any(each.shared and each.size >= COSTLY_TO_CHECK for each in inputs):
             for each in inputs:
-                is_read = each.size < COSTLY_TO_CHECK or (each in bundles and not each.on_disk)
-                if each.data is None and is_read:
+                if each.data is None and each.size < COSTLY_TO_CHECK:
                     self.touch(each.offset, each.size)
 
     def load(self, placed: Placed, only_read: bool) -> Any:

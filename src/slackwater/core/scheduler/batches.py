@@ -2,14 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
-from functools import lru_cache
-from itertools import chain
+from collections.abc import Callable
 from operator import attrgetter
 
-from msgspec.msgpack import Decoder
-
-from slackwater.config.limits import INLINE_BYTES, MOST_MEMBERS
+from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.gangs import Gangs
@@ -28,15 +24,12 @@ from slackwater.core.state.records import (
     Result,
     Session,
     Task,
-    Tile,
 )
 from slackwater.core.state.users import number_of
-from slackwater.protocol.clients import Roster, Submit, TaskSpec
+from slackwater.protocol.clients import Submit, TaskSpec
 from slackwater.protocol.views import GroupReport
 
 MOST_GROUPS = 1_000  # of one job; tasks with further names share one group
-
-_decode_roster = lru_cache(maxsize=64)(Decoder(Roster).decode)
 
 
 class _Results(dict[int, Result]):
@@ -50,43 +43,6 @@ class _Results(dict[int, Result]):
             raise KeyError(key)
         self[key] = result
         return result
-
-
-def roster_of(tile: Tile) -> Roster:
-    return _decode_roster(tile.roster)
-
-
-def sources_of(key: int, tile: Tile | None) -> list[int]:
-    """The keys that a task's members take, once for each member."""
-    assert tile is not None
-    roster, start = roster_of(tile), key - tile.first
-    places = chain.from_iterable(roster.takes[start : start + tile.members])
-    return [roster.sources[place] for place in places]
-
-
-def inputs_of(key: int, tile: Tile, cluster: Cluster) -> tuple[Result, ...]:
-    """The results that have what a tile's members take from outside it. Raises KeyError."""
-    sources = dict.fromkeys(sources_of(key, tile))
-    found = [covering(each, cluster) for each in sources if not key <= each < key + tile.members]
-    if None in found:
-        raise KeyError(key)
-    return tuple(dict.fromkeys(filter(None, found)))
-
-
-def covering(key: int, cluster: Cluster) -> Result | None:
-    """A member's own result, or the bundle of the tile that it is in."""
-    if result := cluster.result(key):
-        return result
-    task = cluster.tasks.nearest(key, MOST_MEMBERS)
-    return task.result if task and key < task.key + task.members else None
-
-
-def _inputs_of_new(spec: TaskSpec, tile: Tile, cluster: Cluster) -> tuple[Result, ...]:
-    """The client has listed them, but it doesn't know which tiles have been cut."""
-    deps = tuple(filter(None, map(cluster.result, spec.deps)))
-    is_cut = any((each := dep.task.tile) and each.members < each.count for dep in deps)
-    is_listed = spec.members and len(deps) == len(spec.deps) and not is_cut
-    return deps if is_listed else inputs_of(spec.key, tile, cluster)
 
 
 class Batches:
@@ -113,25 +69,16 @@ class Batches:
     ) -> None:
         """`hold` is called for each key that the batch holds, with whether its end is wanted."""
         job, batch.format = self._job(session, submit), submit.format
-        groups = [self.group(job, name) for name in submit.groups]
-        tiles = [
-            Tile(spec.key, spec.members, spec.members, spec.roster) if spec.members else None
-            for spec in submit.tasks
-        ]
-        tasks = self.insert(job, groups, submit.tasks, batch, tiles)
+        groups = [self._group(job, name) for name in submit.groups]
+        tasks = self._insert(job, groups, submit.tasks, batch)
         for keys, wanted in ((submit.hold, False), (submit.want, True)):
             for result in filter(None, map(self._cluster.result, keys)):
                 hold(result, wanted)
         note_reads(tasks)
         self._lifecycle.added(tasks)
 
-    def insert(
-        self,
-        job: Job,
-        groups: list[Group],
-        specs: list[TaskSpec],
-        batch: Batch,
-        tiles: Sequence[Tile | None],
+    def _insert(
+        self, job: Job, groups: list[Group], specs: list[TaskSpec], batch: Batch
     ) -> list[Task]:
         """Makes idle tasks. One that names a forgotten input fails.
 
@@ -140,19 +87,16 @@ class Batches:
         """
         cluster, results = self._cluster, _Results(self._cluster)
         find, tasks, shared, orphans = results.__getitem__, dict[int, Task](), set(), []
-        for spec, tile in zip(specs, tiles, strict=True):
+        for spec in specs:
             try:
-                if tile is None:
-                    deps = tuple(map(find, spec.deps)) if spec.deps else ()
-                else:
-                    deps = _inputs_of_new(spec, tile, cluster)
+                deps = tuple(map(find, spec.deps)) if spec.deps else ()
             except KeyError:
                 deps = ()
                 orphans.append(spec.key)
             key, group = spec.key, groups[spec.group]
             task = tasks[key] = cluster.tasks[key] = Task(
                 *(key, spec.name, group, batch, deps, spec.payload, spec.steps, spec.options),
-                *(NO_RESULT, tile),
+                NO_RESULT,
             )
             task.result = results[key] = Result(
                 key, task, group, spec.uses, spec.literal is not None
@@ -205,7 +149,7 @@ class Batches:
             session.jobs[submit.job] = self._cluster.jobs[name] = job
         return job
 
-    def group(self, job: Job, name: str) -> Group:
+    def _group(self, job: Job, name: str) -> Group:
         if name not in job.groups and len(job.groups) >= MOST_GROUPS:
             name = "other"
         if (group := job.groups.get(name)) is None:

@@ -8,6 +8,7 @@ from slackwater.core.scheduler.accounts import charged_for_copy
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.old_tiles import OldTiles
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
@@ -40,6 +41,7 @@ class Claims:
         failures: Failures,
         generations: Generations,
         transfers: Transfers,
+        old_tiles: OldTiles,
     ) -> None:
         self._cluster = cluster
         self._states = states
@@ -47,12 +49,15 @@ class Claims:
         self._failures = failures
         self._generations = generations
         self._transfers = transfers
+        self._old_tiles = old_tiles
         self._postponed: list[tuple[Worker, link.Held]] = []
         self._running: dict[Worker, list[int]] = {}
         self._seceded: set[int] = set()  # of those
         self._strays = states.strays
 
     def holds(self, worker: Worker, held: link.Held) -> None:
+        if self._old_tiles.takes_apart(worker, held):
+            return
         if self._cluster.recovering:
             self._postponed.append((worker, held))
         else:
@@ -85,8 +90,12 @@ class Claims:
         held = link.Held(
             done.key, done.copy, done.size, done.checksum, done.basis, False, done.stays
         )
-        held.checksums = done.checksums
         self.holds(worker, held)
+
+    def unbundled(self, worker: Worker, news: link.Unbundled) -> None:
+        self._old_tiles.taken_apart(worker, news)
+        for held in news.members:
+            self.holds(worker, held)
 
     def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
         cluster, key = self._cluster, fetched.key
@@ -135,10 +144,7 @@ class Claims:
             self._lifecycle.activate(result)
 
     def postponed(self) -> list[link.Made]:
-        return [(h.key, h.checksum, h.basis, h.checksums) for w, h in self._postponed if w.alive]
-
-    def running(self) -> list[int]:
-        return [key for keys in self._running.values() for key in keys]
+        return [(h.key, h.checksum, h.basis) for w, h in self._postponed if w.alive]
 
     def settle_copies(self) -> None:
         """At the end of recovery, before it is known which results are needed."""
@@ -189,7 +195,7 @@ class Claims:
             if task.state in (MISSING, FAILED):
                 cluster.note("keep", result, worker, "the original is back")
                 self._failures.clear(task)
-            self._generations.accept(task, held.checksum, held.checksums)
+            self._generations.accept(task, held.checksum)
             self._states.recall(task, stop=False)
             cluster.mark_staying(result, held.stays)
             result.size = held.size

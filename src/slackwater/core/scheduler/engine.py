@@ -26,6 +26,7 @@ from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
+from slackwater.core.scheduler.old_tiles import OldTiles
 from slackwater.core.scheduler.outcomes import Outcomes
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.probes import Probes
@@ -35,7 +36,6 @@ from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.scheduler.rescue import remake_awaited
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.saving import Saving
-from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
@@ -82,13 +82,14 @@ class Engine:
         self.saving = saving = Saving(cluster, facts, lifecycle, generations)
         self.delivery = Delivery(cluster, facts, lifecycle, failures, generations)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
-        self.tiles = tiles = Tiles(cluster, facts, states, lifecycle, self.batches)
-        failures.opens_tiles = tiles.spares
+        self.old_tiles = old_tiles = OldTiles(cluster, facts)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
         self.probes = Probes(cluster)
-        self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
+        self.claims = claims = Claims(
+            cluster, states, lifecycle, failures, generations, transfers, old_tiles
+        )
         self.recovery = Recovery(
-            cluster, lifecycle, failures, generations, forgetting, claims, tiles, states.strays
+            cluster, lifecycle, failures, generations, forgetting, claims, old_tiles, states.strays
         )
         self.membership = members = Membership(
             cluster,
@@ -115,11 +116,10 @@ class Engine:
             manager,
             gangs,
             saving,
-            tiles,
         )
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {
             workers.Done: outcomes.done,
-            workers.Cut: outcomes.cut,
+            workers.Unbundled: claims.unbundled,
             workers.Erred: outcomes.erred,
             workers.Returned: outcomes.returned,
             workers.Seceded: outcomes.seceded,
@@ -145,9 +145,7 @@ class Engine:
     @property
     def busy(self) -> bool:
         parts_busy = self.lifecycle.busy or self.placement.busy or self.reservations.busy
-        return (
-            parts_busy or bool(self.cluster.struck or self.states.doubted)
-        ) and not self.cluster.recovering
+        return (parts_busy or bool(self.cluster.struck)) and not self.cluster.recovering
 
     def worker_joined(self, hello: workers.Register) -> Worker:
         self.recovery.joined(hello)
@@ -186,7 +184,6 @@ class Engine:
         if self.cluster.recovering:
             return
         self.lifecycle.advance()
-        self.tiles.advance()
         if not (behind or self._saturated):  # or else they go with the next work, or the next tick
             self.cluster.send_frees()
         self.outcomes.start(self.placement.assignments(behind))
@@ -239,7 +236,6 @@ class Engine:
         if is_at_rest and cluster.now < self._rested + REST_SECONDS_A_WORKER * len(cluster.workers):
             return
         self._rested = cluster.now
-        self.tiles.cycle(self.placement.idle_workers)
         sample = islice(cluster.workers.values(), SAMPLED_RATES)
         if measured := [rate for worker in sample if (rate := worker.health.network_rate)]:
             cluster.network_rate = median(measured)

@@ -44,7 +44,6 @@ class Failures:
     the failure.
     """
 
-    opens_tiles: Callable[[Task, Failure], bool]  # see Tiles.spares
     report_job: Callable[[Job, Failure], None]  # see Delivery
 
     def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
@@ -62,7 +61,7 @@ class Failures:
         if task.state < FAILED:
             failure.task = failure.task or task.name
             self._states.recall(task, stop=False)
-            if not (self._spared(task, failure, own=True) or self.opens_tiles(task, failure)):
+            if not self._spared(task, failure, own=True):
                 self.condemn(task, failure)
 
     def condemn(self, task: Task, failure: Failure) -> None:
@@ -75,25 +74,20 @@ class Failures:
     def orphan(self, task: Task) -> None:
         """A new task names an input that has been forgotten."""
         failure = Failure(Cause.LOST, "an input has been released", task=task.name)
-        if task.tile is None:  # or a cut may yet show that only other members took that input
-            task.payload = b""
+        task.payload = b""
         self._facts.record(task.result, Fact.FAILED, failure)
         if not self._cluster.recovering:
             self._enter_failed(task, failure)
 
     def inherit(self, task: Task, failure: Failure) -> None:
         """An active task fails with its input. After a restart that is worked out again."""
-        if self._spared(task, failure, own=False):
-            return
-        if not (task.members > 1 and self.opens_tiles(task, failure)):
+        if not self._spared(task, failure, own=False):
             self._facts.assume(task.result, Fact.FAILED, failure)
             self._enter_failed(task, failure)
 
     def inherit_cancellation(self, task: Task) -> None:
         failure = next(filter(None, (dep.cancelled for dep in task.deps)), None)
-        if failure and task.may_cut and task.state == RUNNING:
-            self._states.recall(task, stop=False)  # its healthy members are not to run twice
-        elif failure and task.active and not task.made:
+        if failure and task.active and not task.made:
             self._states.recall(task, stop=True)
             self.inherit(task, failure)
 
@@ -114,7 +108,7 @@ class Failures:
             stands = failure is result.cancelled or failure is result.task.failure
             if not stands or (task := next(dependents, None)) is None:
                 self.spreading.popleft()
-            elif task.active and (task.tile is None or result in task.deps):
+            elif task.active:
                 inputs += len(task.deps)
                 if failure is result.cancelled:
                     self.inherit_cancellation(task)

@@ -22,12 +22,10 @@ _checksum_of = attrgetter("checksum")
 
 
 def made_from_current_inputs(task: Task, basis: int) -> bool:
-    if len(task.deps) == 1 and task.tile is None:
+    if len(task.deps) == 1:
         return basis == task.deps[0].checksum > 0  # the basis of one checksum is itself
     checksums = list(map(_checksum_of, task.deps))
-    return (
-        basis == basis_of(checksums, task.tile.members if task.tile else 0) and 0 not in checksums
-    )
+    return basis == basis_of(checksums) and 0 not in checksums
 
 
 def _diverged() -> Failure:
@@ -92,7 +90,7 @@ class Generations:
         self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
         self.unsettled: set[Result] = set()  # of a new generation, while tasks are owed
 
-    def accept(self, task: Task, checksum: int, members: bytes, meaning: int = 0) -> bool:
+    def accept(self, task: Task, checksum: int, meaning: int = 0) -> bool:
         """Judges a result made from current inputs. If False, the task has been dealt with."""
         result = task.result
         if result.checksum != checksum:
@@ -105,8 +103,6 @@ class Generations:
             elif not self._replace(result):
                 return False
             self._facts.record(result, _CHECKSUM, checksum)
-        if members:
-            self._note_members(task, members)
         if meaning and meaning != self._meaning(result):
             self._facts.record(result, Fact.MEANING, meaning)
         if self.unsettled and any(dep in self.unsettled for dep in task.deps):
@@ -122,12 +118,10 @@ class Generations:
             self.unsettled.update(task.results)
         self._states.finish(task)
 
-    def learn(self, task: Task, checksum: int, basis: int, members: bytes) -> None:
+    def learn(self, task: Task, checksum: int, basis: int) -> None:
         """Fills in checksums that a restart missed, if they come from the current inputs."""
         if not task.result.checksum and made_from_current_inputs(task, basis):
             self._facts.record(task.result, _CHECKSUM, checksum)
-        if members and task.result.checksum == checksum:
-            self._note_members(task, members)
 
     def learn_exchange(self, task: Task) -> None:
         """An exchange only rearranges bytes, so its checksums follow from those of its inputs."""
@@ -193,11 +187,6 @@ class Generations:
         self._lifecycle.let_go(result)
         if not self._owed:
             self.unsettled.clear()
-
-    def _note_members(self, task: Task, checksums: bytes) -> None:
-        """In the same write as their bundle's own. Without them, its tile can't be opened."""
-        if task.tile is not None and task.members > 1 and checksums != task.tile.checksums:
-            self._facts.record(task.result, Fact.MEMBERS, checksums)
 
     def _meaning(self, result: Result) -> int:
         known = self._cluster.meanings.get(result.key)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from msgspec.structs import replace
 
-from slackwater.config.limits import MAX_FILE_BYTES, MAX_SESSION_TASKS, MOST_MEMBERS
+from slackwater.config.limits import MAX_FILE_BYTES, MAX_SESSION_TASKS
 from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.durable import Durable, uploaded_literals
 from slackwater.core.scheduler.engine import Engine
@@ -175,8 +175,8 @@ class Intake:
                 raise _Refusal(f"the task {spec.name} is in no group")
             if len(deps := spec.deps) > 1 and len(set(deps)) < len(deps):
                 raise _Refusal(f"the task {spec.name} lists an input twice")
-            if spec.members > MOST_MEMBERS or (spec.members and (spec.sections or spec.literal)):
-                raise _Refusal(f"the task {spec.name} can't be a tile of {spec.members}")
+            if spec.members:
+                raise _Refusal(f"the task {spec.name} is a tile, which only version 0.3 ran")
             if deps and spec.literal is not None:
                 raise _Refusal(f"the literal {spec.name} has inputs")
             if spec.options and (gang := spec.options.gang) and (gang[1] < 1 or spec.sections):
@@ -210,8 +210,6 @@ class Intake:
     def _release(self, session: Session, keys: list[int]) -> None:
         for key in keys:
             if result := session.held.get(key):
-                if (tile := result.task.tile) and key == tile.first and tile.members < tile.count:
-                    self._release(session, list(range(key + tile.members, key + tile.count)))
                 self._holds.commit(result, Fact.RELEASED, session.number)
                 if result.children:
                     self._saving.changed.setdefault(session)

@@ -59,10 +59,6 @@ class Lifecycle:
         return bool(self._forgetting.candidates or self.chores.pending)
 
     @property
-    def is_letting_go(self) -> bool:
-        return bool(self._states.unneeded or self._states.called_off or self._failures.spreading)
-
-    @property
     def activating(self) -> bool:
         """Whether some idle tasks may yet turn out to be needed."""
         return bool(self._states.wanted or self._failures.spreading)
@@ -299,7 +295,6 @@ class Lifecycle:
         for task in some_of(states.called_off):
             if task.keeps_inputs and not task.needed:
                 states.recall(task, stop=True)
-                states.doubt_inputs(task)
                 states.call_off_inputs(task)
                 states.idle(task)
                 states.unneeded.append(task.result)
@@ -342,7 +337,6 @@ class Lifecycle:
             self._release_running(task, asked=task in self._running_on)
             return
         elif IDLE < task.state <= DONE:
-            self._states.doubt_inputs(task)
             self._states.idle(task)
         if not result.children:
             self._forgetting.candidates.append(task)

@@ -17,7 +17,6 @@ from slackwater.core.scheduler.placement.constraints import candidates, eligible
 from slackwater.core.scheduler.rescue import calls_off, drop_stranded, remake_inputs
 from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
-from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import QUEUED, RUNNING, WAITING, Task, Worker
@@ -40,7 +39,6 @@ class Outcomes:
         manager: Manager,
         gangs: Gangs,
         saving: Saving,
-        tiles: Tiles,
     ) -> None:
         self._cluster = cluster
         self._states = states
@@ -52,7 +50,6 @@ class Outcomes:
         self._manager = manager
         self._gangs = gangs
         self._saving = saving
-        self._tiles = tiles
         self._draws = Draws()
 
     def start(self, assignments: list[Assignment]) -> None:
@@ -62,7 +59,7 @@ class Outcomes:
         for task, worker, urgent in assignments:
             if task.key in cluster.strays and task.state == QUEUED:
                 states.set_aside(task, WAITING)  # until that run has ended
-            if task.state != QUEUED or (task.tile and self._tiles.reshapes(task, worker)):
+            if task.state != QUEUED:
                 continue
             if cluster.speeds.slow:
                 if calls_off(cluster, task):
@@ -105,8 +102,6 @@ class Outcomes:
                 return self._claims.made(worker, done)
             done.seconds = min(done.seconds, task.group.seconds)  # most of it took no slot
         if not made_from_current_inputs(task, done.basis):
-            if self._tiles.learn_cut(task, done.basis):
-                return self.done(worker, done)
             cluster.discard(worker, key, done.copy)
             return self._lifecycle.requeue(task)
         if done.drew and (failure := self._draws.note(task, done.drew)):
@@ -114,7 +109,7 @@ class Outcomes:
             return self._lifecycle.fail(task, failure)
         worker.busy_since = cluster.now
         self._count(task, worker, done)
-        if not self._generations.accept(task, done.checksum, done.checksums, done.meaning):
+        if not self._generations.accept(task, done.checksum, done.meaning):
             return cluster.discard(worker, key, done.copy)
         result = task.result
         result.size, result.data = done.size, None if done.stays else done.data
@@ -122,25 +117,12 @@ class Outcomes:
             cluster.mark_staying(result, done.stays)
         cluster.record(result, worker, done.copy)
         self._states.finish(task)
-        cluster.history.recent.append((key, done.checksum, done.basis, done.checksums))
+        cluster.history.recent.append((key, done.checksum, done.basis))
         self._manager.changed.append(result)
         if cluster.steered and key in cluster.steered:
             drop_stranded(self._arbiter, result)
         if result.watched:
             self._saving.changed[task.group.session] = result
-
-    def cut(self, worker: Worker, cut: link.Cut) -> None:
-        cluster = self._cluster
-        task = cluster.tasks.get(cut.key) if cluster.recovering else worker.task(cut.key)
-        if task is None:
-            return
-        if task.may_cut and 0 < cut.members < task.members:
-            self._tiles.cut(task, cut.members)
-        if cut.unsuited and not cluster.recovering:
-            self._tiles.unsuited(task)
-        culprit, failure = cluster.tasks.get(cut.key + cut.members), cut.failure
-        if failure and culprit and culprit.active and not self._may_retry(culprit, worker, failure):
-            self._lifecycle.fail(culprit, failure)
 
     def erred(self, worker: Worker, erred: link.Erred) -> None:
         self._states.strays.reported(worker, erred.key)
@@ -148,12 +130,7 @@ class Outcomes:
             self._blame(task, worker, erred.failure)
 
     def _blame(self, task: Task, worker: Worker, failure: Failure) -> None:
-        if task.may_cut:  # which member is to blame isn't known
-            text = f"RuntimeWarning: {task.steps} tasks from {task.name} on were run together, "
-            text += f"and will start again one by one, as one {failure.text}"
-            self._cluster.reply(task.group.session, Output(task.key, "warning", text))
-            self._tiles.open(task)
-        elif self._may_retry(task, worker, failure):
+        if self._may_retry(task, worker, failure):
             self._lifecycle.requeue(task)
         else:
             self._lifecycle.fail(task, with_skew_named(task, failure))

@@ -11,8 +11,8 @@ from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.old_tiles import OldTiles
 from slackwater.core.scheduler.strays import Strays
-from slackwater.core.scheduler.tiles import Tiles
 from slackwater.core.scheduler.tuning import (
     CLIENT_WAIT_SECONDS,
     LAST_WORKERS_SECONDS,
@@ -40,7 +40,7 @@ class Recovery:
         generations: Generations,
         forgetting: Forgetting,
         claims: Claims,
-        tiles: Tiles,
+        old_tiles: OldTiles,
         strays: Strays,
     ) -> None:
         self._cluster = cluster
@@ -49,7 +49,7 @@ class Recovery:
         self._generations = generations
         self._forgetting = forgetting
         self._claims = claims
-        self._tiles = tiles
+        self._old_tiles = old_tiles
         self._strays = strays
         self._awaited: set[str] = set()
         self._on_record = 0  # workers
@@ -99,6 +99,8 @@ class Recovery:
             if not self._most_are_back:  # or else clients have had as good a chance to call
                 self._clients_due = max(self._clients_due, now)
             return
+        if self._old_tiles.are_awaited:
+            return
         settled = now - RESEND_SECONDS
         sessions = cluster.sessions.values()
         back = all(each.connected and max(each.joined, self._woke) < settled for each in sessions)
@@ -108,8 +110,6 @@ class Recovery:
     def _end(self) -> None:
         cluster, marked = self._cluster, self._marked()
         self._learn_missed_checksums([task for task in marked if task.exchange is not None])
-        for key in sorted(self._claims.running(), reverse=True):
-            self._tiles.find_member(key)
         self.end_detached()
         cluster.recovering = False
         if self._awaited:
@@ -145,13 +145,12 @@ class Recovery:
     def _learn_missed_checksums(self, exchanges: list[Task]) -> None:
         """In the order of keys, so that each is checked against inputs that are already known."""
         made, self.hints = self._missed(self._claims.postponed()) + self.hints, []
-        for key, checksum, basis, members in sorted(
-            made + [(task.key, 0, 0, b"") for task in exchanges], key=itemgetter(0)
+        for key, checksum, basis in sorted(
+            made + [(task.key, 0, 0) for task in exchanges], key=itemgetter(0)
         ):
-            if (task := self._tiles.find_member(key)) is None:
+            if (task := self._cluster.tasks.get(key)) is None:
                 continue
             if task.exchange is None:
-                self._tiles.learn_cut(task, basis)
-                self._generations.learn(task, checksum, basis, members)
+                self._generations.learn(task, checksum, basis)
             else:
                 self._generations.learn_exchange(task)

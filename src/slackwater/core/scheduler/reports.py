@@ -16,7 +16,6 @@ from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.replicas.orders import Order, OrderFailed
 from slackwater.core.scheduler.accounts import is_running, job_view
 from slackwater.core.scheduler.accounts.outlook import Outlook
-from slackwater.core.scheduler.batches import roster_of
 from slackwater.core.scheduler.chores import consume
 from slackwater.core.scheduler.demand import Demand
 from slackwater.core.scheduler.durable import Durable
@@ -122,8 +121,8 @@ class Reports:
         jobs.sort(key=lambda job: (job.error is None, -job_view(job, self._cluster).seconds))
         return [job.id for job in jobs]
 
-    def recipe(self, key: int, origin: bool) -> tuple[bytes, int, int, list[tuple[str, int, int]]]:
-        """A task's payload, key and members as in its Run, and its inputs' names and the same."""
+    def recipe(self, key: int, origin: bool) -> tuple[bytes, int, list[tuple[str, int]]]:
+        """A task's payload and key, and its inputs' names and keys."""
         if (result := self._cluster.result(key)) is None:
             raise OrderFailed("the scheduler no longer has that task")
         task = result.task
@@ -131,8 +130,7 @@ class Reports:
             task = failed[0]
         if task.result.literal or task.exchange is not None:
             raise OrderFailed(f"{task.name} is data, not a call that could be made again")
-        inputs = [(dep.name, dep.key, dep.task.members) for dep in task.deps]
-        return task.payload, task.key, task.tile.members if task.tile else 0, inputs
+        return task.payload, task.key, [(dep.name, dep.key) for dep in task.deps]
 
     def _notable_jobs(self) -> list[Job]:
         """No number of small jobs pushes out one that failed, or one that holds much."""
@@ -182,9 +180,6 @@ class Reports:
 
         def visit(tasks: list[Task]) -> None:
             named = [(task, task.name) for task in tasks if stem in task.name]
-            for task in tasks:
-                if (tile := task.tile) and tile.members > 1 and stem.encode() in tile.roster:
-                    named += [(task, each) for each in roster_of(tile).names[1 : tile.members]]
             for task, each in named:
                 if search.is_key(each, task.exchange is not None):
                     exact.append((task, each))

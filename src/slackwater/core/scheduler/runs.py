@@ -34,8 +34,6 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
             single = (dep.holds > 0 or dep.refs >= SEVERAL_USES) and _is_one_of_a_kind(dep)
             inputs.append(Input(dep.key, dep.size, dep.checksum, dep.hot, None, single, dep.stays))
             bulk += STORED_BOOKKEEPING
-        if (tile := dep.task.tile) is not None and tile.members > 1:
-            inputs[-1].members, inputs[-1].single = tile.members, False
     group, next_use = task.group, last_use(task.result)
     user = group.session.principal
     run = Run(
@@ -56,8 +54,6 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
         most_scratch=group.needs.most,
         is_former=task.batch.format < 4,
     )
-    if task.tile is not None:
-        run.members, run.may_cut = task.tile.members, task.may_cut
     if (options := task.options) is not None:
         run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth
         run.once, run.logs = options.gang is not None, options.logs

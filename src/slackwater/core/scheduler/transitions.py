@@ -102,7 +102,6 @@ class Transitions:
         # running work must not wait behind them, or the graph would run breadth first.
         self.crowd: deque[Task] = deque()
         self.doomed: deque[Task] = deque()  # waiting tasks that take a cancelled result
-        self.doubted: deque[Task] = deque()  # tiles with a user that will not run after all
         self.unneeded: deque[Result] = deque()  # results that may have lost their last reference
         self.called_off: deque[Task] = deque()  # the same, through a cancellation
 
@@ -233,7 +232,6 @@ class Transitions:
 
     def fail(self, task: Task) -> None:
         """The caller has recorded the failure."""
-        self.doubt_inputs(task)
         if task.failure is not None and task.failure.cause is Cause.CANCELLED:
             self.call_off_inputs(task)
         self._end(task)
@@ -246,10 +244,6 @@ class Transitions:
         if (job := task.group.job).declared:
             inputs = (dep.task for dep in task.deps if not dep.watched)
             self.called_off.extend(e for e in inputs if e.group.job is job and e.keeps_inputs)
-
-    def doubt_inputs(self, task: Task) -> None:
-        if task.tile is not None and task.active:
-            self.doubted.extend(dep.task for dep in task.deps if dep.task.may_cut)
 
     def forget(self, task: Task) -> None:
         if task.state == DONE:

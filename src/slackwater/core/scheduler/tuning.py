@@ -52,13 +52,3 @@ FAILED_SAVE_SECONDS = 5.0  # before the next try, which a full disk would fail t
 RESERVED_A_SLOT = 2  # one running, and one whose inputs are being fetched
 WORKERS_COMPARED = 16  # for each task, beside those that hold its inputs
 GANG_SECONDS = 60.0  # for the next rank to be submitted, or for workers to join
-
-# --- Tiles: see journal/tiles.md
-
-UNSUITED_TILES = 3  # of one job, that were cut for their results, before all its tiles are opened
-OPENED_AT_ONCE = 64  # tiles, in one turn
-FEW_INPUTS = 3  # a tile's own band and its neighbours', which it takes wherever they are
-MOSTLY_LOCAL = 0.75  # of further inputs' bytes must be on one worker, or members go to their own
-OVERDUE_TIMES = 2  # as long as similar tiles took, after which idle workers get a tile's tail
-# Or after this long, which grows as cutting every worker's tile takes the scheduler longer.
-OVERDUE_SECONDS, OVERDUE_SECONDS_A_WORKER = 0.15, 0.002

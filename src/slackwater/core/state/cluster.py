@@ -115,7 +115,7 @@ class Cluster:
             for notes in self.meanings, self.steered, self.retries_used, self.crashes:
                 notes.pop(task.key, None)
         task.deps, task.payload, task.result = (), b"", NO_RESULT
-        task.exchange = task.tile = None
+        task.exchange = None
         group = task.group
         group.live -= 1
         group.job.live -= 1
@@ -226,7 +226,7 @@ class Cluster:
             self.weakened[result.key] = result
 
     def mark_hot(self, result: Result) -> None:
-        if not result.stays and result.task.members == 1:
+        if not result.stays:
             result.hot = True
             self.hot[result.key] = result
 

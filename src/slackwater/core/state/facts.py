@@ -26,8 +26,8 @@ class Fact(IntEnum):
     MEANING = 10  # a digest of its value, whatever its bytes
     EQUIVALENT = 11  # an earlier checksum with the same meaning
     SAVED = 12  # as a literal of this size, in place of its lineage
-    CUT = 13  # a tile keeps this many members; 0 is one, with only its own inputs
-    MEMBERS = 14  # the checksum of each member of a tile, as in Done
+    CUT = 13  # a tile keeps this many members, or 0 for one: see `core.scheduler.old_tiles`
+    MEMBERS = 14  # the checksum of each member of a tile, as 64-bit integers
     MADE = 15  # as a client says, though a restart has lost its checksum
     SEEN = 16  # the same, but it only counts as finished in its job's record
     CONTAINS = 17  # its value has a future for this key in it
@@ -42,8 +42,7 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         else:
             task.failure = value
     elif isinstance(value, bytes):
-        assert task.tile is not None
-        task.tile.checksums = value
+        raise TypeError(f"fact {fact} has no bytes")
     elif not fact:  # CHECKSUM, which every task has
         if result is task.result and bool(value) != bool(result.checksum):
             job = task.group.job
@@ -52,8 +51,6 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
             else:
                 job.finished_once[task.key] = task.steps
         result.checksum = value
-        if task.tile is not None:
-            task.tile.checksums = b""
         if value:
             task.made = True
         else:

@@ -9,12 +9,9 @@ from heapq import nlargest
 from itertools import chain
 from operator import attrgetter
 
-from msgspec.msgpack import decode
-
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Result, Task, Tile, Worker
+from slackwater.core.state.records import Task, Worker
 from slackwater.protocol.base import Failure
-from slackwater.protocol.clients import Roster
 from slackwater.protocol.observing import MOST_SLOWEST, Seen, Timed
 from slackwater.protocol.views import JobError, TaskTime
 
@@ -58,7 +55,7 @@ def note_parked(task: Task) -> None:
 
 def note_reads(tasks: list[Task]) -> None:
     """Counts what new tasks take."""
-    taken = [task.deps if task.tile is None else _taken(task, task.tile) for task in tasks]
+    taken = [task.deps for task in tasks]
     for result, count in Counter(chain.from_iterable(taken)).items():
         result.reads += count
         if result.reads >= MUCH_READ:
@@ -68,15 +65,6 @@ def note_reads(tasks: list[Task]) -> None:
                 known = (each for each in job.much_read.values() if each.holds or each.children)
                 kept = nlargest(MOST_MUCH_READ, known, attrgetter("reads"))
                 job.much_read = {each.key: each for each in kept}
-
-
-def _taken(task: Task, tile: Tile) -> list[Result]:
-    """The inputs that are not bundles, each once for every member that takes it."""
-    if not (plain := {dep.key: dep for dep in task.deps if dep.task.members == 1}):
-        return []
-    roster = decode(tile.roster, type=Roster)
-    keys = map(roster.sources.__getitem__, chain.from_iterable(roster.takes))
-    return list(filter(None, map(plain.get, keys)))
 
 
 def with_error(first: JobError | None, failure: Failure) -> JobError:

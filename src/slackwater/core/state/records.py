@@ -97,16 +97,6 @@ class Result(Struct, gc=False, eq=False):
 NO_RESULT = Result(0, cast("Task", None), cast("Group", None))
 
 
-class Tile(Struct, gc=False, eq=False):
-    """Which members of a tile's payload a task runs: see `core.scheduler.tiles`."""
-
-    first: int  # the key of the payload's first member,
-    count: int  # and how many it has
-    members: int  # that this task runs, from its own key on
-    roster: bytes
-    checksums: bytes = b""  # of its members' values, while it has a checksum itself
-
-
 class Task(Struct, gc=False, eq=False):
     """A step of a graph. It has one result, unless it is an exchange."""
 
@@ -119,7 +109,6 @@ class Task(Struct, gc=False, eq=False):
     steps: int
     options: Options | None
     result: Result  # its first
-    tile: Tile | None = None
     exchange: Exchange | None = None
     state: int = IDLE
     unchecked: int = 0  # how many of its deps are not yet known to be ready
@@ -145,17 +134,9 @@ class Task(Struct, gc=False, eq=False):
         return IDLE < self.state < DONE or (self.state == DONE and self.exchange is not None)
 
     @property
-    def members(self) -> int:
-        return 1 if self.tile is None else self.tile.members
-
-    @property
     def has_finished(self) -> bool:
         """At least once, though after a restart only its client may know it."""
         return self.made or self.key in self.group.job.finished_once
-
-    @property
-    def may_cut(self) -> bool:
-        return self.tile is not None and self.tile.members > 1 and not self.made
 
     @property
     def in_gang(self) -> bool:
@@ -293,8 +274,6 @@ class Job:
     in_memory: int = 0  # bytes of every copy of its results
     spilled_bytes: int = 0  # and of those that are only on disk
     peak: int = 0
-    unsuited_tiles: int = 0  # cut for their results
-    is_unsuited: bool = False  # so many were that all its tiles are opened
     slowed_by: dict[str, str] = field(default_factory=dict)  # machines, with what was slow there
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`

@@ -59,7 +59,7 @@ class Enrolment:
         self, link_up: Connected, health: link.Health
     ) -> Iterator[link.Inventory | link.Register]:
         running = self._tasks.assigned
-        inventory, settings = self._inventory(), self._settings
+        inventory, settings = self._store.inventory(), self._settings
         page = list(islice(inventory, INVENTORY_PAGE))
         while following := list(islice(inventory, INVENTORY_PAGE)):
             yield link.Inventory(page)
@@ -81,12 +81,6 @@ class Enrolment:
             settings.resource_amounts,
             [key for key, task in running.items() if task.has_seceded],
         )
-
-    def _inventory(self) -> Iterator[link.Held]:
-        members = {made[:2]: made[3] for made in self._tasks.recent}
-        for held in self._store.inventory():
-            held.checksums = members.get((held.key, held.checksum), b"")
-            yield held
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:
         """From here on, freeing a copy that a stranger recorded only makes it unclaimed."""

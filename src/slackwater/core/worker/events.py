@@ -100,6 +100,12 @@ class Sent(Struct, gc=False):
     damaged: bool  # it was read from disk, and failed its checksum
 
 
+class TakenApart(Struct):
+    bundle: Copy
+    members: list[Copy]
+    intact: bool
+
+
 class FoundDamaged(Struct, gc=False):
     """Part of a copy was read from disk without a pin, and failed its checksum."""
 
@@ -141,5 +147,5 @@ class Ended(Struct, gc=False):
 
 NodeEvent = Found | Connected | Signal | Rates | Measured
 PeerEvent = Received | Requested | Lagging | Sent | Awaited
-CopyEvent = Written | Loaded | Checked | PeerEvent | FoundDamaged | ReadBack
+CopyEvent = Written | Loaded | Checked | PeerEvent | FoundDamaged | ReadBack | TakenApart
 Event = ToWorker | NodeEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended | Installed

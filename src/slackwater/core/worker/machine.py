@@ -26,6 +26,7 @@ from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.core.worker.timesheet import Timesheet
+from slackwater.core.worker.unbundling import Unbundling
 from slackwater.core.worker.vouching import Vouching
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
@@ -67,6 +68,7 @@ class WorkerMachine:
         self._seceding = Seceding(store, slots, tasks, self.admission)
         self._acquiring = Acquiring(store, slots, pausing)
         self._vouching = vouching = Vouching(store)
+        self.unbundling = Unbundling(store)
         self._assembling = Assembling(store)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
         self._enrolment = Enrolment(settings, store, tasks)
@@ -83,6 +85,8 @@ class WorkerMachine:
             link.Source: tasks.source,
             link.Acquire: self._acquiring.ask,
             link.Keep: lambda keep: store.keep(keep.key),
+            link.Unbundle: self.unbundling.ask,
+            events.TakenApart: self.unbundling.ended,
             link.Vouch: vouching.ask,
             link.Awaited: store.outbox.append,
             link.WorkerWelcome: self._enrolment.welcomed,

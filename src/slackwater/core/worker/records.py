@@ -35,7 +35,6 @@ class Task:
     least: int = 0  # the memory that it had asked for when it last had to give way
     restarts: int = 0  # times that the user's code was begun again for want of memory
     from_disk: bool = False  # its inputs don't fit both stored and unpickled
-    halted: bool = False  # a tile that has been told to begin no further member
     has_seceded: bool = False  # as far as the scheduler knows
     abandoned: bool = False  # the scheduler has stopped it
     stopped_at: float = 0.0

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections import deque
 
-from slackwater.config.limits import TILE_SHARE
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
@@ -76,10 +75,6 @@ class Slots(Pool):
         order.is_former = task.run.is_former
         if (context := self.setup.context(slot, task.run)) != slot.context:
             slot.context = order.context = context
-        if (run := task.run).members:
-            order.members, order.keys = run.members, [(e.key, e.members) for e in run.inputs]
-            # Twice what the client plans for, as it can only guess.
-            order.most_bytes = 2 * self.share // TILE_SHARE if run.may_cut else 0
         if slot is self.setup.base:
             order.sets_up, order.has_elders = True, self.has_elders(task.run.user)
             self.setup.began(context)

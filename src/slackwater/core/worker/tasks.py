@@ -19,13 +19,12 @@ from slackwater.protocol import tasks as link
 from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_of
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.live import Loaded, Stale
-from slackwater.protocol.memory import FromGate, Halt, Halted, Holding, NeedMemory, Stage
+from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
 from slackwater.protocol.workers import Source
 
 RECENT_RESULTS = 1_024
 MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
 UNWIND_SECONDS = 5.0  # for a cancelled task's `finally` blocks
-LONGEST_TILE_SECONDS = 10.0  # bounds what a fault undoes, and a wait for a later member
 LONG_TASK_SECONDS = 1.0  # between looks at what such a task holds
 
 
@@ -52,9 +51,6 @@ class Tasks:
                 self._slots.became_idle(slot)
             case process.Raised():
                 self.raised(slot, message)
-            case Halted():
-                if slot.task is not None and slot.task.run.key == message.key:
-                    self._cut(slot.task, link.Cut(message.key, message.begun))
             case Output():
                 self._outbox.append(message)
             case NeedMemory():
@@ -91,8 +87,6 @@ class Tasks:
                 self._store.effects.append(Interrupt(slot.index))
             elif now > slot.started + LONG_TASK_SECONDS and slot.waiting_since is None:
                 self._slots.recount(slot, older_than=LONG_TASK_SECONDS)
-            if now > slot.started + LONGEST_TILE_SECONDS:
-                self._halt(slot)
 
     def accept(self, run: link.Run) -> None:
         self._store.eviction.owned(run.key, run.user, run.weight)
@@ -109,8 +103,7 @@ class Tasks:
             return
         stored = [each for each in run.inputs if each.data is None]
         size, usable = sum(footprint(each.size) for each in stored), self._ledger.usable
-        is_divisible = run.steps > 1 or any(each.members > 1 for each in stored)
-        stepwise = is_divisible and size > usable // 2
+        stepwise = run.steps > 1 and size > usable // 2
         copies = run.writes_inputs and size <= usable // 3
         is_crowded = sum(each.size for each in stored if not each.hot) > self._slots.share // 8
         task = Task(run, stored, stepwise, run.scratch, copies, is_crowded, description)
@@ -127,8 +120,6 @@ class Tasks:
             self._slots.queue.insert(0, task)
         else:
             self._enqueue(task)
-            if run.urgent:
-                self._make_way(session_of(run.key))
 
     def recall(self, recall: link.Recall) -> None:
         for task in filter(None, map(self.assigned.get, recall.keys)):
@@ -141,9 +132,7 @@ class Tasks:
                 self.end(task)
                 continue
             for slot in processes:
-                if not recall.stop:
-                    self._halt(slot)
-                elif stops:
+                if stops:
                     self._store.effects.append(Interrupt(slot.index))
 
     def source(self, source: Source) -> None:
@@ -164,14 +153,12 @@ class Tasks:
         if (held := self._store.copies.get(run.key)) is not None and held.number:
             self._leave(slot, result.tainted)  # it may be the last copy, and these bytes may differ
             return self.end(task)
-        if result.cut is not None:
-            self._cut(task, result.cut)
         if result.data is None:
             copy = self._slots.take_output(slot, result.size)
         else:
             copy = Copy(run.key, result.size, 0, data=result.data)
         copy.checksum, copy.ready, copy.next_use = result.checksum, copy.disk < 0, run.next_use
-        copy.basis = basis_of([each.checksum for each in run.inputs], run.members)
+        copy.basis = basis_of([each.checksum for each in run.inputs])
         task.copies_inputs |= result.tainted
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
@@ -183,7 +170,7 @@ class Tasks:
         self._store.add(copy)
         if run.overflow:
             self._store.write_ahead(run.overflow * copy.size)
-        self.recent.append((run.key, copy.checksum, copy.basis, result.checksums))
+        self.recent.append((run.key, copy.checksum, copy.basis))
         self._outbox.append(
             link.Done(
                 run.key,
@@ -199,7 +186,6 @@ class Tasks:
                 meaning=result.meaning,
                 stays=result.stays,
                 drew=result.drew,
-                checksums=result.checksums,
             )
         )
 
@@ -207,8 +193,6 @@ class Tasks:
         task, failure = slot.task, raised.failure
         assert task is not None
         self._leave(slot, raised.tainted)
-        if raised.cut is not None:
-            self._cut(task, raised.cut)
         if failure.cause is Cause.CANCELLED:
             self.restart(task, Reason.WANTED_AGAIN)
         elif failure.cause is Cause.MEMORY:
@@ -244,13 +228,12 @@ class Tasks:
         self, task: Task, reason: Reason, has_run: bool = True, last_words: str = ""
     ) -> None:
         """Queues a task that has left its process, or fails it if it may not start again."""
-        is_tile = task.run.may_cut and task.run.members > 1  # the scheduler opens it, and warns
-        if not task.may_restart(reason) or (has_run and (task.run.once or is_tile)):
+        if not task.may_restart(reason) or (has_run and task.run.once):
             cause = Cause.MEMORY if task.run.once and reason.is_for_memory else reason.cause
             text = last_words or f"was stopped, because {reason.words}"
             return self.end(task, Failure(cause, text))
         task.reasons += (reason,)
-        task.losses_when_staged, task.halted = -1, False
+        task.losses_when_staged = -1
         if has_run and not task.abandoned:
             task.restarts += reason.is_for_memory
             text = f"a task was stopped and will start again, because {reason.words}"
@@ -298,27 +281,6 @@ class Tasks:
         queue = self._slots.queue
         while len(queue) > keep and not (queue[-1].run.sets_up and self._store.connected):
             self.end(queue.pop())
-
-    def _halt(self, slot: Process) -> bool:
-        """Has a running tile give back its tail. False if there is none."""
-        task = slot.task
-        if task is None or task.halted or not (task.run.may_cut and self._store.connected):
-            return False
-        task.halted = True
-        self._slots.tell(slot, Halt(task.run.key))
-        return True
-
-    def _make_way(self, session: int) -> None:
-        """So that an urgent task waits for one member of another client's tile, not for all."""
-        running = [(slot, slot.task.run.key) for slot in self._slots.all if slot.task]
-        for slot, key in running if len(running) >= self._slots.count else ():
-            if session_of(key) != session and self._halt(slot):
-                return
-
-    def _cut(self, task: Task, cut: link.Cut) -> None:
-        if cut.members < task.run.members or cut.failure is not None:
-            task.run.members = cut.members
-            self._outbox.append(cut)
 
     def _enqueue(self, task: Task) -> None:
         """Sessions take turns as their tasks arrive; within one, the lower order goes first."""

@@ -6,14 +6,11 @@ from collections.abc import Iterator
 from functools import cached_property
 from itertools import islice
 
-from msgspec.msgpack import decode
-
 from slackwater.core.scheduler.accounts.account import AT_WORK, Account
 from slackwater.core.scheduler.accounts.jobs import job_view
 from slackwater.core.scheduler.placement.constraints import has_resources, resources_of, tied_to
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import QUEUED, RESERVING, Group, Job, Task, Worker
-from slackwater.protocol.clients import Roster
 from slackwater.protocol.views import JobView, Obstacle, Straggler, TaskTime
 
 STRAGGLING = 4  # times as long as the tasks like it
@@ -51,7 +48,7 @@ class Outlook:
             if (task := worker.task(seen.key)) is None or age > STALE_SECONDS:
                 del group.long_running[worker]
                 continue
-            name = seen.step or _member_name(task, seen.member)
+            name = seen.step or task.name
             if not any(each.name == name for each in group.report.slowest) or task.made:
                 yield TaskTime(name, worker.name, seen.seconds + age, running=True)
 
@@ -137,10 +134,3 @@ def _work(job: Job, cluster: Cluster) -> tuple[float, list[tuple[float, float]]]
     if (unsent := job.declared - job.received) > 0:
         to_do.append((unsent, spent / sum(group.report.tasks for group in costs)))
     return spent, to_do
-
-
-def _member_name(task: Task, member: int) -> str:
-    if (tile := task.tile) is None:
-        return task.name
-    place = task.key - tile.first + min(member, tile.members - 1)
-    return decode(tile.roster, type=Roster).names[place]

@@ -88,9 +88,9 @@ class Durable:
             case Shelf.BATCH if value is None:
                 self._drop_batch(name)
             case Shelf.BATCH:
-                self._add_batch(name, value, size)
+                self._add_batch(name, self._engine.old_tiles.expand(value), size)
             case Shelf.FACTS:
-                for fact, key, argument in value or ():
+                for fact, key, argument in self._engine.old_tiles.translate(value or ()):
                     if result := self._cluster.result(key):
                         self.holds.apply(result, fact, argument)
             case Shelf.DATASET:
@@ -120,6 +120,7 @@ class Durable:
 
     def end_replay(self) -> None:
         """Ends the sessions that only tasks and facts mention: they had left."""
+        self._engine.old_tiles.open_all()
         for number in sorted(self._cluster.sessions.keys() - self.sessions.keys()):
             self.apply(Record(Shelf.SESSION, number, None))
 
@@ -160,8 +161,10 @@ class Durable:
             self._quota.charge(LITERAL, literal, session.principal.name, length)
 
     def _drop_batch(self, key: int) -> None:
-        if (batch := self.batches.pop(key, None)) and batch.live:
-            self._engine.batches.drop(batch)
+        if batch := self.batches.pop(key, None):
+            self._engine.old_tiles.batch_gone(batch)
+            if batch.live:
+                self._engine.batches.drop(batch)
         self.files.batch_gone(key)
         self._quota.refund(Shelf.BATCH, key)
 

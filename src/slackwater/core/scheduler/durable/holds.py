@@ -13,7 +13,7 @@ from slackwater.core.state.records import Result, Session
 from slackwater.protocol.base import Failure
 
 _HOLDS = {Fact.HELD, Fact.WANTED, Fact.RELEASED, Fact.DETACHED, Fact.CONTAINS}
-_APPLIED_HERE = {*_HOLDS, Fact.SAVED, Fact.CUT}
+_APPLIED_HERE = {*_HOLDS, Fact.SAVED}
 
 
 class Holds:
@@ -25,8 +25,6 @@ class Holds:
         self._delivery = engine.delivery
         self._quota = engine.quota
         self._saving = engine.saving
-        self._tiles = engine.tiles
-        self._tiles.hold = self.hold
         engine.recovery.end_detached = self._end_finished
         self.detached: dict[int, Result] = {}
         self._by_row: dict[tuple[int, int], list[Result]] = {}
@@ -44,8 +42,6 @@ class Holds:
         elif fact == Fact.SAVED:
             self._lifecycle.save(result, value)
             self._quota.charge(LITERAL, result.key, result.group.session.principal.name, value)
-        elif fact == Fact.CUT:
-            self._tiles.apply(result.task, value)
         elif fact == Fact.CONTAINS:
             if inner := self._cluster.result(value):
                 self._lifecycle.contain(result, inner)

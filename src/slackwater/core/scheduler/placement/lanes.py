@@ -41,7 +41,7 @@ class Lane(Queue):
     def foreseen(self, head: Task) -> int:
         """The tasks of this round and all later ones."""
         unsent = max(head.group.job.declared - head.group.job.received, 0)
-        return self.dealt + len(self) + unsent // (TASKS_A_ROOT * head.members)
+        return self.dealt + len(self) + unsent // TASKS_A_ROOT
 
 
 class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):

@@ -298,12 +298,6 @@ EXPORT int slackwater_begin_storing(void) {
     return !page->denied;
 }
 
-/* Likewise with `halt` and `begun`. */
-EXPORT int slackwater_begin_member(void) {
-    page->begun++;
-    return !page->halt;
-}
-
 EXPORT int64_t slackwater_pending(void) { return page->denied ? 0 : pending; }
 
 EXPORT void slackwater_hold(int64_t size) { held_for_forks += size; }

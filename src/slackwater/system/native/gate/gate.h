@@ -71,8 +71,6 @@ struct page {
     cell peak;    /* of the total without it, */
     cell waited;  /* and microseconds spent waiting, since the latest task began */
     cell stage;   /* protocol.memory.Stage */
-    cell begun;   /* members of the running tile, */
-    cell halt;    /* which begins no more once the worker has set this */
     cell in_task;
     cell lease;  /* until when tasks may run, in microseconds of CLOCK_BOOTTIME, */
     cell fenced; /* which counts while the root has this set */
