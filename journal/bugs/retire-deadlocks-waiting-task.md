@@ -1,6 +1,6 @@
 # Retiring the only worker deadlocks a task that waits for its children
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** `slackwater retire` of the only worker, while a task there submits a child and
@@ -9,6 +9,6 @@ Status: open
   worker to go back to work.
 - **Cause:** `core/replicas/orders.py` (`_is_stuck`) counts any task on the worker as progress, even
   one that only waits, before it asks whether anyone is staying.
-- **Fix:** not tried yet
+- **Fix:** A task that has seceded counts as progress only while another worker is staying.
 - **Cost:** none
 - **Test:** `tests/found/test_retire_deadlocks_waiting_task.py::test_a_retirement_that_cannot_finish_gives_the_worker_back`

@@ -1,6 +1,6 @@
 # A worker that is stopped exits at `drain_timeout` with results unwritten
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** What a worker can't hand over within `drain_timeout` should go to its spill folder.
@@ -9,6 +9,7 @@ Status: open
   60 s to write (16 GB at 250 MB/s).
 - **Cause:** `core/worker/departure.py` lets the worker exit at the deadline, whatever `_save` has
   left to write.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** The deadline ends the wait for tasks and the scheduler. Writing goes on until it is done,
+  or the disk finishes nothing for 5 s and as long as its writes would take at 10 MiB/s.
+- **Cost:** A worker may exit later than `drain_timeout`.
 - **Test:** `tests/found/test_short_drain_saves_nothing.py::test_what_is_not_handed_over_in_time_is_written`
