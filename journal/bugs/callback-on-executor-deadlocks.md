@@ -1,13 +1,13 @@
 # A done-callback that waits on `get_executor()` stops every callback of its client
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the clients and connectors
 - **Showed as:** A done-callback calls `executor.submit(...).result()`. It waits for ever, and so do
   the client's later callbacks and executor results. It works on dask.distributed.
 - **Cause:** `client/connection.py` has one callback thread, and `client/executor.py` (`submit`)
   delivers results only through it.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** An executor delivers its results on a thread of its own.
+- **Cost:** None.
 - **Test:**
   `tests/found/test_callback_on_executor_deadlocks.py::test_a_callback_may_wait_for_an_executor`

@@ -1,6 +1,6 @@
 # `async for` over `as_completed` loses a result when a step is cancelled
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the clients and connectors
 - **Showed as:** On an asynchronous client, `asyncio.wait_for(anext(completed), t)` over
@@ -9,7 +9,7 @@ Status: open
   dask.distributed yields them all.
 - **Cause:** `client/waiting.py`, `as_completed.__anext__`, takes the future off `_ready` before it
   awaits the fetch, and does not put it back when it is cancelled.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A step that is cancelled puts its future back at the front.
+- **Cost:** None.
 - **Test:**
   `tests/found/test_cancelled_anext_drops_result.py::test_a_timed_out_step_loses_no_result`

@@ -1,6 +1,6 @@
 # joblib calls that write into a shared memory map write into copies
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the clients and connectors
 - **Showed as:** joblib's own recipe for shared output, a writable `np.memmap` given to each call,
@@ -9,7 +9,10 @@ Status: open
   name.
 - **Cause:** `client/joblib_backend.py` (`_share`, `submit`) pickles or scatters the map by value,
   and has no check like that of `graph/hazards.py`.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** An argument that is mapped for writing is mapped again by a worker that sees the same
+  file on the same machine (`client/shared_maps.py`). Machines don't share a file's pages, so
+  another gets a read-only copy, and a write raises. A map inside another object still goes by
+  value.
+- **Cost:** On other machines, such an argument can't be used as scratch space.
 - **Test:**
-  `tests/found/test_joblib_memmap_writes_vanish.py::test_writes_to_a_memory_map_arrive_or_are_refused`
+  `tests/found/test_joblib_memmap_writes_vanish.py::test_writes_to_a_memory_map_arrive`

@@ -1,6 +1,6 @@
 # `to_zarr` with a relative path leaves an array of zeros
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the clients and connectors
 - **Showed as:** The client's working folder is not the workers' (workers that are separate
@@ -11,7 +11,7 @@ Status: open
 - **Cause:** Zarr's `LocalStore` keeps its root as it was given. `graph/hazards.py` (`_store_chunk`,
   `_check_target`) neither makes it absolute in the client nor refuses a store that lacks the
   array's metadata.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A local Zarr store is pickled with its absolute path, as fsspec's and xarray's paths are.
+- **Cost:** Workers must see the store at the client's absolute path.
 - **Test:**
   `tests/found/test_relative_zarr_path_reads_zeros.py::test_to_zarr_writes_where_the_client_means`

@@ -5,15 +5,7 @@ import queue
 import pytest
 
 
-@pytest.mark.parametrize(
-    "by_executor",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="the one callback thread waits")
-        ),
-    ],
-)
+@pytest.mark.parametrize("by_executor", [False, True])
 def test_a_callback_may_wait_for_an_executor(fleet, by_executor):
     client, answers = fleet.start(workers=1), queue.Queue()
     submit = client.get_executor().submit if by_executor else client.submit

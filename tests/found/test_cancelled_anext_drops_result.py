@@ -9,15 +9,7 @@ from slackwater import Client, as_completed, wait
 from tests.cluster.fleet import TOKEN
 
 
-@pytest.mark.parametrize(
-    "first_timeout",
-    [
-        60,
-        pytest.param(
-            0.0001, marks=pytest.mark.xfail(strict=True, reason="a cancelled fetch is dropped")
-        ),
-    ],
-)
+@pytest.mark.parametrize("first_timeout", [60, 0.0001])
 def test_a_timed_out_step_loses_no_result(fleet, first_timeout):
     fleet.start(workers=1)
 

@@ -6,15 +6,7 @@ import pytest
 zarr = pytest.importorskip("zarr")
 
 
-@pytest.mark.parametrize(
-    "is_relative",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="chunks go to the workers' folder")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_relative", [False, True])
 def test_to_zarr_writes_where_the_client_means(fleet, tmp_path, monkeypatch, is_relative):
     fleet.start(workers=1, cap="512MiB")
     client = fleet.client(set_as_default=True)

@@ -183,10 +183,12 @@ class Connection(MaybeAsynchronous):
             session.holds.end(piece, Failure(Cause.CANCELLED, text))
             session.commit(Cancel(UNNUMBERED, piece))
 
-    def call_back(self, function: Callable[..., object], *args: Any) -> None:
+    def call_back(
+        self, function: Callable[..., object], *args: Any, on: ThreadPoolExecutor | None = None
+    ) -> None:
         """Runs users' callbacks in order, where they can wait without stalling the link."""
         try:
-            self._callbacks.submit(function, *args)
+            (on or self._callbacks).submit(function, *args)
         except RuntimeError:  # the client or the interpreter has shut down
             if self.link.session.error is not None:
                 function(*args)

@@ -19,6 +19,8 @@ class ClientExecutor(concurrent.futures.Executor):
     def __init__(self, submit: Submit) -> None:
         self._submit = submit
         self._lock = threading.Lock()
+        # Not the client's thread for callbacks, since one of those may be waiting for a result.
+        self._deliveries = concurrent.futures.ThreadPoolExecutor(1, "slackwater-executor")
         self._unfinished: set[Standard[Any]] = set()
         self._shut_down = False
 
@@ -29,7 +31,9 @@ class ClientExecutor(concurrent.futures.Executor):
                 raise RuntimeError("cannot schedule new futures after shutdown")
             remote = self._submit(fn, args, kwargs)
             self._unfinished.add(standard)
-        remote.add_done_callback(partial(_deliver, standard))
+        remote.watch(
+            partial(remote.client.call_back, _deliver, standard, remote, on=self._deliveries)
+        )
         standard.add_done_callback(partial(self._ended, remote))
         return standard
 

@@ -15,6 +15,7 @@ from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
 from slackwater.client import defaults
 from slackwater.client.futures import Future
+from slackwater.client.shared_maps import as_shared, opened
 from slackwater.config.limits import MIB
 from slackwater.graph.batch import REDUCE_HANDLE, notice
 from slackwater.serialization import serialize
@@ -31,7 +32,9 @@ def run_calls(calls: list[list[Any]]) -> list[Any]:
         worker.task.may_repeat_draws = True
     with parallel_config(backend="sequential"):  # a slot is one core
         return [
-            (getattr(*function) if type(function) is list else function)(*args, **kwargs)
+            (getattr(*function) if type(function) is list else function)(
+                *map(opened, args), **{name: opened(each) for name, each in kwargs.items()}
+            )
             for function, args, kwargs in calls
         ]
 
@@ -70,7 +73,9 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         return max(sum(self.client.nthreads().values()), 2)  # with 1, joblib would run it here
 
     def submit(self, func: Any, callback: Callable[[Future[Any]], object]) -> Future[Any]:
-        share = self._share
+        def share(argument: Any) -> Any:
+            return as_shared(argument, self._share(argument))
+
         calls = [
             [
                 self._share_function(function),

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -130,8 +131,17 @@ class as_completed:
         while not (futures := self._take(block=False, most=1)):
             if not await in_thread(self._await_ready):
                 raise StopAsyncIteration
-        present = partial(self._present, futures[0], self._ready)
-        return await in_turn(present) if self.with_results else present()
+        if not self.with_results:
+            return futures[0]
+        ready, caller = self._ready, asyncio.current_task()
+        try:
+            return await in_turn(partial(self._present, futures[0], ready))
+        except asyncio.CancelledError:
+            if caller is not None and caller.cancelling():  # as at a timeout: it is still to come
+                with self._changed:
+                    ready.appendleft(futures[0])
+                    self._changed.notify_all()
+            raise
 
     def next_batch(self, block: bool = True) -> list[Any]:
         """All that are ready. With `block`, waits for one, and raises StopIteration at the end."""

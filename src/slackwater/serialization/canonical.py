@@ -172,6 +172,14 @@ def load_torch_storage(data: Any, dtype: Any, device: Any) -> Any:
     return torch.TypedStorage(wrap_storage=whole.to(device=device), dtype=typed, _internal=True)
 
 
+def _local_store(store: Any) -> Any:
+    """Another process has another working folder."""
+    if store.root.is_absolute():
+        return NotImplemented
+    make, arguments, state, *_ = store.__reduce_ex__(5)
+    return make, arguments, state | {"root": store.root.absolute()}
+
+
 _STORED: dict[tuple[str, str], Reducer] = {
     ("dask", "SerializableLock"): reduce_lock,
     ("xarray", "SerializableLock"): reduce_lock,
@@ -187,6 +195,7 @@ _STORED: dict[tuple[str, str], Reducer] = {
     ("pandas", "ArrowExtensionArray"): _arrow_column,
     ("pyarrow", "Array"): _arrow_array,
     ("scipy", "cKDTree"): _kd_tree,
+    ("zarr", "LocalStore"): _local_store,
     ("torch", "TypedStorage"): _torch_storage,
     ("torch", "UntypedStorage"): _torch_storage,
 }

@@ -31,10 +31,13 @@ def has_ended(process: Process) -> bool:
     return int(fields[_STARTED]) != process.started or (fields[0], fields[_THREADS]) == ("Z", "1")
 
 
+def boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
 def _place() -> str:
     """The same for all processes among which a pid means the same."""
-    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    return f"{os.uname().nodename} {boot} {os.readlink('/proc/self/ns/pid')}"
+    return f"{os.uname().nodename} {boot_id()} {os.readlink('/proc/self/ns/pid')}"
 
 
 def _stat(pid: str) -> list[str]:
