@@ -1,6 +1,6 @@
 # Two workers with one contact address evict each other for ever
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** Two workers have different names and the same `contact_address` and port, as from a
@@ -8,6 +8,7 @@ Status: open
   names the mistake.
 - **Cause:** `core/scheduler/links.py` checks for a live rival only by name, and
   `core/scheduler/membership.py` ends whoever has the address.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A newcomer with a live worker's address waits for that worker's next heartbeat, as a
+  namesake does, and is then refused with the reason.
+- **Cost:** A worker that takes the address of one that died silently joins up to 4 s later.
 - **Test:** `tests/found/test_workers_at_one_address_evict_each_other.py::test_a_second_worker_at_one_address_is_refused`

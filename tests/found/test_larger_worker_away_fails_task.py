@@ -9,7 +9,6 @@ from slackwater import wait
 from tests.cluster.fleet import given_up
 
 
-@pytest.mark.xfail(strict=True, reason="a task is too large if the large worker is away just then")
 @pytest.mark.parametrize("fault", ["freeze", "kill"])
 def test_a_large_task_waits_for_the_large_worker_to_return(fleet, fault):
     client = fleet.start(1)

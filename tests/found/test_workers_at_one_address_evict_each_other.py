@@ -1,11 +1,8 @@
 """A shared file of settings gives two workers one contact address."""
 
-import pytest
-
 from tests.deploy.processes import eventually, free_port
 
 
-@pytest.mark.xfail(strict=True, reason="each takes the other for its own dead predecessor")
 def test_a_second_worker_at_one_address_is_refused(fleet):
     flags = f"--port={free_port()}", "--contact-address=127.0.1.1"
     client = fleet.start(workers=1, flags=flags)

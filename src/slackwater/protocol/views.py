@@ -66,7 +66,7 @@ class LostWorker(Struct):
 
 
 class AwaitedWorker(Struct):
-    """A lost worker that may be back with results that can't be made again."""
+    """A lost worker that may be back with results that no other has or can make."""
 
     name: str
     address: str

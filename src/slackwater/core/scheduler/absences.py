@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
-from math import inf
 
 import xxhash
 
 from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.tuning import RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
 from slackwater.core.state.stored import Shelf, StoredWorker
@@ -18,8 +18,12 @@ from slackwater.protocol.coordination import Process
 class Absence:
     worker: StoredWorker
     copies: dict[int, int]  # checksums by key
-    since: float  # on the clock of time spent listening,
-    until: float = inf  # which ends it only once its process is seen to have ended
+    since: float  # on the clock of time spent listening
+    has_ended: bool = False  # its process has, though another may be started in its place
+
+
+def _stored(worker: Worker) -> StoredWorker:
+    return StoredWorker(worker.name, worker.address, worker.identity, worker.memory_limit)
 
 
 def _row(name: str) -> int:
@@ -44,13 +48,13 @@ class Absences:
         for absence in list(self._absent.values()):
             if absence.worker.name == worker.name or absence.worker.address == worker.address:
                 self._end(absence)
-        self._store(worker.name, StoredWorker(worker.name, worker.address, worker.identity))
+        self._store(worker.name, _stored(worker))
 
     def left(self, worker: Worker, results: list[Result]) -> None:
         """It had these. Copies that others have count too, since those may be lost next."""
         copies = {each.key: each.checksum for each in results if not each.literal}
-        stored = StoredWorker(worker.name, worker.address, worker.identity)
-        self._absent[worker.name] = Absence(stored, copies, self._listened)
+        has_ended = worker.name in self._cluster.drained
+        self._absent[worker.name] = Absence(_stored(worker), copies, self._listened, has_ended)
 
     def restarted(self) -> None:
         """At the end of recovery. A worker that is not back may have any result that is needed."""
@@ -63,16 +67,21 @@ class Absences:
 
     def holder(self, result: Result, last: Absence | None = None) -> Absence | None:
         """A worker that may be back with this result. `last` is the previous answer."""
-        if last is not None and self._absent.get(last.worker.name) is last:
+        if last is not None and last.copies and self._absent.get(last.worker.name) is last:
             return last
         key, absences = result.key, self._absent.values()
         return next((each for each in absences if each.copies.get(key) == result.checksum), None)
 
+    def larger(self, cap: int, names: list[str]) -> Absence | None:
+        """A worker with more memory that may be back. With `names`, it must be one of those."""
+        pool = [each for name in names for each in self.named(name)]
+        absences = pool if names else self._absent.values()
+        return next((each for each in absences if each.worker.memory_limit > cap), None)
+
     def process_ended(self, process: Process) -> None:
-        """It may yet be started again, with its spill folder."""
         for absence in self._absent.values():
             if absence.worker.process == process:
-                absence.until = absence.since + self._cluster.settings.worker_timeout
+                absence.has_ended = True
 
     def named(self, name: str) -> list[Absence]:
         """Those with this name, address or host."""
@@ -91,8 +100,14 @@ class Absences:
 
     def tick(self, listened: float) -> None:
         self._listened += listened
-        find, left = self._cluster.result, chores.TASKS_AT_ONCE
+        if not self._absent:
+            return
+        cluster, find, left = self._cluster, self._cluster.result, chores.TASKS_AT_ONCE
+        least = min((each.memory_limit for each in cluster.workers.values()), default=0)
         for absence in list(self._absent.values()):
+            ended_for = self._listened - absence.since if absence.has_ended else 0.0
+            if ended_for > cluster.settings.worker_timeout:  # to start with its spill folder
+                absence.copies = {}
             copies = absence.copies
             while copies and left:
                 key, checksum = copies.popitem()
@@ -100,7 +115,8 @@ class Absences:
                     copies[key] = checksum
                     break
                 left -= 1
-            if not copies or absence.until < self._listened:
+            is_missed = absence.worker.memory_limit > least and ended_for < RETURN_SECONDS
+            if not (copies or is_missed):
                 self._end(absence)
 
     def _end(self, absence: Absence) -> None:

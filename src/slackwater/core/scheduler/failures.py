@@ -5,11 +5,11 @@ from __future__ import annotations
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from math import inf
 
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.absences import Absence, Absences
 from slackwater.core.scheduler.accounts import note_failure
+from slackwater.core.scheduler.placement.constraints import candidates, tied_to
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.scheduler.tuning import RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
@@ -21,11 +21,12 @@ from slackwater.protocol.coordination import Process
 
 @dataclass(slots=True)
 class _Wait:
-    """What a MISSING task fails with, unless its result comes back."""
+    """What a MISSING task fails with, unless its result or a larger worker comes back."""
 
     failure: Failure
     is_own: bool
     holder: Absence | None = None
+    cap: int = 0  # that it does not fit, if it waits for a worker with more
 
 
 def _may_run_again(task: Task, failure: Failure) -> bool:
@@ -41,7 +42,7 @@ class Failures:
 
     If a copy is still on record, that copy is used. If one left with a worker, the task is MISSING
     until that worker is back or known to be gone. Even after that, the original's return clears
-    the failure.
+    the failure. A task that lacks memory waits in the same way for a larger worker.
     """
 
     report_job: Callable[[Job, Failure], None]  # see Delivery
@@ -61,7 +62,7 @@ class Failures:
         if task.state < FAILED:
             failure.task = failure.task or task.name
             self._states.recall(task, stop=False)
-            if not self._spared(task, failure, own=True):
+            if not (self._spared(task, failure, own=True) or self._awaits_room(task, failure)):
                 self.condemn(task, failure)
 
     def condemn(self, task: Task, failure: Failure) -> None:
@@ -171,7 +172,7 @@ class Failures:
 
     def suspects(self) -> list[Process]:
         """Those of them that may have ended."""
-        unseen = (each.worker.process for each in self.awaited() if each.until == inf)
+        unseen = (each.worker.process for each in self.awaited() if not each.has_ended)
         return list(filter(None, unseen))
 
     def tick(self, listened: float) -> None:
@@ -181,6 +182,12 @@ class Failures:
         for task, wait in list(self._missing.items()):
             if task.state != MISSING:
                 del self._missing[task]
+            elif wait.cap and (larger := self._larger(task, wait.cap)):
+                self._cluster.steered[task.key] = larger
+                self._states.wait_again(task)
+            elif wait.cap:
+                if not self._larger_may_return(task, wait):
+                    self.condemn(task, wait.failure)
             elif not (task.result.checksum and self._may_return(task, wait)):
                 del self._missing[task]
                 (self.fail if wait.is_own else self.inherit)(task, wait.failure)
@@ -188,6 +195,29 @@ class Failures:
     def _may_return(self, task: Task, wait: _Wait) -> bool:
         wait.holder = self.absences.holder(task.result, wait.holder)
         return wait.holder is not None or self._after_restart > 0
+
+    def _awaits_room(self, task: Task, failure: Failure) -> bool:
+        if failure.cause is not Cause.MEMORY or task.in_gang or not (task.active and task.needed):
+            return False
+        here = list(candidates(self._cluster, task))
+        staying = [each for each in here if not each.retiring] or here
+        wait = _Wait(failure, True, cap=max((each.memory_limit for each in staying), default=0))
+        if not (wait.cap and self._larger_may_return(task, wait)):
+            return False
+        if task.state != MISSING:
+            self._states.set_aside(task, MISSING)
+        self._missing[task] = wait
+        return True
+
+    def _larger(self, task: Task, cap: int) -> list[str]:
+        able = candidates(self._cluster, task)
+        return [each.name for each in able if each.memory_limit > cap and not each.retiring]
+
+    def _larger_may_return(self, task: Task, wait: _Wait) -> bool:
+        """One that is retiring may only be restarting."""
+        wait.holder = self.absences.larger(wait.cap, tied_to(task))
+        able = candidates(self._cluster, task)
+        return wait.holder is not None or any(each.memory_limit > wait.cap for each in able)
 
     def _spared(self, task: Task, failure: Failure, own: bool) -> bool:
         result = task.result

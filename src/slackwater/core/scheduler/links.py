@@ -127,13 +127,16 @@ class Links:
             return
         if mismatch := python_mismatch("it", hello.versions, self.identity.versions):
             return self._reject(link, Rejected(mismatch))
-        rival = self._cluster.workers.get(hello.name)
-        if rival is not None and rival.process != hello.process and rival.address != hello.address:
+        if (rival := self._rival(hello)) is not None:
             if newcomer.namesake_heard is None:
                 newcomer.namesake_heard = rival.heard if newcomer.waited else None
                 return
             if rival.heard != newcomer.namesake_heard:
-                return self._reject(link, Rejected(f"another worker is named {hello.name!r}"))
+                is_address = rival.address == hello.address
+                what = (
+                    f"has the address {hello.address}" if is_address else f"is named {hello.name!r}"
+                )
+                return self._reject(link, Rejected(f"another worker {what}"))
             if newcomer.waited < self._cluster.settings.worker_timeout:
                 return
         del self._newcomers[link]
@@ -147,6 +150,18 @@ class Links:
         self._names.introduce(worker)
         if newcomer.later:
             self._engine.worker_said(worker, newcomer.later)
+
+    def _rival(self, hello: workers.Register) -> Worker | None:
+        """Another process with its name or address, which may be alive."""
+        rival = self._cluster.workers.get(hello.name) or self._cluster.addresses.get(hello.address)
+        if rival is None or rival.process == hello.process:
+            return None
+        if (rival.name, rival.address) != (hello.name, hello.address):
+            return rival
+        # With both, it is most likely a restart, whose results must not be called lost meanwhile.
+        old, new = rival.identity, hello.identity
+        is_twin = old and new and not self._engine.membership.is_expected_back(rival)
+        return rival if is_twin else None
 
     def _welcome_client(self, link: Link, hello: clients.ClientHello, ticket: int) -> None:
         if self._is_fenced(link, hello.superseded):

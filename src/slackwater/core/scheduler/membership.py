@@ -233,6 +233,9 @@ class Membership:
         else:
             self.leave(worker, "its connection closed")
 
+    def is_expected_back(self, worker: Worker) -> bool:
+        return worker in self._expected_back
+
     def _note_contact(self) -> None:
         """Workers hang up on a scheduler that has long been stalled or cut off, and call again."""
         now, timeout = self._cluster.now, self._cluster.settings.worker_timeout

@@ -4,9 +4,7 @@ from slackwater.config.limits import MIB, STALL_SECONDS
 
 # --- Workers that fail
 
-RETURN_SECONDS = (
-    30.0  # after a restart, for workers that are started again with their spill folders
-)
+RETURN_SECONDS = 30.0  # for a worker to be started again, after a restart or if it was the largest
 LEASE_SHARE = 7 / 8  # of the time for which a lease is honoured, that its worker may use
 LONGEST_LEASE_SECONDS = 20.0  # for a slow link; as long as its silence may be excused
 LINGERING_SECONDS = 0.5  # after which a run that its task has left counts as taking a slot

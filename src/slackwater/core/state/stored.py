@@ -117,6 +117,7 @@ class StoredWorker(Struct, array_like=True):
     name: str
     address: str
     process: Process | None
+    memory_limit: int = 0
 
 
 class StoredFolder(Struct, array_like=True):
