@@ -182,6 +182,32 @@ def test_a_merge_with_one_sides_index_is_sliced(monkeypatch, seed):
     assert run.called
 
 
+def in_rows(frame, names):
+    """With a block of floats as a matrix has them, each row in one piece."""
+
+    def widened(part):
+        matrix = np.outer(part[names[-1]], np.arange(1, 10) / 7)
+        floats = pd.DataFrame(
+            matrix, part.index, [names[-1] + each for each in "123456789"], copy=False
+        )
+        return pd.concat([part[["k", names[0]]], floats], axis=1)
+
+    return frame.map_partitions(widened)
+
+
+@pytest.mark.parametrize("cap", [20_000, 1 << 30])
+@pytest.mark.parametrize("seed", range(8 * ROUNDS))
+def test_floats_that_lie_row_by_row_are_added_as_dask_adds_them(monkeypatch, seed, cap):
+    pick = random.Random(seed)
+    large = in_rows(table(pick, KEYS["integers"], "axu", 100, 0.7, [5]), "axu")
+    small = table(pick, KEYS["integers"], "byv", 4, 0, [3, 5])[["k", "b"]]
+    left, right = (large, small)[:: pick.choice([1, -1])]
+    merged = left.merge(right, HOWS[seed % 4], on="k", broadcast=False)
+    floats = merged[[f"u{each}" for each in "123456789"]]
+    monkeypatch.setattr(sliced, "memory_limit", lambda: cap)
+    check(floats.sum if seed // 4 % 2 else lambda: floats.sum(axis=1), describe, all_hops=[1])
+
+
 def largest_merge(monkeypatch, build, hops=1):
     """The most bytes that a pair of slices gave, under a cap of 2 MiB."""
     sizes, merge_of = [], sliced._Run._merge_of

@@ -15,7 +15,7 @@ import pandas as pd
 
 from slackwater.exchange import sharing
 from slackwater.exchange.rows import Column, Fixed, Objects, Rows, Text
-from slackwater.serialization import canonical
+from slackwater.serialization import canonical, in_former_way
 
 _MASKED = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
 _TIMES = (pd.arrays.DatetimeArray, pd.arrays.TimedeltaArray, pd.arrays.PeriodArray)
@@ -25,6 +25,8 @@ _IN_NUMPY = (pd.arrays.NumpyExtensionArray, pd.arrays.StringArray)
 def is_flat(frame: Any, with_index: bool) -> bool:
     """Whether the frame has a flat form, and concatenating its like only puts rows end to end."""
     if not _is_plain(frame) or (with_index and is_inferred(frame.index)):
+        return False
+    if sharing.by_rows(frame) and not in_former_way.get():
         return False
     return all(
         type(array) in _MASKED + _TIMES + _IN_NUMPY

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import json
 from collections import defaultdict
-from collections.abc import Hashable, Iterable
+from collections.abc import Container, Hashable, Iterable
 from typing import Any
 
 import numpy as np
@@ -22,6 +22,18 @@ def groups_of(frame: Any) -> Groups:
     blocks = (each for each in frame._mgr.blocks if isinstance(each.dtype, np.dtype))
     places = (each.mgr_locs.as_array.tolist() for each in blocks)
     return sorted(sorted(each) for each in places if len(each) > 1)
+
+
+def by_rows(frame: Any) -> set[int]:
+    """The places of floats whose block has each row in one piece. NumPy adds those another way."""
+    blocks = (each for each in frame._mgr.blocks if isinstance(each.dtype, np.dtype))
+    return {
+        place
+        for each in blocks
+        if each.dtype.kind in "fc" and each.ndim == 2 and min(each.shape) > 1
+        if abs(each.values.strides[0]) < abs(each.values.strides[1])
+        for place in each.mgr_locs.as_array.tolist()
+    }
 
 
 def concatenated(groups: Groups, dtypes: Iterable[Any]) -> Groups:
@@ -43,8 +55,21 @@ def common(one: Groups, other: Groups) -> Groups:
 class Blocks:
     """A frame that is filled a column at a time. Its columns' labels are their places."""
 
-    def __init__(self, groups: Groups, dtypes: list[Any], rows: int, empty: Any = np.empty) -> None:
-        self._blocks = [(each, empty((len(each), rows), dtypes[each[0]])) for each in groups]
+    def __init__(
+        self,
+        groups: Groups,
+        dtypes: list[Any],
+        rows: int,
+        empty: Any = np.empty,
+        in_rows: Container[int] = (),
+    ) -> None:
+        """`in_rows` is as `by_rows` gives it."""
+
+        def block_for(group: list[int]) -> Any:
+            shape, dtype = (len(group), rows), dtypes[group[0]]
+            return empty(shape[::-1], dtype).T if group[0] in in_rows else empty(shape, dtype)
+
+        self._blocks = [(each, block_for(each)) for each in groups]
         self._others: dict[int, Any] = {}
         self._places = list(range(len(dtypes)))
         # Where the columns that share a block go. They can be written there directly.
@@ -70,11 +95,11 @@ class Blocks:
         return pd.concat(blocks + rest, axis=1)[self._places] if blocks else rest[0]
 
 
-def regrouped(frame: Any, groups: Groups) -> Any:
+def regrouped(frame: Any, groups: Groups, in_rows: Container[int] = ()) -> Any:
     """The same columns in these blocks, as far as their types agree."""
     dtypes = list(frame.dtypes)
     alike = _grouped((each, at) for at, each in enumerate(dtypes) if isinstance(each, np.dtype))
-    blocks = Blocks(common(groups, alike), dtypes, len(frame))
+    blocks = Blocks(common(groups, alike), dtypes, len(frame), in_rows=in_rows)
     for place, (_, column) in enumerate(frame.items()):
         blocks.put(place, column.reset_index(drop=True))
     return blocks.frame().set_axis(frame.index).set_axis(frame.columns, axis=1)

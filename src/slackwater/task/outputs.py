@@ -22,6 +22,10 @@ _BOUNCE_BYTES = MIB
 _WINDOW_BYTES = max(256 * KIB, 4 * PAGE)  # of the bounce buffer, read at once for a small input
 
 
+class NoRoomError(Exception):
+    """The worker's disk is full or broken, which is no fault of the task's."""
+
+
 def write_all(descriptor: int, offset: int, parts: list[memoryview]) -> None:
     for start in range(0, len(parts), _MAX_PARTS):
         written = os.pwritev(descriptor, batch := parts[start : start + _MAX_PARTS], offset)

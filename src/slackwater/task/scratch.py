@@ -6,10 +6,11 @@ The kernel can write them out and drop them. A file goes with the last reference
 from __future__ import annotations
 
 import contextlib
+import errno
 import mmap
 import os
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import cached_property
 from typing import IO, Any
 
@@ -17,10 +18,22 @@ import numpy as np
 
 from slackwater.serialization import deserialize, serialize
 from slackwater.task import worker
+from slackwater.task.outputs import NoRoomError
 
 ALIGNMENT = 64
 
 
+@contextlib.contextmanager
+def _on_disk() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno == errno.ENOMEM:
+            raise
+        raise NoRoomError(f"it needs files in its worker's spill folder: {error}") from None
+
+
+@_on_disk()
 def empty(shape: tuple[int, int], dtype: Any) -> Any:
     """As `np.empty`. Objects can only be in memory."""
     if dtype.hasobject or not (size := shape[0] * shape[1] * dtype.itemsize):
@@ -39,9 +52,11 @@ def moved(value: Any) -> Any:
 class Shelf:
     """All values are put on it before any is taken. Those taken outlast `close`."""
 
+    @_on_disk()
     def __init__(self) -> None:
         self._file = _file()
 
+    @_on_disk()
     def put(self, value: Any) -> Callable[[], Any]:
         """Returns the function that takes it."""
         start, stored = self._file.tell(), serialize(value)
@@ -50,9 +65,11 @@ class Shelf:
         return lambda: deserialize(self._mapped[span])
 
     def close(self) -> None:
-        self._file.close()
+        with contextlib.suppress(OSError):  # what could not be written is not wanted
+            self._file.close()
 
     @cached_property
+    @_on_disk()
     def _mapped(self) -> memoryview:
         self._file.flush()
         return memoryview(mmap.mmap(self._file.fileno(), 0))

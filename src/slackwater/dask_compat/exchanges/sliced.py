@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 from functools import reduce
 from itertools import repeat
@@ -176,6 +176,7 @@ class _Run:
         parts: dict[Any, list[Any]] = defaultdict(list)
         samples: dict[Any, Any] = {}  # with no rows only if no slice left the step any
         layouts: dict[Any, list[tuple[Any, sharing.Groups]]] = defaultdict(list)
+        in_rows: dict[Any, set[int]] = defaultdict(set)
         count = 0
         for values in self._results_by_slice():
             count += len(values[self._merge])
@@ -186,13 +187,14 @@ class _Run:
                     parts[key].append(_taken_apart(values[key], shelf))
                 if len(values[self._merge]) and values[key].ndim == 2:
                     layouts[key].append((_first_row(values[key]), sharing.groups_of(values[key])))
+                    in_rows[key] |= sharing.by_rows(values[key])
         for key, own in parts.items():
             # Rows that a filter has dropped may still have set the merge's columns apart.
             alike = [groups for row, groups in layouts[key] if are_alike(row, samples[key])]
             groups = reduce(sharing.common, alike) if alike else []
             indexes = (part.pop(0)() for part in own)
             index = _numbers_left(indexes, count) if self._is_numbered else _labels(list(indexes))
-            samples[key] = _end_to_end(own, samples[key], index, groups)
+            samples[key] = _end_to_end(own, samples[key], index, groups, in_rows[key])
         return samples
 
     def _with_rows(self) -> Iterator[dict[Any, Any]]:
@@ -238,13 +240,13 @@ class _Run:
 
 
 def _with_types_of(sample: Any, frame: Any) -> Any:
-    groups = sharing.groups_of(frame)  # pandas widens a block as one
+    groups, in_rows = sharing.groups_of(frame), sharing.by_rows(frame)  # a block is widened as one
     for at, (own, wide) in enumerate(zip(frame.dtypes, sample.dtypes, strict=True)):
         if not same_dtype(own, wide):
             frame.isetitem(at, frame.iloc[:, at].astype(wide))
     if not same_dtype(frame.index.dtype, sample.index.dtype):
         frame.index = frame.index.astype(sample.index.dtype)
-    return sharing.regrouped(frame, groups)
+    return sharing.regrouped(frame, groups, in_rows)
 
 
 def _first_row(value: Any) -> Any:
@@ -259,7 +261,9 @@ def _taken_apart(value: Any, shelf: scratch.Shelf) -> list[Any]:
     return [shelf.put(value.index), *(shelf.put(each.reset_index(drop=True)) for each in columns)]
 
 
-def _end_to_end(parts: list[list[Any]], sample: Any, index: Any, groups: sharing.Groups) -> Any:
+def _end_to_end(
+    parts: list[list[Any]], sample: Any, index: Any, groups: sharing.Groups, in_rows: Container[int]
+) -> Any:
     """A column at a time, and on disk where the type allows, since the section fills memory."""
     if isinstance(sample, pd.Index):
         return index
@@ -268,7 +272,7 @@ def _end_to_end(parts: list[list[Any]], sample: Any, index: Any, groups: sharing
         return next(columns).set_axis(index)
     dtypes, grouped = list(sample.dtypes), {place for group in groups for place in group}
     alone = [[at] for at, t in enumerate(dtypes) if isinstance(t, np.dtype) and at not in grouped]
-    blocks = sharing.Blocks(groups + alone, dtypes, len(index), scratch.empty)
+    blocks = sharing.Blocks(groups + alone, dtypes, len(index), scratch.empty, in_rows)
     for place in range(sample.shape[1]):
         blocks.put(place, next(columns))
         trim_heap()  # or malloc would keep the memory of them all
