@@ -11,7 +11,6 @@ from tests.cluster.fleet import TESTS
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="a full spill disk fails a sliced merge with OSError")
 @pytest.mark.parametrize("fault", ["full"])
 def test_a_skewed_merge_waits_for_a_worker_with_room_on_its_disk(fleet, fault):
     (disk := fleet.folder / "disk").write_text(fault)

@@ -29,7 +29,7 @@ from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.link import Link
 from slackwater.task.live.kept import Kept
-from slackwater.task.outputs import write_all
+from slackwater.task.outputs import NoRoomError, write_all
 from slackwater.task.witness import traceback_text
 
 WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
@@ -153,6 +153,8 @@ class Execution:
         self._placed = dict(zip(positions, granted.inputs, strict=True))
 
     def _describe(self, error: BaseException) -> Failure:
+        if isinstance(error, NoRoomError):
+            return Failure(Cause.NO_ROOM, str(error))
         text = describe_exception(error)
         refused = self._allowance.page.refused and any(map(_is_refusal, exception_chain(error)))
         if self._doing and not refused:
