@@ -57,6 +57,26 @@ def test_an_irreplaceable_result_waits_for_a_holder_that_is_away(given_up_before
     assert (model.ready, model.checksum, bool(model.error)) == (returns, 111, not returns)
 
 
+@pytest.mark.parametrize("is_held", [False, True])
+def test_a_result_that_was_made_while_the_scheduler_was_away_keeps_its_meaning(is_held):
+    desk = Desk()
+    desk.worker("a")
+    key = desk.client(1).submit()
+    desk.wait(1)
+    desk = desk.restarted()
+    held = Held(key, key, MIB, 111, basis_of([]), False, meaning=7)
+    desk.worker("a", **{"inventory": [held]} if is_held else {"recent": [(key, 111, 0, 7)]})
+    ann = desk.client(1)
+    desk.wait(3)
+    ann.say(Delivered([(key, 111)]))
+    desk.worker("b", process=2)
+    desk.handle(events.Closed("a"))
+    desk.wait(1)
+    desk.handle(events.WorkerSpoke("b", [Done(key, key, MIB, 222, 0, 0.1, meaning=7)]))
+    frame = desk.cluster.result(key)
+    assert (frame.ready, frame.checksum) == (True, 222)
+
+
 def test_restarts_let_nothing_more_past_a_quota():
     desk, held = Desk(), []
     desk.worker("a")
@@ -138,7 +158,7 @@ def test_a_fired_task_whose_end_was_not_written_does_not_run_again(detach_was_wr
     finish(desk, "a", ended, 111)
     assert ended not in desk.cluster.tasks  # so its copy was freed
     desk = desk.restarted()
-    desk.worker("a", slots=2, recent=[(ended, 111, basis_of([]))])
+    desk.worker("a", slots=2, recent=[(ended, 111, basis_of([]), 0)])
     ann = desk.client(1)
     if not detach_was_written:
         fire(ann)

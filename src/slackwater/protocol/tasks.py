@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from slackwater.protocol.base import Failure, Message, Output, Record
 
-Made = tuple[int, int, int]  # a result's key, checksum and basis, as in Done
+Made = tuple[int, int, int, int]  # a result's key, checksum, basis and meaning, as in Done
 
 
 class Input(Record):

@@ -32,6 +32,7 @@ class Held(Record):
     basis: int
     on_disk: bool
     stays: bool = False  # see Done.stays
+    meaning: int = 0  # as in Done, if it was made here
 
 
 class Inventory(Message):

@@ -2,6 +2,7 @@
 
 The journal is written a moment late. These entries cover that moment at no system call's
 cost, and each names the inputs that it came from, so a stale or torn one does no harm.
+A second ring has each entry's meaning, at the same place.
 """
 
 from __future__ import annotations
@@ -16,19 +17,23 @@ from slackwater.protocol.workers import Made
 
 ENTRIES = 1 << 15
 _ENTRY = struct.Struct("<qqq")
+_MEANING = struct.Struct("<q")
 
 
 class Recent:
     def __init__(self, folder: str) -> None:
-        """The number in the file's name is its format's version."""
+        """The number in each file's name is its format's version."""
         path = Path(folder).expanduser()
         self._results = _open(path / "recent-1", ENTRIES * _ENTRY.size)
+        self._meanings = _open(path / "meanings-1", ENTRIES * _MEANING.size)
 
     def read(self) -> list[Made]:
-        return [entry for entry in _ENTRY.iter_unpack(self._results) if entry[0]]
+        rings = _ENTRY.iter_unpack(self._results), _MEANING.iter_unpack(self._meanings)
+        return [entry + meaning for entry, meaning in zip(*rings, strict=True) if entry[0]]
 
     def add(self, entries: Sequence[Made]) -> None:
-        _write(self._results, [_ENTRY.pack(*each) for each in entries])
+        _write(self._meanings, [_MEANING.pack(each[3]) for each in entries])
+        _write(self._results, [_ENTRY.pack(*each[:3]) for each in entries])
 
 
 def _open(path: Path, size: int) -> mmap.mmap:

@@ -88,7 +88,14 @@ class Claims:
     def made(self, worker: Worker, done: link.Done) -> None:
         """Its worker was thought lost, or the task was recalled. The result may still be of use."""
         held = link.Held(
-            done.key, done.copy, done.size, done.checksum, done.basis, False, done.stays
+            done.key,
+            done.copy,
+            done.size,
+            done.checksum,
+            done.basis,
+            False,
+            done.stays,
+            done.meaning,
         )
         self.holds(worker, held)
 
@@ -144,7 +151,7 @@ class Claims:
             self._lifecycle.activate(result)
 
     def postponed(self) -> list[link.Made]:
-        return [(h.key, h.checksum, h.basis) for w, h in self._postponed if w.alive]
+        return [(h.key, h.checksum, h.basis, h.meaning) for w, h in self._postponed if w.alive]
 
     def settle_copies(self) -> None:
         """At the end of recovery, before it is known which results are needed."""
@@ -195,7 +202,7 @@ class Claims:
             if task.state in (MISSING, FAILED):
                 cluster.note("keep", result, worker, "the original is back")
                 self._failures.clear(task)
-            self._generations.accept(task, held.checksum)
+            self._generations.accept(task, held.checksum, held.meaning)
             self._states.recall(task, stop=False)
             cluster.mark_staying(result, held.stays)
             result.size = held.size

@@ -118,10 +118,12 @@ class Generations:
             self.unsettled.update(task.results)
         self._states.finish(task)
 
-    def learn(self, task: Task, checksum: int, basis: int) -> None:
+    def learn(self, task: Task, checksum: int, basis: int, meaning: int) -> None:
         """Fills in checksums that a restart missed, if they come from the current inputs."""
         if not task.result.checksum and made_from_current_inputs(task, basis):
             self._facts.record(task.result, _CHECKSUM, checksum)
+            if meaning:
+                self._facts.record(task.result, Fact.MEANING, meaning)
 
     def learn_exchange(self, task: Task) -> None:
         """An exchange only rearranges bytes, so its checksums follow from those of its inputs."""

@@ -117,7 +117,7 @@ class Outcomes:
             cluster.mark_staying(result, done.stays)
         cluster.record(result, worker, done.copy)
         self._states.finish(task)
-        cluster.history.recent.append((key, done.checksum, done.basis))
+        cluster.history.recent.append((key, done.checksum, done.basis, done.meaning))
         self._manager.changed.append(result)
         if cluster.steered and key in cluster.steered:
             drop_stranded(self._arbiter, result)

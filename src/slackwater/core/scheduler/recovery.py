@@ -145,12 +145,12 @@ class Recovery:
     def _learn_missed_checksums(self, exchanges: list[Task]) -> None:
         """In the order of keys, so that each is checked against inputs that are already known."""
         made, self.hints = self._missed(self._claims.postponed()) + self.hints, []
-        for key, checksum, basis in sorted(
-            made + [(task.key, 0, 0) for task in exchanges], key=itemgetter(0)
+        for key, checksum, basis, meaning in sorted(
+            made + [(task.key, 0, 0, 0) for task in exchanges], key=itemgetter(0)
         ):
             if (task := self._cluster.tasks.get(key)) is None:
                 continue
             if task.exchange is None:
-                self._generations.learn(task, checksum, basis)
+                self._generations.learn(task, checksum, basis, meaning)
             else:
                 self._generations.learn_exchange(task)

@@ -48,6 +48,7 @@ class Copy(Struct, gc=False, eq=False):
     stays: bool = False  # see Done.stays
     source: Source | None = None  # while it is on its way in a broadcast
     recorded_by: int = 0  # an earlier scheduler, if the present one may not know of its work
+    meaning: int = 0  # as in Done, if it was made here
 
 
 class Punch(Struct, gc=False):

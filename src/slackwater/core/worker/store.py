@@ -251,4 +251,4 @@ class Store(Spilling):
                 if unclaimed:
                     self.rest(copy, used=False)
                 facts = copy.key, copy.number, copy.size, copy.checksum, copy.basis
-                yield link.Held(*facts, not copy.ready, copy.stays)
+                yield link.Held(*facts, not copy.ready, copy.stays, copy.meaning)

@@ -159,6 +159,7 @@ class Tasks:
             copy = Copy(run.key, result.size, 0, data=result.data)
         copy.checksum, copy.ready, copy.next_use = result.checksum, copy.disk < 0, run.next_use
         copy.basis = basis_of([each.checksum for each in run.inputs])
+        copy.meaning = result.meaning
         task.copies_inputs |= result.tainted
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
@@ -170,7 +171,7 @@ class Tasks:
         self._store.add(copy)
         if run.overflow:
             self._store.write_ahead(run.overflow * copy.size)
-        self.recent.append((run.key, copy.checksum, copy.basis))
+        self.recent.append((run.key, copy.checksum, copy.basis, copy.meaning))
         self._outbox.append(
             link.Done(
                 run.key,
