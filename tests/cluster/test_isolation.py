@@ -263,7 +263,6 @@ def unpack(kind, top):
     return folder
 
 
-@pytest.mark.xfail(strict=True, reason="a result is dropped once it is pickled")
 @pytest.mark.parametrize("kind", [tempfile.TemporaryDirectory, Deleting, Finalised])
 def test_a_result_keeps_its_folder_until_it_is_released(tmp_path, kind):
     def files(folder, _=None):

@@ -101,7 +101,7 @@ def test_a_plugin_that_exits_is_reported_and_withdrawn(rig, bob, end):
         rig.client.unregister_worker_plugin("exiting")
 
 
-def test_a_plugin_that_hangs_holds_up_only_its_owner_and_can_be_withdrawn(rig, bob, tmp_path):
+def test_a_plugin_that_hangs_holds_up_no_task_and_can_be_withdrawn(rig, bob, tmp_path):
     class Hanging(WorkerPlugin):
         def setup(self, worker):
             (tmp_path / "began").touch()
@@ -112,12 +112,24 @@ def test_a_plugin_that_hangs_holds_up_only_its_owner_and_can_be_withdrawn(rig, b
         registering = pool.submit(rig.client.register_plugin, Hanging(), "hanging")
         try:
             eventually((tmp_path / "began").exists)
-            own = rig.client.submit(os.getenv, "STAGE")
-            assert call(bob, abs, -1) == 1 and not own.done()
+            own = rig.client.map(abs, range(100))
+            assert call(bob, abs, -1) == 1 and rig.client.gather(own) == list(range(100))
         finally:
             rig.client.unregister_worker_plugin("hanging")
         registering.result(120)
-    assert own.result(120) == "prod"
+    assert call(rig.client, os.getenv, "STAGE") == "prod"
+
+
+def test_a_plugin_that_has_crashed_works_once_its_fault_is_mended(rig, tmp_path):
+    class Fragile(WorkerPlugin):
+        def setup(self, worker):
+            worker.is_ready = (tmp_path / "mended").exists() or os._exit(1)
+
+    with pytest.raises(RuntimeError, match="ended the process"):
+        rig.client.register_plugin(Fragile(), name="fragile")
+    run(rig, (tmp_path / "mended").touch)
+    rig.client.register_plugin(Fragile(), name="fragile")
+    assert call(rig.client, lambda: get_worker().is_ready)
 
 
 def test_a_plugin_that_fails_on_a_later_worker_fails_only_its_owners_tasks(tmp_path):

@@ -113,6 +113,7 @@ class Prepared(Message):
 
     environment: dict[bytes, bytes | None]  # the variables that it has set or removed
     tears_down: bool  # a plugin has a teardown
+    has_called: bool = False  # a user's function, which nothing would call again
     failed_preload: str = ""  # what went wrong
     is_forkable: bool = True  # or else a fork of this process could hang
     repeat: bytes = b""  # if not: the call that was made, for task processes to make for themselves

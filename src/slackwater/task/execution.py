@@ -24,7 +24,7 @@ from slackwater.serialization import (
     serialize_result,
 )
 from slackwater.system.pages import LEAST_HUGE
-from slackwater.task import draws, staying, worker
+from slackwater.task import draws, owners, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.link import Link
@@ -91,6 +91,8 @@ class Execution:
             self._given.clear()
         self._doing = "the task's result can't be pickled"
         try:
+            if not self._order.sets_up:
+                owners.check(self._carried)
             return serialize_result(self._carried)
         except Exception as error:
             if self._order.sets_up or any(map(_is_refusal, exception_chain(error))):

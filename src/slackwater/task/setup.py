@@ -20,6 +20,8 @@ from slackwater.task.plugins import Plugins, attempt, awaited, errors
 from slackwater.task.seeds import Seeds
 from slackwater.task.worker import Worker, get_worker
 
+_has_called = False  # since set-up began, it has run a function given to `client.run`
+
 
 class Callback:
     """A plugin that only calls a function."""
@@ -68,6 +70,8 @@ class SetUp:
 
     def begin(self) -> None:
         """Comes before set-up in a parent."""
+        global _has_called
+        _has_called = False
         self.seeds.before_set_up()
         self._connected_before = descriptors.connections()
         self._environment_before = dict(os.environb)
@@ -91,6 +95,7 @@ class SetUp:
         report = Prepared(
             {name: os.environb.get(name) for name in changed},
             self.plugins.have_teardown,
+            bool(call and _has_called),
             self.plugins.failure(preloads),
         )
         forking.prepare_libraries()
@@ -127,10 +132,12 @@ def check_plugin(name: str) -> dict[str, str]:
 
 def call(function: Callable[..., Any], with_worker: bool, /, *args: Any, **kwargs: Any) -> Any:
     """Run by `client.run`."""
+    global _has_called
     if with_worker:
         kwargs["dask_worker"] = get_worker()
     task = current_worker.task
-    if task and task.has_elders and function is not has_plugin and function is not check_plugin:
+    _has_called = function is not has_plugin and function is not check_plugin
+    if task and task.has_elders and _has_called:
         _warn(
             "is not seen, but for its environment variables, by tasks that take a result that "
             "can't be pickled, or by other users' tasks on a large value that is loaded already"

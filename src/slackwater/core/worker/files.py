@@ -40,7 +40,7 @@ class Files:
         self._plugins: dict[str, tuple[int, str]] = {}  # the version and path for each name
         self._registrar = -1, -1  # the session and user of the latest plugin
         self._owners: dict[str, int] = {}  # of each plugin's path
-        self._changers: dict[str, int | None] = {}  # see `is_awaited`; by name
+        self._is_new: dict[str, bool] = {}  # as in File, for each plugin's name
         self._unstored: set[str] = set()  # folders for which tasks wait
         self._refused: dict[str, tuple[float, str]] = {}  # since when, and why
         self._emit = emit
@@ -56,8 +56,7 @@ class Files:
             self._versions[file.version, name] = _Version(name, file.session, file.user, folder)
             self.code.cache_clear()
         elif file.version >= self._plugins.get(name, (0,))[0]:
-            if file.version not in self._plugins.get(name, ()):
-                self._changers[name] = file.user if file.is_new else None
+            self._is_new[name] = file.is_new
             self._plugins[name] = file.version, f"{folder}/{name}" if file.content else ""
             self._owners[f"{folder}/{name}"] = file.user
             self._registrar = file.session, file.user
@@ -79,13 +78,13 @@ class Files:
         """Whether this user's tasks must not run without it. Preloads are for everyone."""
         return self._owners.get(plugin, user) == user
 
-    def is_awaited(self, plugin: str, user: int) -> bool:
-        """Whether this user's tasks must wait while it is set up or torn down.
+    def is_awaited(self, plugin: str) -> bool:
+        """Whether tasks must wait while it is set up or torn down.
 
-        Until a change has been carried out, only its maker can count on it. Anyone can count on
-        one that was made before this worker joined.
+        The call that made a new change returns only once this worker has carried it out, so no
+        task can count on it yet. Any may count on one that was made before this worker joined.
         """
-        return self._changers.get(plugin.rpartition("/")[2]) in (None, user)
+        return not self._is_new.get(plugin.rpartition("/")[2])
 
     def holds_up(self, run: Run) -> bool:
         return bool(self._unstored) and self._lacks(self._of(run))

@@ -218,7 +218,7 @@ class Slots(Pool):
             slot.note_gain()
         if slot is self.setup.base:
             user = task.run.user if task else None
-            self.setup.finished(slot, task.run if task else None)
+            self.setup.finished(slot, user)
             self.setup.catch_up()
             return self._after_set_up(user)
         if task and slot.kept and slot.kept[0].key == task.run.key:

@@ -68,7 +68,7 @@ class Pool:
             return None
         if task.run.sets_up:
             return None if is_behind else setup.idle_base()
-        if (is_behind and setup.holds_up(user)) or task.run.depth < self.least_depth:
+        if (is_behind and setup.holds_up_tasks()) or task.run.depth < self.least_depth:
             return None
         if task.stored and (keeper := self.keeper_for(task)):
             return keeper if keeper.is_idle else None

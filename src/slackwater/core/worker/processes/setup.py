@@ -54,10 +54,12 @@ class SetUp:
         self._giving: tuple[str, ...] = ()  # the plugins that are settled after that step
         self._withdrawn_at: float | None = None  # one of them
         self._deaths: Counter[str] = Counter()
+        self._given_up: set[str] = set()  # those that were settled after too many
         self._apart: set[str] = set()  # plugins that each task process sets up for itself
         self._repeats: tuple[bytes, ...] = ()  # and calls that each makes for itself
         self._environment: dict[bytes, bytes | None] = {}  # all that set-up has changed
         self._callers: set[int] = set()  # the sessions whose calls the base has made
+        self._calling: int | None = None  # the one whose call it is finishing
         self._bereft: set[int] = set()  # and those whose calls were lost with it
         self._wanted: dict[str, None] = {}  # libraries that tasks have imported, in order
         self._shared: set[str] = set()  # those that the base has been given
@@ -91,12 +93,8 @@ class SetUp:
         self.base = self.base or self._fork(self.template)
         return self.base if self.base.is_idle else None
 
-    def holds_up(self, user: int) -> bool:
-        """Whether this user's tasks must wait for a change of plugins."""
-        if (plugins := self._plugins) == self.settled:
-            return False
-        changed = set(plugins) ^ set(self.settled)
-        return any(self._files.is_awaited(each, user) for each in changed)
+    def holds_up_tasks(self) -> bool:
+        return any(map(self._files.is_awaited, set(self._plugins) ^ set(self.settled)))
 
     def catch_up(self) -> bool:
         """Gives the base its next step. True while it is behind with the plugins."""
@@ -109,6 +107,7 @@ class SetUp:
                 self._tree.order(base, self._step)
             elif (code := self._files.for_plugins()) is not None:
                 missing = [each for each in plugins if each not in self.settled]
+                self._given_up.difference_update(missing[:1])  # it has been registered anew
                 giving = tuple(each for each in plugins if each not in missing[1:])
                 base.context = self._base_context(code, giving)
                 self._tree.order(base, Prepare(base.context))
@@ -133,21 +132,26 @@ class SetUp:
 
     def prepared(self, report: Prepared) -> None:
         self._spoilt = not report.is_forkable
+        if report.has_called and self.base and self.base.task:
+            self._bereft.discard(session := session_of(self.base.task.run.key))
+            self._calling = None if self._spoilt else session
         self._repeats += (report.repeat,) if report.repeat else ()
         self._environment = self._environment | report.environment
         self.tears_down |= report.tears_down
 
-    def finished(self, base: Process, call: Run | None) -> None:
-        """The base is idle, and has just made this call."""
+    def finished(self, base: Process, user: int | None) -> None:
+        """The base is idle. `user` is the one whose call it has just made."""
         if isinstance(self._step, Context):
             self.epoch += 1
             if self._spoilt:
                 self._apart.update(set(self._giving).difference(self.settled))
+            for each in set(self._giving) ^ set(self.settled):
+                self._given_up.update([each] if self._deaths.pop(each, 0) >= MOST_DEATHS else [])
             self.settled = self._giving
-        if call is not None:
-            self._own_epoch[call.user] = self.epoch
-            self._bereft.discard(session := session_of(call.key))
-            self._callers.update([] if self._spoilt else [session])
+        if user is not None:
+            self._own_epoch[user] = self.epoch
+        if self._calling is not None:
+            self._callers.add(self._calling)
         if self._spoilt:
             self.end(base)
         elif self._step:
@@ -156,7 +160,7 @@ class SetUp:
                 self._tree.charge_for_freed(self.template, max(freed, 0))
                 self._tree.end(self.template)
             self.template = self._fork(base)
-        self._step = None
+        self._step = self._calling = None
 
     def end(self, process: Process) -> None:
         """Gives up the base or the template."""
@@ -168,7 +172,7 @@ class SetUp:
             self.base = self._fork(self.template) if self.template and process.was_up else None
             if isinstance(self._step, Context):
                 self._deaths.update(set(self._giving) ^ set(self.settled))
-            self._step, self._spoilt, self._lacks = None, False, []
+            self._step, self._spoilt, self._lacks, self._calling = None, False, [], None
         if self._callers and not (self.base or self.template):
             self._bereft, self._callers = self._bereft | self._callers, set()
 
@@ -209,7 +213,8 @@ class SetUp:
         return Context(self.identity, code, plugins, broken=self._broken())
 
     def _broken(self) -> tuple[str, ...]:
-        return tuple(each for each, deaths in self._deaths.items() if deaths >= MOST_DEATHS)
+        fatal = {each for each, deaths in self._deaths.items() if deaths >= MOST_DEATHS}
+        return tuple(sorted(fatal | self._given_up))
 
     def _fork(self, origin: Process | None) -> Process:
         return self._tree.start(origin, self._tree.parents)
