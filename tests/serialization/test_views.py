@@ -45,7 +45,10 @@ def test_totals_of_a_view_keep_their_last_bits(dtype):
         assert serialize(copy).checksum() == serialize(view).checksum()
 
 
-@pytest.mark.parametrize("dtype", ["i2", "M8[s]", "U5", object, np.dtypes.StringDType()])
+RECORDS = [np.dtype("u1,f8", align=True), np.dtype("i8,O"), np.dtype("i8", metadata={"unit": "m"})]
+
+
+@pytest.mark.parametrize("dtype", ["i2", "M8[s]", "U5", object, np.dtypes.StringDType(), *RECORDS])
 def test_views_of_other_types_keep_their_items(dtype):
     rng = np.random.default_rng(1)
     for _ in range(50):
@@ -64,6 +67,12 @@ def test_windows_are_stored_with_each_item_once(dtype):
         assert serialize(windows).size < 2 * items.nbytes + KIB
         copy = round_trip(windows)
         assert np.array_equal(copy[::7], windows[::7]) and not copy.flags.writeable
+
+
+def test_one_field_of_packed_records_comes_back():
+    table = np.zeros((40, 30), "u1,f8")
+    table["f1"] = np.random.default_rng(0).random((40, 30))
+    assert np.array_equal(round_trip(table["f1"][::-1, 1:]), table["f1"][::-1, 1:])
 
 
 def test_a_block_of_zeros_can_be_written_to():

@@ -25,6 +25,8 @@ def digest_of(chunks: Iterable[Any]) -> list[tuple[str, int]]:
 def _in_pieces(array: Any, name: str) -> Iterator[tuple[str, Any]]:
     """Leaving out the nulls makes a copy, so it is done a little at a time."""
     size = max(array.get_total_buffer_size(), 1)
+    if (words := getattr(array, "dictionary", None)) is not None:  # which are written out
+        size += len(array) * words.get_total_buffer_size() // max(len(words), 1)
     rows = min(max(len(array) * _PIECE_BYTES // size, 256), _PIECE_ROWS)
     for start in range(0, len(array), rows):
         yield from _parts(array.slice(start, rows), name)

@@ -123,12 +123,7 @@ class _Hashing(values.Output):
     def _array(self, array: Any) -> Any:
         dtype = values.dtype_code(array.dtype) or array.dtype
         items, places = array, None
-        if (
-            array.ndim > 1
-            and array.size
-            and not array.flags.c_contiguous
-            and array.dtype.kind != "T"
-        ):
+        if array.ndim > 1 and array.size and not array.flags.c_contiguous and views.has_core(array):
             items, places = views.core_of(array)
         if array.dtype.hasobject:
             return tuple, (array.shape, dtype, places, items.tolist())

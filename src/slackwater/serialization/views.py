@@ -23,10 +23,13 @@ class Core(NamedTuple):
     places: list[tuple[int, int]]  # for each of the view's axes: its own axis, and the step on it
 
 
+def has_core(array: Any) -> bool:
+    """NumPy can't give other strides to its own long strings, or to records with objects."""
+    return not array.dtype.hasobject or array.dtype.kind == "O"
+
+
 def core_of(array: Any) -> Core:
     """Axes that run end to end or overlap become one. The array must not be empty."""
-    from numpy.lib.stride_tricks import as_strided
-
     counts: list[int] = []
     units: list[int] = []
     places = [(-1, 0)] * array.ndim
@@ -39,14 +42,14 @@ def core_of(array: Any) -> Core:
         counts[0] += stride // units[0] * (array.shape[axis] - 1)
         places[axis] = -len(units), array.strides[axis] // units[0]
     forwards = array[tuple(slice(None, None, -1 if each < 0 else 1) for each in array.strides)]
-    return Core(as_strided(forwards, counts or [1], units or [array.itemsize]), places)
+    return Core(_restrided(forwards, counts or [1], units or [array.itemsize]), places)
 
 
 def reduce_view(array: Any) -> Any:
     """NotImplemented if a dense copy with the same order of axes would act the same."""
     import numpy as np
 
-    if array.size < 2 or array.dtype.kind == "T":  # whose items point into their own array
+    if array.size < 2 or not has_core(array):
         return NotImplemented
     items, places = core_of(array)
     repeats, has_gaps = items.size < array.size, array.dtype.kind in "fc"
@@ -71,10 +74,17 @@ def reduce_view(array: Any) -> Any:
 
 def load_view(base: Any, shape: Any, start: int, steps: list[int], writeable: bool) -> Any:
     """Stored results name this function."""
+    return _restrided(base[start:], shape, [step * base.itemsize for step in steps], writeable)
+
+
+def _restrided(array: Any, shape: Any, strides: list[int], writeable: bool = True) -> Any:
+    """As raw bytes, since `as_strided` rebuilds a type from its description, which may fail."""
     from numpy.lib.stride_tricks import as_strided
 
-    strides = [step * base.itemsize for step in steps]
-    return as_strided(base[start:], shape, strides, writeable=writeable)
+    if array.dtype.hasobject:
+        return as_strided(array, shape, strides, writeable=writeable)
+    raw = array.view(f"V{array.itemsize}")
+    return as_strided(raw, shape, strides, writeable=writeable).view(array.dtype)
 
 
 def reduce_broadcast(array: Any) -> Any:
