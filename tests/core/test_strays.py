@@ -3,11 +3,23 @@
 import pytest
 
 from slackwater.config.limits import MIB
+from slackwater.core.scheduler.events import Closed, WorkerSpoke
 from slackwater.core.scheduler.tuning import LEASE_SHARE, LONGEST_LEASE_SECONDS
 from slackwater.protocol import workers
 from slackwater.protocol.tasks import Lease, Renew
+from tests.core import graph_rig
 from tests.core.desk import Desk
-from tests.core.graph_rig import Rig, copy_of, holders, sent, state
+from tests.core.graph_rig import copy_of, holders, sent, state
+
+
+class Rig(graph_rig.Rig):
+    is_syncing = True
+
+    def settle(self):
+        if self.is_syncing:
+            self.history.take()
+            self.history.confirm(self.history.taken)
+        super().settle()
 
 
 def leased_run(rig):
@@ -26,6 +38,17 @@ def test_a_task_starts_elsewhere_only_once_the_lease_has_run_out():
     assert state(result) == "waiting"
     rig.pass_time(1)
     assert result.task.worker.name == "other"
+
+
+def test_a_task_starts_elsewhere_only_once_the_journal_says_that_its_worker_was_given_up():
+    rig = Rig("a")
+    result, _ = leased_run(rig)
+    rig.is_syncing = False
+    rig.freeze("a")
+    assert state(result) == "waiting"
+    rig.is_syncing = True
+    rig.settle()
+    assert state(result) == "running"
 
 
 def test_a_worker_that_is_seen_to_be_gone_is_not_waited_for():
@@ -132,13 +155,15 @@ def test_a_restarted_scheduler_knows_which_workers_were_given_up(was_given_up):
     desk = Desk()
     desk.worker("a")
     key = desk.client(1).submit()
+    desk.handle(WorkerSpoke("a", [Renew(0.0)]))
     if was_given_up:
-        desk.machine.engine.membership.leave(desk.cluster.workers["a"], "silent")
-    desk.wait(1)
-    later = desk.restarted()
-    later.worker("a", running=[key])
-    later.wait(2)
-    assert [each.at_once for each in later.heard("a", workers.Recall)] == [True] * was_given_up
+        desk.handle(Closed("a"))
+    desk.wait(6)
+    for _ in range(2):  # the first order to end it is lost
+        desk = desk.restarted()
+        desk.worker("a", running=[key])
+        desk.wait(2)
+        assert [each.at_once for each in desk.heard("a", workers.Recall)] == [True] * was_given_up
 
 
 def test_no_lease_is_granted_before_the_runs_have_been_judged():

@@ -92,7 +92,7 @@ BREAKAGES = {
     "freed pages are never punched": (Ledger, "settle", lambda _: None, "promise 3: .* holds"),
     "inventories are ignored": (Membership, "join", ignore_inventories, "promise 4"),
     "a crash goes unnoticed": (Tasks, "died", lambda *_: None, "hang"),
-    "leases are not awaited": (Strays, "left", Strays._give_up, "after it had started elsewhere"),
+    "leases are not awaited": (Strays, "left", Strays._end_all, "after it had started elsewhere"),
     "old runs are adopted": (Strays, "superseded", lambda *_: False, "had started elsewhere"),
     "the journal keeps batches": (History, "emptied", lambda *_: None, "leak: journal"),
 }

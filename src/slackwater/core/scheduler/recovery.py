@@ -57,6 +57,7 @@ class Recovery:
         self._clients_due = 0.0  # when the wait for clients begins
         self._looked = self._woke = 0.0  # when it last looked, and last ended a stall of its own
         self._stalls = 0
+        self._noting = 0  # the write that says which workers did not come back
         self.hints: list[link.Made] = []  # results that the journal may have missed
         self.end_detached: Callable[[], None] = lambda: None  # set by the owner of holds
 
@@ -104,16 +105,21 @@ class Recovery:
         settled = now - RESEND_SECONDS
         sessions = cluster.sessions.values()
         back = all(each.connected and max(each.joined, self._woke) < settled for each in sessions)
-        if back or now - self._clients_due >= CLIENT_WAIT_SECONDS:
+        if (back or now - self._clients_due >= CLIENT_WAIT_SECONDS) and self._has_noted_absent():
             self._end()
+
+    def _has_noted_absent(self) -> bool:
+        history = self._cluster.history
+        if self._awaited and not self._noting:
+            self._strays.note_given_up(sorted(self._awaited))
+            self._noting = history.taken + 1
+        return history.written >= self._noting or bool(history.error)
 
     def _end(self) -> None:
         cluster, marked = self._cluster, self._marked()
         self._learn_missed_checksums([task for task in marked if task.exchange is not None])
         self.end_detached()
         cluster.recovering = False
-        if self._awaited:
-            self._strays.note_given_up(sorted(self._awaited))
         self._failures.await_any_return()
         self._lifecycle.restore(marked)
         self._forgetting.restarted(marked)

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from functools import partial
+from math import inf
 
 from slackwater.core.scheduler.tuning import (
     LEASE_SHARE,
@@ -34,6 +36,8 @@ class Strays:
         self._cleared = cleared
         self._workers: dict[Worker, None] = {}  # that have any
         self._given_up_earlier: set[str] = set()
+        self._noted: set[Worker] = set()  # as given up, in a write that is not yet on disk
+        self._back: list[Worker] = []  # that are still noted so
 
     def renew(self, worker: Worker, renew: Renew) -> None:
         """Not while recovering: the worker must first be told which of its runs may go on."""
@@ -77,8 +81,17 @@ class Strays:
 
     def left(self, worker: Worker) -> None:
         """Its tasks have just been taken from it."""
-        if worker.strays and worker.lease_ends <= self._cluster.now:
-            self._give_up(worker)
+        history = self._cluster.history
+        if not worker.strays or worker.lease_ends > self._cluster.now:
+            return
+        if worker.lease_ends == -inf:  # so none of them has begun
+            self._end_all(worker)
+        elif worker not in self._noted:
+            self._noted.add(worker)
+            self.note_given_up([worker.name])
+            history.after_disk(partial(self._end_all, worker))
+        elif history.error:
+            self._end_all(worker)
 
     def returned(self, worker: Worker) -> dict[int, Stray]:
         """Takes the strays of its earlier incarnations off the record, and returns them."""
@@ -89,20 +102,20 @@ class Strays:
                 worker.lease_ends = max(worker.lease_ends, each.lease_ends)
             self._end_all(each)
         if worker.name in cluster.given_up:
-            del cluster.given_up[worker.name]
-            cluster.history.replace(Shelf.WORKERS, GIVEN_UP, list(cluster.given_up))
+            self._back.append(worker)
         return earlier
 
     def lead(self) -> None:
         self._given_up_earlier = set(self._cluster.given_up)
 
     def note_given_up(self, names: list[str]) -> None:
-        """Journalled, since a later scheduler won't know where their tasks were sent next."""
+        """To be on disk before their tasks start elsewhere, which a later scheduler won't know."""
         given_up = self._cluster.given_up
         given_up.update(dict.fromkeys(names))
         while len(given_up) > REMEMBERED_PROCESSES:
             del given_up[next(iter(given_up))]
         self._cluster.history.replace(Shelf.WORKERS, GIVEN_UP, list(given_up))
+        self._cluster.history.urgent = True
 
     def lost(self) -> list[Worker]:
         """The lost workers whose tasks may still be running."""
@@ -124,6 +137,16 @@ class Strays:
                     stray.stopped = True
                     cluster.tell(worker, Recall([key], stop=True))
             self._count_slots(worker)
+        if self._back:
+            self._trust_again()
+
+    def _trust_again(self) -> None:
+        """Only once a worker has ended its superseded runs, as the order to may yet be lost."""
+        back, self._back = self._back, [each for each in self._back if each.alive and each.strays]
+        if trusted := [each.name for each in back if each.alive and not each.strays]:
+            for name in trusted:
+                self._cluster.given_up.pop(name, None)
+            self.note_given_up([])
 
     def _is_unwanted(self, stray: Stray) -> bool:
         """It may be writing a file, so only a cancellation or its client's end stops it."""
@@ -143,11 +166,8 @@ class Strays:
             worker.stray_slots = taken
             self.slots_changed(worker)
 
-    def _give_up(self, worker: Worker) -> None:
-        self.note_given_up([worker.name])
-        self._end_all(worker)
-
     def _end_all(self, worker: Worker) -> None:
+        self._noted.discard(worker)
         for key in list(worker.strays):
             self._end(worker, key)
 
