@@ -77,23 +77,12 @@ class DiskFaults(Takeovers):
         await self._start_all_but(newest)
 
     async def mistake_etcd(self, fault: Fault) -> None:
-        """The same, but an old folder starts first. The newest must outlast meeting it."""
-        cluster, newest = self._cluster, await self._go_back(fault)
+        """The same, but the old folders start first, and must wait for the newest."""
+        newest = await self._go_back(fault)
         await self._start_all_but(newest)
-        await asyncio.sleep(ALONE_SECONDS)
-        await cluster.start_server(newest)
-        cluster.processes[newest].may_exit = True
-        if (status := await cluster.processes[newest].exit_status(TAKEOVER_SECONDS)) != 2:
-            self._record.violate("old-leader", f"the newest folder followed an older one: {status}")
-        # The operator sees the mistake, and starts again from the newest folder, under a new name.
-        await asyncio.gather(*map(cluster.kill, self._record.plan.schedulers))
-        cluster.name = "second"
-        for name in self._record.plan.schedulers:
-            if name != newest:
-                swap_disk(cluster.state_of(name))
-        await cluster.start_server(newest)
-        await self._acknowledging("the newest folder was started alone")
-        await self._start_all_but(newest)
+        await self._stay_leaderless("folders as old as etcd's backup")
+        await self._cluster.start_server(newest)
+        await self._acknowledging("the newest folder was started")
 
     async def _go_back(self, fault: Fault) -> str:
         """Leaves only etcd running, from a backup. Returns who has the work done since."""

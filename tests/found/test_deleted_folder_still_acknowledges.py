@@ -3,13 +3,10 @@
 import contextlib
 import shutil
 
-import pytest
-
 from slackwater import Variable
 from slackwater.client.errors import ClusterError
 
 
-@pytest.mark.xfail(strict=True, reason="writes to an unlinked journal are acknowledged")
 def test_nothing_is_acknowledged_into_a_folder_that_is_gone(fleet):
     client = fleet.start(workers=0)
     shutil.copytree(fleet.state, copy := fleet.folder / "copy")

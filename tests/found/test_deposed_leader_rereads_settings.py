@@ -2,14 +2,11 @@
 
 import shlex
 
-import pytest
-
 from slackwater import Variable
 from tests.deploy.processes import eventually
 from tests.found.operating import SLACKWATER, Schedulers, joins, run
 
 
-@pytest.mark.xfail(strict=True, reason="it reads its settings again, finds no etcd, and leads")
 def test_a_deposed_leader_keeps_its_settings(fleet):
     schedulers = Schedulers(fleet)
     (fleet.folder / "settings.toml").write_text(f'[scheduler]\netcd = "{schedulers.etcd}"\n')

@@ -2,14 +2,11 @@
 
 import time
 
-import pytest
-
 from slackwater.core.scheduler.succession import FOUNDING_SECONDS
 from tests.deploy.processes import eventually
 from tests.found.operating import Schedulers
 
 
-@pytest.mark.xfail(strict=False, reason="the wait for etcd uses up the head start of its data")
 def test_the_folder_with_data_founds_the_cluster(fleet):
     fleet.scheduler(state=fleet.folder / "a")
     with fleet.client() as client:

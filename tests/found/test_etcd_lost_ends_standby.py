@@ -1,14 +1,11 @@
-"""etcd's data is gone, and the last leader is started first."""
+"""etcd's data is gone, and the schedulers are started again."""
 
 import shutil
-
-import pytest
 
 from slackwater import Variable
 from tests.found.operating import Schedulers, joins, run
 
 
-@pytest.mark.xfail(strict=True, reason="the leader founds another cluster, foreign to its standby")
 def test_the_standby_follows_its_leader_after_etcd_is_emptied(fleet):
     schedulers = Schedulers(fleet)
     schedulers.start("a")
@@ -20,6 +17,7 @@ def test_the_standby_follows_its_leader_after_etcd_is_emptied(fleet):
     shutil.rmtree(fleet.folder / "etcd")
     run(fleet, "etcd", *fleet.processes["etcd"].args)
     schedulers.start("a")
+    standby = schedulers.start("b")
     client = fleet.client()
     assert Variable("model", client=client).get(timeout=60) == 1
-    assert joins(schedulers.start("b"), client)
+    assert joins(standby, client) and fleet.processes["a"].poll() is None

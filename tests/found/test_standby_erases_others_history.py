@@ -1,12 +1,9 @@
 """Between its nights, a cluster's folder may hold nothing but its history of jobs."""
 
-import pytest
-
 from tests.deploy.processes import eventually
 from tests.found.operating import Schedulers, joins
 
 
-@pytest.mark.xfail(strict=True, reason="a folder with only a history counts as empty")
 def test_a_folder_with_only_a_history_is_not_overwritten(fleet):
     fleet.scheduler(state=fleet.folder / "b")
     fleet.worker("w0")

@@ -1,13 +1,10 @@
 """A standby that could not serve the cluster's workers must not count as one."""
 
-import pytest
-
 from tests.found.operating import Schedulers, joins
 
 ANOTHER_PYTHON = "import platform\nplatform.python_version = lambda: '3.99.0'\n"
 
 
-@pytest.mark.xfail(strict=True, reason="a standby's Python is never compared with its leader's")
 def test_a_standby_on_another_python_is_refused(fleet):
     (site := fleet.folder / "site").mkdir()
     (site / "sitecustomize.py").write_text(ANOTHER_PYTHON)

@@ -1,14 +1,11 @@
 """A standby goes on under a new name without a lost leader's work, and that leader comes back."""
 
-import pytest
-
 from slackwater import Client, Variable
 from tests.cluster.fleet import TOKEN
 from tests.deploy.processes import eventually
 from tests.found.operating import Schedulers, joins
 
 
-@pytest.mark.xfail(strict=True, reason="the old name's leader leads again, beside the new one")
 def test_a_leader_that_was_given_up_does_not_serve_again(fleet):
     schedulers = Schedulers(fleet)
     schedulers.start("a")

@@ -315,3 +315,41 @@ def test_a_write_keeps_to_the_limit_on_values_of_an_old_sqlite(journal):
     rows = [(1, name, b"row") for name in range(1_200)]
     journal._commit([journal_module._Call([(1, name, None) for name in range(1_200)] + rows)])
     assert list(journal.load()) == rows
+
+
+def test_a_backup_that_is_copied_over_a_crashed_folder_is_refused(journal, folder, tmp_path):
+    write_now(journal, [(0, 0, b"good")])
+    journal.close()
+    backup = shutil.copytree(folder, tmp_path / "backup")
+    with contextlib.closing(Journal(folder)) as later:
+        write_now(later, [(0, 0, None), (0, 0, b"mistake")])
+        crashed = shutil.copytree(folder, tmp_path / "crashed")
+    mixed = shutil.copytree(crashed, tmp_path / "mixed")
+    shutil.copytree(backup, mixed, dirs_exist_ok=True)
+    log = (mixed / "journal.sqlite-wal").read_bytes()
+    with pytest.raises(StartError, match="restore the backup into an empty one"):
+        reload(mixed)
+    assert (mixed / "journal.sqlite-wal").read_bytes() == log
+    assert (reload(backup), reload(crashed)) == ([(0, 0, b"good")], [(0, 0, b"mistake")])
+
+
+def test_a_copy_made_by_sqlite_gets_its_log_back(journal, folder, tmp_path):
+    write_now(journal, [(0, 0, b"row")])
+    (copy := tmp_path / "copy").mkdir()
+    with contextlib.closing(sqlite3.connect(folder / "journal.sqlite")) as database:
+        database.execute("VACUUM INTO ?", [str(copy / "journal.sqlite")])
+    assert reload(copy) == [(0, 0, b"row")]
+    with contextlib.closing(sqlite3.connect(copy / "journal.sqlite")) as database:
+        assert database.execute("PRAGMA journal_mode").fetchone() == ("wal",)
+
+
+def test_a_write_that_can_never_succeed_is_reported_and_not_retried(journal):
+    async def main():
+        failed = asyncio.Queue()
+        journal.watch(failed.put_nowait)
+        journal._database.setlimit(sqlite3.SQLITE_LIMIT_LENGTH, 1_000)
+        done = write(journal, [(0, 0, bytes(2_000))])
+        assert "too big" in str(await asyncio.wait_for(failed.get(), 30))
+        assert not done.done()
+
+    uvloop.run(main())

@@ -69,9 +69,9 @@ def test_a_folder_keeps_what_a_restored_etcd_and_an_old_leader_lack(etcd, tmp_pa
     store._call("kv/deleterange", key=store._leader)
     store.close()
 
-    pair.start(1)
+    pair.start(1, "--cluster-name=without it")
     with Client(pair.address, token=TOKEN, set_as_default=False) as client:
-        pair.start(0)
+        pair.start(0, "--cluster-name=without it")
         eventually(lambda: client.ask("status")["standbys"]["parted"])
         eventually(lambda: "0" not in etcd.names())
     pair.signal(1, signal.SIGKILL)

@@ -15,7 +15,7 @@ from slackwater.config.versions import versions
 from slackwater.dask_compat.version import check_version
 from slackwater.deploy import machine
 from slackwater.deploy.outcome import Outcome
-from slackwater.deploy.sources import load
+from slackwater.deploy.sources import as_flags, load
 from slackwater.net import scheduler_file
 from slackwater.net.addresses import contact_of
 from slackwater.net.interfaces import listening_host
@@ -36,6 +36,7 @@ def scheduler(options: argparse.Namespace) -> None:
     machine.raise_file_limit()
     token = given_token() or kept_token(settings.state_dir)
     name = machine.reachable_name(settings.host)
+    flags = [f for f in (*as_flags(settings), f"--config={os.devnull}") if f not in sys.orig_argv]
     settings = replace(settings, host=listening_host(settings.host))
     with contextlib.ExitStack() as stack:
 
@@ -57,7 +58,8 @@ def scheduler(options: argparse.Namespace) -> None:
         except Deposed as reason:
             # A new program in the same process, since the collector never frees task records.
             logging.getLogger(__name__).warning("starting again as a standby: %s", reason)
-            os.execv(sys.executable, sys.orig_argv)
+            # Its settings are spelt out, since their file may have changed, or been a pipe.
+            os.execv(sys.executable, [*sys.orig_argv, *flags])
 
 
 def worker(options: argparse.Namespace) -> None:

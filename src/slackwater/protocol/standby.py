@@ -7,8 +7,20 @@ Literals are compared by their checksums, and either side repairs its own from t
 
 from __future__ import annotations
 
+from msgspec import Struct
+
 from slackwater.protocol.base import Message, Ping
 from slackwater.protocol.transfers import Put
+
+
+class Peer(Struct, array_like=True, frozen=True):
+    """A scheduler. It may come back on another port, or with another disk."""
+
+    address: str
+    folder: str = ""  # its host's name, and its state folder's path
+
+    def is_same(self, other: Peer) -> bool:
+        return self.address == other.address or self.folder == other.folder
 
 
 class Has(Message):
@@ -23,14 +35,21 @@ class Has(Message):
 class Follow(Message):
     """Comes after the first Has pages. Each head is an epoch, a position and a cluster."""
 
-    address: str
+    peer: Peer
     head: tuple[int, int, int] = (0, 0, 0)
     acknowledged: tuple[int, int, int] = (0, 0, 0)
     dashboard: str = ""  # the address that it will serve that at, if it comes to lead
+    python: str = ""
 
 
 class Parted(Message):
     """The answer to a Follow whose acknowledged write the leader lacks."""
+
+
+class Unfit(Message):
+    """The answer to a Follow from one that could not serve this cluster."""
+
+    reason: str
 
 
 class Stored(Message):
@@ -54,6 +73,14 @@ class Fetch(Message):
     size: int
 
 
+class FetchRow(Message):
+    """Asks for the blob of a row that has one of these checksums, and is answered by a Piece."""
+
+    shelf: int
+    name: int
+    checksums: list[int]
+
+
 class Piece(Message):
     data: bytes  # short, if the file is
 
@@ -67,6 +94,7 @@ class Rows(Message):
 class Commit(Message):
     number: int
     replaces_all: bool = False
+    leader: Peer | None = None  # with `replaces_all`
 
 
 class Delete(Message):
@@ -74,4 +102,4 @@ class Delete(Message):
 
 
 FromStandby = Has | Follow | Stored | Piece
-ToStandby = Rows | Commit | Put | Delete | Marked | Fetch | Parted | Ping
+ToStandby = Rows | Commit | Put | Delete | Marked | Fetch | FetchRow | Parted | Unfit | Ping

@@ -12,8 +12,11 @@ from collections import deque
 from typing import Any
 from urllib.parse import urlsplit
 
+from msgspec import msgpack
+
 from slackwater.config.settings import SettingError
-from slackwater.core.scheduler.succession import LEASE_SECONDS, Seen
+from slackwater.core.scheduler.roll_call import Answer
+from slackwater.core.scheduler.succession import GIVEN_UP, LEASE_SECONDS, Seen
 from slackwater.core.state.stored import Head
 from slackwater.runtime import StartError
 
@@ -28,6 +31,21 @@ _Member = http.client.HTTPConnection
 
 def _text(text: str) -> str:
     return b64encode(text.encode()).decode()
+
+
+def _keys(cluster_name: str) -> tuple[str, str]:
+    return _text(f"/slackwater/{cluster_name}/leader"), _text(f"/slackwater/{cluster_name}/mark")
+
+
+def _mark_text(head: Head) -> str:
+    return _text(f"{head.epoch:016x} {head.position:016x} {head.cluster:016x}")
+
+
+def _while_vacant(leader: str, mark: str, revision: int) -> list[dict[str, Any]]:
+    return [
+        {"key": leader, "target": "CREATE", "create_revision": 0},
+        {"key": mark, "target": "MOD", "mod_revision": revision},
+    ]
 
 
 def _connection(url: str) -> http.client.HTTPConnection:
@@ -54,8 +72,9 @@ class Etcd:
         self._members = deque(self._listed)  # that are used; the first answered last
         self._cluster_id = ""  # etcd's own, once it has been surveyed
         self._probe = f"/slackwater/{cluster_name}/probe/"
-        self._leader = _text(f"/slackwater/{cluster_name}/leader")
-        self._mark = _text(f"/slackwater/{cluster_name}/mark")
+        self._leader, self._mark = _keys(cluster_name)
+        self._answer = f"/slackwater/{cluster_name}/answer:"
+        self._answers = {"key": _text(self._answer), "range_end": _text(f"{self._answer[:-1]};")}
 
     def copy(self) -> Etcd:
         """For another thread. It begins with the member that last answered."""
@@ -110,7 +129,10 @@ class Etcd:
         return joined, strangers
 
     def look(self) -> Seen:
-        ranges = [{"request_range": {"key": key}} for key in (self._leader, self._mark)]
+        return self._look(self._leader, self._mark)
+
+    def _look(self, *keys: str) -> Seen:
+        ranges = [{"request_range": {"key": key}} for key in keys]
         leader, mark = map(_found, self._call("kv/txn", success=ranges)["responses"])
         address, text = (b64decode(each.get("value", "")).decode() for each in (leader, mark))
         head = None if text in ("", _NO_MARK) else Head(*(int(n, 16) for n in text.split()))
@@ -124,13 +146,28 @@ class Etcd:
             puts.append({"key": self._mark, "value": _text(_NO_MARK)})
         answer = self._call(
             "kv/txn",
-            compare=[
-                {"key": self._leader, "target": "CREATE", "create_revision": 0},
-                {"key": self._mark, "target": "MOD", "mod_revision": seen.revision},
-            ],
-            success=[{"request_put": put} for put in puts],
+            compare=_while_vacant(self._leader, self._mark, seen.revision),
+            success=[*({"request_put": p} for p in puts), {"request_delete_range": self._answers}],
         )
         return (lease, int(answer["header"]["revision"])) if answer.get("succeeded") else None
+
+    def answers(self) -> list[Answer]:
+        found = self._call("kv/range", **self._answers).get("kvs", [])
+        return [msgpack.decode(b64decode(each["value"]), type=Answer) for each in found]
+
+    def answer(self, answer: Answer) -> None:
+        value = b64encode(msgpack.encode(answer)).decode()
+        self._call("kv/put", key=_text(self._answer + answer.peer.address), value=value)
+
+    def give_up(self, cluster_name: str, cluster: int) -> bool:
+        """Lets no one lead that cluster under that name. False while someone does."""
+        leader, mark = _keys(cluster_name)
+        seen = self._look(leader, mark)
+        if seen.mark is None or seen.mark.cluster != cluster:
+            return True
+        put = {"request_put": {"key": mark, "value": _mark_text(Head(GIVEN_UP, 0, cluster))}}
+        vacant = _while_vacant(leader, mark, seen.revision)
+        return bool(self._call("kv/txn", compare=vacant, success=[put]).get("succeeded"))
 
     def renew(self, lease: int) -> bool:
         return int(self._call("lease/keepalive", ID=lease)["result"].get("TTL", 0)) > 0
@@ -140,7 +177,7 @@ class Etcd:
 
     def mark(self, began: int, head: Head) -> int:
         """Returns etcd's revision, or 0 if the leader that `began` then leads no more."""
-        value = _text(f"{head.epoch:016x} {head.position:016x} {head.cluster:016x}")
+        value = _mark_text(head)
         answer = self._call(
             "kv/txn",
             compare=[

@@ -16,7 +16,9 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import xxhash
 
@@ -42,6 +44,8 @@ _BALLAST_BYTES = 4 * MIB  # given up when the disk is full, since deleting rows 
 _VACUUM_PAGES = 256  # moved in one step, which must fit in the ballast's room
 _AMPLE_BYTES = 4096 * MIB  # of free disk, beside which unused pages are worth nothing to anyone
 _COMMITS = -1  # the shelf of the journal's own row, which counts its commits
+OWN_SHELF = -2  # of rows that are this folder's alone, and no part of the state
+_CLOSED = b"closed, with no log"  # follows the count in `written`, until the next start
 _COUNT = struct.Struct("<qq")  # a count of commits, and its checksum
 _SCHEMA = """
     CREATE TABLE entries (
@@ -55,11 +59,25 @@ class DiskFailing(StartError):
     """The state folder's disk is full or failing, which may pass."""
 
 
+class DamagedRow(StartError):
+    """Either its blob or its checksum is wrong, so its true checksum is one of two."""
+
+    position: int
+    shelf: int
+    name: int
+    checksums: list[int]
+
+
+class _Gone(Exception):
+    pass
+
+
 @dataclass(eq=False)
 class _Call:
     entries: list[Entry] = field(default_factory=list)
     done: Callable[[], object] = lambda: None  # called on the writer's thread
     replaces_all: bool = False
+    repair: tuple[int, bytes, int] | None = None  # a checksum and blob, for the row at a position
 
 
 class Journal:
@@ -75,6 +93,8 @@ class Journal:
         self._folder = Path(folder).expanduser().absolute()
         self.disk = Disk(self._folder)
         self._path = self._folder / "journal.sqlite"
+        self._log = self._folder / "journal.sqlite-wal"
+        self._failed: Callable[[Exception], None] = lambda error: log.error("%s", error)
         self._ballast = self._folder / "ballast"
         self._calls: queue.SimpleQueue[_Call] = queue.SimpleQueue()
         self._closing = threading.Event()
@@ -82,18 +102,23 @@ class Journal:
             self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
             lock = resources.enter_context(open(self._folder / "lock", "ab"))
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            self._path.touch(mode=0o600)
-            self._database = resources.enter_context(self._connect())
-            self._prepare_database()
             self._written = os.open(self._folder / "written", os.O_RDWR | os.O_CREAT, 0o600)
             resources.callback(os.close, self._written)
+            self._note_opened()
+            self._path.touch(mode=0o600)
+            self._inode = self._path.stat().st_ino
+            self._database = resources.enter_context(self._connect())
+            self._prepare_database()
             self._commits = self._commits_synced = self._count_commits()
             self.literals = Literals(self._folder / "blobs", self.disk)
             Recent(str(self._folder))  # takes its room now, and not at a takeover
             sync_folder(self._folder)
-            with contextlib.suppress(PermissionError):  # a parent need not be readable
-                sync_folder(self._folder.parent)
+            for parent in self._folder.parents:  # any may be new
+                if parent.stat().st_dev == self._folder.stat().st_dev:
+                    with contextlib.suppress(PermissionError):  # it need not be readable
+                        sync_folder(parent)
             self._resources = resources.pop_all()
+        self._is_open = True
         self._tidy()
         self._writer = threading.Thread(target=self._write_calls, name="journal", daemon=True)
         self._writer.start()
@@ -106,6 +131,10 @@ class Journal:
     @property
     def free(self) -> int:
         return self.disk.free
+
+    def watch(self, failed: Callable[[Exception], None]) -> None:
+        """`failed` is called on this loop if no write can ever succeed again."""
+        self._failed = partial(_call_on, asyncio.get_running_loop(), failed)
 
     @contextlib.contextmanager
     def _refusing(self) -> Iterator[None]:
@@ -129,6 +158,24 @@ class Journal:
                 self._path, isolation_level=None, check_same_thread=False, cached_statements=8
             )
         )
+
+    def _note_opened(self) -> None:
+        """SQLite would apply a log to any database that it finds it beside."""
+        if os.pread(self._written, len(_CLOSED), _COUNT.size) != _CLOSED:
+            return
+        if self._log.exists() and self._log.stat().st_size:
+            raise self._refusal(
+                f"has a {self._log.name} that is not its journal's, as when a backup is copied "
+                "over a folder: move the folder away, and restore the backup into an empty one"
+            )
+        os.ftruncate(self._written, _COUNT.size)
+        os.fsync(self._written)
+
+    def _note_closed(self) -> None:
+        with contextlib.suppress(OSError):
+            if self._path.stat().st_ino == self._inode and not self._log.exists():
+                sync_folder(self._folder)
+                os.pwrite(self._written, _CLOSED, _COUNT.size)
 
     def _prepare_database(self) -> None:
         if sqlite3.sqlite_version_info < _OLDEST_SQLITE:
@@ -159,6 +206,7 @@ class Journal:
                 PRAGMA user_version = {FORMAT_VERSION};
                 COMMIT;
             """)
+        execute("PRAGMA journal_mode = WAL").fetchone()  # a copy by VACUUM INTO has lost that
 
     def _count_commits(self) -> int:
         row = self._database.execute("SELECT blob FROM entries WHERE shelf = ?", [_COMMITS])
@@ -175,18 +223,48 @@ class Journal:
         unless it is only history."""
         with self._refusing(), self._connect() as database:
             rows = database.execute(
-                "SELECT shelf, name, checksum, blob FROM entries "
+                "SELECT position, shelf, name, checksum, blob FROM entries "
                 + ("ORDER BY position" if only is None else f"WHERE shelf = {only:d}")
             )
-            for shelf, name, checksum, blob in rows:
+            for position, shelf, name, checksum, blob in rows:
                 typed = type(shelf) is type(name) is int and type(blob) is bytes
                 if not typed or checksum != _row_checksum(shelf, name, blob):
                     if shelf not in EXPENDABLE or type(name) is not int:
-                        raise sqlite3.DatabaseError("a row does not match its checksum")
+                        raise self._damaged_row(position, shelf, name, checksum, blob)
                     log.warning("a damaged row of the history in %s is dropped", self._folder)
                     self._calls.put(_Call([(shelf, name, None)]))
-                elif shelf != _COMMITS:
+                elif only is not None or shelf not in (_COMMITS, OWN_SHELF):
                     yield shelf, name, blob
+
+    def _damaged_row(
+        self, position: int, shelf: Any, name: Any, checksum: Any, blob: Any
+    ) -> StartError:
+        cause = f"is damaged (row {position} does not match its checksum)"
+        refusal = self._refusal(f"{cause}: restore it, or move it away to start afresh")
+        if not (type(shelf) is type(name) is type(checksum) is int and type(blob) is bytes):
+            return refusal
+        row = DamagedRow(*refusal.args)
+        row.position, row.shelf, row.name = position, shelf, name
+        row.checksums = [checksum, _row_checksum(shelf, name, blob)]
+        return row
+
+    def find(self, shelf: int, name: int, checksums: list[int]) -> bytes:
+        """The blob of a whole row that has one of these checksums, or b""."""
+        query = "SELECT checksum, blob FROM entries WHERE shelf = ? AND name = ?"
+        with self._refusing(), self._connect() as database:
+            for checksum, blob in database.execute(query, (shelf, name)):
+                if checksum in checksums and checksum == _row_checksum(shelf, name, blob):
+                    return bytes(blob)
+        return b""
+
+    async def repair(self, row: DamagedRow, blob: bytes) -> bool:
+        """False unless this is the blob that it had."""
+        if (checksum := _row_checksum(row.shelf, row.name, blob)) not in row.checksums:
+            return False
+        self._calls.put(_Call(repair=(checksum, blob, row.position)))
+        await self.flush()
+        log.warning("a damaged row in %s has been repaired from a copy", self._folder)
+        return True
 
     def write(
         self, entries: Iterable[Entry], done: Callable[[], object], replaces_all: bool = False
@@ -195,12 +273,7 @@ class Journal:
 
         Never blocks. `done` is called on this loop once the entries, and all before, are durable.
         """
-        loop = asyncio.get_running_loop()
-
-        def report() -> None:
-            with contextlib.suppress(RuntimeError):  # the loop has closed
-                loop.call_soon_threadsafe(done)
-
+        report = partial(_call_on, asyncio.get_running_loop(), done)
         self._calls.put(_Call(list(entries), report, replaces_all))
 
     async def flush(self, entries: Iterable[Entry] = ()) -> None:
@@ -217,6 +290,10 @@ class Journal:
         self._closing.set()
         self._calls.put(_Call())
         self._writer.join()
+        if self._is_open:
+            self._is_open = False
+            self._database.close()
+            self._note_closed()
         self._resources.close()
 
     def _write_calls(self) -> None:
@@ -249,6 +326,9 @@ class Journal:
                     self._shed_history(calls)
                 self._commit(calls)
         except Exception as error:
+            if _is_for_good(error):
+                self._failed(self._refusal(f"can't be written any more: {error}"))
+                self._closing.set()
             self._was_short = True
             text = f"can't write to the state folder {self._folder}: {error}"
             if text != self.error:
@@ -289,7 +369,8 @@ class Journal:
     def _commit(self, calls: list[_Call]) -> None:
         fresh = [index for index, call in enumerate(calls) if call.replaces_all]
         entries = [entry for call in calls[max(fresh, default=0) :] for entry in call.entries]
-        if not entries and not fresh:
+        repairs = [call.repair for call in calls if call.repair]
+        if not (entries or fresh or repairs):
             return
         count = _pack_count(self._commits + 1)
         deleted, appended = _net_effect([*entries, (_COMMITS, 0, None), (_COMMITS, 0, count)])
@@ -299,6 +380,12 @@ class Journal:
         with self._database:
             execute = self._database.execute
             execute("BEGIN IMMEDIATE")
+            for repair in repairs:  # unless another row has taken its place
+                execute(
+                    "UPDATE entries SET checksum = ?1, blob = ?2 "
+                    "WHERE position = ?3 AND (checksum = ?1 OR blob = ?2)",
+                    repair,
+                )
             if fresh:
                 execute("DELETE FROM entries")
             places = [(shelf, name) for shelf, names in deleted.items() for name in sorted(names)]
@@ -317,6 +404,8 @@ class Journal:
                     f"INSERT INTO entries (shelf, name, checksum, blob) VALUES {marks}",
                     [value for row in rows for value in row],
                 )
+        if not self._path.exists() or self._path.stat().st_ino != self._inode:
+            raise _Gone("it has been removed or replaced")
         self._commits += 1
         with contextlib.suppress(OSError):  # a count that lags refuses nothing wrongly
             os.pwrite(self._written, count, 0)
@@ -347,6 +436,16 @@ class Journal:
     def _measure(self) -> None:
         self._measured = time.monotonic()
         self.disk.measure()
+
+
+def _call_on(loop: asyncio.AbstractEventLoop, action: Callable[..., object], *given: Any) -> None:
+    with contextlib.suppress(RuntimeError):  # the loop has closed
+        loop.call_soon_threadsafe(action, *given)
+
+
+def _is_for_good(error: Exception) -> bool:
+    """Trying again can cure a lack of room or of memory, a lock, or an error of the disk."""
+    return not isinstance(error, OSError | MemoryError | sqlite3.OperationalError)
 
 
 def _is_history(entry: Entry) -> bool:

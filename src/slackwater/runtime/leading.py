@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import platform
 import threading
 import time
 from collections.abc import Callable
@@ -13,14 +14,27 @@ from typing import Any
 
 from msgspec.msgpack import Decoder
 
+from slackwater.core.scheduler.roll_call import Heirs, Standing
 from slackwater.core.scheduler.succession import BEAT_SECONDS, Term
 from slackwater.core.state.stored import Head, Row
 from slackwater.net.channel import Channel
-from slackwater.protocol.standby import Follow, FromStandby, Has, Marked, Parted, Piece, Stored
+from slackwater.protocol.compatibility import python_mismatch
+from slackwater.protocol.standby import (
+    Follow,
+    FromStandby,
+    Has,
+    Marked,
+    Parted,
+    Peer,
+    Piece,
+    Stored,
+    Unfit,
+)
 from slackwater.protocol.views import Standbys
 from slackwater.runtime.etcd import Etcd
 from slackwater.runtime.journal import Journal
-from slackwater.runtime.shipping import Shipping
+from slackwater.runtime.shipping import LatestRows, Shipping
+from slackwater.runtime.standing import noting
 
 log = logging.getLogger(__name__)
 
@@ -41,21 +55,25 @@ class Leading:
 
     def __init__(
         self,
-        address: str,
+        peer: Peer,
         etcd: Etcd,
         journal: Journal,
+        standing: Standing,
         term: Term,
         lease: int,
         began: int,
         stop: Callable[[Exception], None],
     ) -> None:
         self.confirm: Callable[[int], None] = lambda number: None
-        self.address = address
+        self.address, self._peer = peer.address, peer
         self.error = ""  # why etcd takes no marks, while it does not
         self.standby_joined = asyncio.Event()
         self._etcd = etcd.copy().copy
         self._journal = journal
         self._term = term
+        self._cluster_name, self._heirs = standing.cluster_name, Heirs(standing.rivals)
+        self._noted_heirs: list[Peer] | None = None
+        self._last_write, self._latest = 0, LatestRows()
         self._lease, self._began, self._revision = lease, began, began
         self._stop = stop
         self._loop = asyncio.get_running_loop()
@@ -102,8 +120,9 @@ class Leading:
         return view
 
     def write(self, number: int, rows: list[Row]) -> None:
-        rows = self._term.with_head(number, rows)
+        rows, self._last_write = self._term.with_head(number, rows), number
         self._journal.write(rows, partial(self._stored, number))
+        self._latest.add(rows)
         for shipping in self._standbys.values():
             shipping.write(number, rows)
 
@@ -121,9 +140,12 @@ class Leading:
             theirs |= hello.checksums
         if not isinstance(hello, Follow):
             return
+        pythons = {"python": hello.python}, {"python": platform.python_version()}
+        if mismatch := python_mismatch("it", *pythons):
+            return channel.send(Unfit(mismatch))
         if self._term.folder.lacks(Head(*hello.acknowledged)):
-            log.error("this scheduler lacks acknowledged work that %s has", hello.address)
-            self._parted.add(hello.address)
+            log.error("this scheduler lacks acknowledged work that %s has", hello.peer.address)
+            self._parted.add(hello.peer.address)
             return channel.send(Parted())
 
         def hear(message: FromStandby) -> None:
@@ -136,9 +158,12 @@ class Leading:
                 case Piece(data):
                     shipping.arrived(data)
 
-        self._parted.discard(hello.address)
-        self._term.joined(channel, hello.address, Head(*hello.head))
-        shipping = self._standbys[channel] = Shipping(channel, self._journal, theirs, expected)
+        self._parted.discard(hello.peer.address)
+        self._term.joined(channel, hello.peer.address, Head(*hello.head))
+        self._heirs.joined(channel, hello.peer)
+        self._journal.write(self._note_heirs(), lambda: None)  # which the snapshot waits for
+        shipping = Shipping(channel, self._journal, self._peer, self._latest, theirs, expected)
+        self._standbys[channel] = shipping
         self._dashboards[channel] = hello.dashboard
         self.standby_joined.set()
         try:
@@ -147,9 +172,16 @@ class Leading:
             self._standbys.pop(channel).close()
             del self._dashboards[channel]
             self._term.left(channel)
+            self._heirs.left(channel, self._last_write)
             self._moved.set()
             if not self._closed.is_set():
-                log.warning("the standby at %s has left", hello.address)
+                log.warning("the standby at %s has left", hello.peer.address)
+
+    def _note_heirs(self) -> list[Row]:
+        if self._noted_heirs == (peers := self._heirs.peers):
+            return []
+        self._noted_heirs = peers
+        return noting(Standing(self._cluster_name, peers))
 
     def _literals_changed(self, keys: list[int], stored: bool) -> None:
         for shipping in self._standbys.values():
@@ -169,7 +201,9 @@ class Leading:
                 if not (revision := await self._put_mark(etcd, head)):
                     return self._stop(Deposed("etcd has another leader, or none"))
                 self._revision = revision
-                self._journal.write(self._term.marked(), partial(self._noted, head.position))
+                self._heirs.marked(head.position)
+                rows = self._term.marked() + self._note_heirs()
+                self._journal.write(rows, partial(self._noted, head.position))
                 for shipping in self._standbys.values():
                     shipping.send(Marked(head.position))
 

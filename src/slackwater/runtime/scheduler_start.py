@@ -23,6 +23,7 @@ from slackwater.runtime.policies import TimeLimit, load_policies
 from slackwater.runtime.scheduler import Scheduler, now
 from slackwater.runtime.serving import cannot_listen, end, stop_on_error
 from slackwater.runtime.standby import Standby
+from slackwater.runtime.standing import begin_alone
 
 log = logging.getLogger(__name__)
 
@@ -42,9 +43,11 @@ def run_scheduler(
         loop = asyncio.get_running_loop()
         stopped: asyncio.Future[None] = loop.create_future()
         stop_on_error(stopped)
+        journal.watch(partial(end, stopped))
         for number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(number, end, stopped, None)
         if not settings.etcd:
+            begin_alone(settings, journal)
             machine = build(journal.load())
             return await Scheduler(settings, token, journal, machine, stopped).run(ready)
         _check_ports(settings)

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import logging
 import os
+from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
@@ -14,17 +16,42 @@ from slackwater.core.scheduler.succession import BEAT_SECONDS
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import Ping
-from slackwater.protocol.standby import Commit, Delete, Fetch, Marked, Rows
+from slackwater.protocol.standby import Commit, Delete, Fetch, FetchRow, Marked, Peer, Rows
 from slackwater.protocol.transfers import Put
-from slackwater.runtime.journal import Journal
+from slackwater.runtime import StartError
+from slackwater.runtime.journal import DamagedRow, Journal
+
+log = logging.getLogger(__name__)
 
 PAGE_BYTES = MIB
 PAGE_ROWS = 1_000
 PAGE_KEYS = 20_000
+LATEST_BYTES = 32 * MIB
+ROW_BYTES = 150  # of memory, beside its blob
+DAMAGED_SECONDS = 30.0  # between tries at a snapshot of a damaged journal
 MOST_QUEUED_BYTES = 1024 * MIB  # past which the standby starts again from a snapshot
 
 T = TypeVar("T")
 _Item = tuple[int, list[Row]] | int | Delete | Fetch | Marked | Ping  # a write, or a literal's key
+
+
+class LatestRows:
+    """Those that a standby's folder is likeliest to lack, in case they are damaged in this one."""
+
+    def __init__(self) -> None:
+        self._writes: deque[list[Row]] = deque()
+        self._size = 0
+
+    def add(self, rows: list[Row]) -> None:
+        self._writes.append(rows)
+        self._size += _size(rows) + ROW_BYTES * len(rows)
+        while self._size > LATEST_BYTES:
+            oldest = self._writes.popleft()
+            self._size -= _size(oldest) + ROW_BYTES * len(oldest)
+
+    def blobs(self, shelf: int, name: int) -> list[bytes]:
+        rows = (row for rows in self._writes for row in rows if row[:2] == (shelf, name))
+        return [blob for _, _, blob in rows if blob is not None]
 
 
 class Shipping:
@@ -32,12 +59,15 @@ class Shipping:
         self,
         channel: Channel,
         journal: Journal,
+        leader: Peer,
+        latest: LatestRows,
         theirs: dict[int, int],
         expected: Callable[[], dict[int, int]],
     ) -> None:
         """`theirs` and `expected` give literals' checksums: the standby's, and the true ones."""
         self._channel = channel
         self._journal = journal
+        self._leader, self._latest = leader, latest
         self._literals = journal.literals
         self._theirs = theirs
         self._expected = expected
@@ -115,8 +145,21 @@ class Shipping:
                         channel.send(message)
         except OSError:
             pass
+        except StartError as damage:
+            if not (isinstance(damage, DamagedRow) and await self._repair(damage)):
+                log.error("no standby can catch up, and a restart would fail: %s", damage)
+                await self._pinging(asyncio.sleep(DAMAGED_SECONDS))
         finally:
             channel.abort()
+
+    async def _repair(self, row: DamagedRow) -> bool:
+        """From memory, or else from the standby's copy. The standby then joins again."""
+        for blob in self._latest.blobs(row.shelf, row.name):
+            if await self._journal.repair(row, blob):
+                return True
+        async with self._fetching:
+            self._channel.send(FetchRow(row.shelf, row.name, row.checksums))
+            return await self._journal.repair(row, await self._pieces.get())
 
     async def _ship_snapshot(self) -> int:
         """Returns the number of the last write in it. The outbox has all from that one on."""
@@ -137,7 +180,7 @@ class Shipping:
                 found = await self._pinging(asyncio.to_thread(self._literals.checksum, key))
                 if found == expected.get(key, found):  # or it is shipped once it is repaired
                     await self._ship_literal(key, found)
-        self._channel.send(Commit(folder.head.position, replaces_all=True))
+        self._channel.send(Commit(folder.head.position, True, self._leader))
         for page in pages(sorted(self._theirs.keys() - expected.keys() - {*ours})):
             self._delete(Delete(page))
         return folder.head.position

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import platform
 import secrets
 import time
 from collections import deque
@@ -19,6 +20,7 @@ from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.ancestry import ACKNOWLEDGED, Ancestry, replacing
 from slackwater.core.scheduler.events import Replay
 from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.scheduler.roll_call import Standing
 from slackwater.core.scheduler.succession import (
     BEAT_SECONDS,
     UNRENEWED_SECONDS,
@@ -27,7 +29,7 @@ from slackwater.core.scheduler.succession import (
     Term,
     next_step,
 )
-from slackwater.core.state.stored import Row, Shelf
+from slackwater.core.state.stored import EXPENDABLE, Row, Shelf
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
 from slackwater.observe.acceptor import plan_port
@@ -35,6 +37,7 @@ from slackwater.protocol.standby import (
     Commit,
     Delete,
     Fetch,
+    FetchRow,
     Follow,
     Has,
     Marked,
@@ -43,25 +46,29 @@ from slackwater.protocol.standby import (
     Rows,
     Stored,
     ToStandby,
+    Unfit,
 )
 from slackwater.protocol.transfers import Put
 from slackwater.runtime import StartError
+from slackwater.runtime.candidacy import Candidacy
 from slackwater.runtime.etcd import Etcd
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.literals import MISMATCH
 from slackwater.runtime.mending import keep_checking
 from slackwater.runtime.shipping import pages
+from slackwater.runtime.standing import GIVING_UP, noting, standing_of, this_peer
 
 log = logging.getLogger(__name__)
 
 SLOW_WRITE_SECONDS = 5.0  # then the leader is no longer told that this one is keeping up
 REST_SECONDS = 10.0  # after a literal was refused, as each try costs the leader a snapshot
+QUIET_BEATS = 12  # of waiting for other schedulers, which often start together
 REPLAYED_ROWS = 20  # of a snapshot, at once
 REPLAY_SECONDS = 0.02  # in one turn of the loop
 SILENT_BEATS = 120  # from a leader that still holds the lease, before its link is given up
 _TO_STANDBY: Decoder[ToStandby] = Decoder(ToStandby)
-_DATA = (Shelf.BATCH, Shelf.DATASET, Shelf.FILE, Shelf.USER, Shelf.ITEM, Shelf.RECEIPT)
+_DATA = {Shelf.BATCH, Shelf.DATASET, Shelf.FILE, Shelf.USER, Shelf.ITEM, Shelf.RECEIPT, *EXPENDABLE}
 _NO_CHANGE = [(Shelf.HEAD, -1, None)]  # deletes no row, but takes a real write to the disk
 
 
@@ -82,7 +89,8 @@ class Standby:
         now: Callable[[], float],
     ) -> None:
         self._settings = settings
-        self._address = address
+        self._address, self._peer = address, this_peer(settings, address)
+        self._candidacy = Candidacy(settings, self._peer, standing_of(journal))
         port = settings.dashboard_port or plan_port(settings.host, settings.state_dir)
         self._dashboard = f"{address.removeprefix('tcp://').rpartition(':')[0]}:{port}"
         self._token = token
@@ -97,27 +105,28 @@ class Standby:
         self._literal_moved = inf  # when the one that is arriving last did
         self._unapplied: deque[list[Row]] = deque()  # stored, and not yet in the machine
         self._said = ""
+        self._obstructed_beats = 0
 
     async def win(self, stop: Callable[[Exception], None]) -> tuple[SchedulerMachine, Leading]:
         """Returns once this scheduler leads."""
         following: asyncio.Task[None] | None = None
-        followed, vacant_since, answered_at = "", time.monotonic(), -inf
+        followed, vacant_since, candidacy = "", inf, self._candidacy
         with contextlib.closing(Etcd(self._settings.etcd, self._settings.cluster_name)) as etcd:
             while True:
                 if following and following.done():
                     following = following.result()
                 try:
-                    if time.monotonic() - answered_at > UNRENEWED_SECONDS:
+                    if time.monotonic() - candidacy.looked_at > UNRENEWED_SECONDS:
                         await asyncio.to_thread(etcd.survey)
-                    seen = await asyncio.to_thread(etcd.look)
-                    answered_at = time.monotonic()
-                    if seen.leader:
-                        vacant_since = time.monotonic()
+                    candidacy.saw(seen := await asyncio.to_thread(etcd.look))
+                    vacant_since = inf if seen.leader else min(vacant_since, time.monotonic())
                     if following and seen.leader != followed:
                         following.cancel()
                         await asyncio.wait([following])
                         following = None
                     step = self._next_step(seen, time.monotonic() - vacant_since)
+                    if not seen.leader:
+                        step = await self._call_roll(etcd, step)
                     if step is Step.FOLLOW and not following and seen.leader != self._address:
                         followed = seen.leader
                         following = asyncio.create_task(self._follow(followed))
@@ -125,6 +134,7 @@ class Standby:
                         self._apply(seconds=inf)
                         return self._machine or self._build(self._journal.load()), won
                 except OSError as error:
+                    vacant_since = inf
                     self._say(f"waiting for etcd: {error}")
                 await asyncio.sleep(BEAT_SECONDS)
 
@@ -139,22 +149,36 @@ class Standby:
         if step is Step.BEHIND:
             self._say(
                 f"no scheduler leads, and this one can't: {folder} lacks acknowledged work. Start "
-                "the last leader, or go on without that work under another cluster_name"
+                f"the last leader. {GIVING_UP}"
             )
+        return step
+
+    async def _call_roll(self, etcd: Etcd, step: Step) -> Step:
+        if step is Step.CAMPAIGN and self._candidacy.believes_mark(self._folder):
+            return step
+        if (
+            obstacle := await self._candidacy.obstacle(etcd, self._folder)
+        ) and step is Step.CAMPAIGN:
+            self._obstructed_beats += 1
+            if self._obstructed_beats > QUIET_BEATS:
+                self._say(obstacle)
+            return Step.WAIT
         return step
 
     async def _campaign(
         self, etcd: Etcd, seen: Seen, stop: Callable[[Exception], None]
     ) -> Leading | None:
         await self._journal.flush(_NO_CHANGE)  # so that no one leads from a disk that is failing
+        await self._candidacy.end_former_name(etcd, self._folder)
         asked_at = time.monotonic()
         if (won := await asyncio.to_thread(etcd.campaign, self._address, seen)) is None:
             return None
         lease, began = won
-        cluster = seen.mark.cluster if seen.mark else secrets.randbits(63) or 1
+        cluster = (seen.mark or self._folder.head).cluster or secrets.randbits(63) or 1
         term = Term(self._folder, secrets.randbits(63), cluster, asked_at)
         log.log(logging.WARNING if seen.mark else logging.INFO, "this scheduler now leads")
-        return Leading(self._address, etcd, self._journal, term, lease, began, stop)
+        standing = Standing(self._settings.cluster_name, self._candidacy.standing.rivals)
+        return Leading(self._peer, etcd, self._journal, standing, term, lease, began, stop)
 
     async def _follow(self, leader: str) -> None:
         try:
@@ -173,7 +197,7 @@ class Standby:
             _send_checksums(channel, ours)
             folder = self._folder
             heads = astuple(folder.head), astuple(folder.acknowledged)
-            channel.send(Follow(self._address, *heads, self._dashboard))
+            channel.send(Follow(self._peer, *heads, self._dashboard, platform.python_version()))
             await self._copy(channel)
         except _CannotStore as error:
             self._say(f"can't keep up with the leader: {error}")
@@ -190,7 +214,8 @@ class Standby:
         journal = self._journal
         rows: list[Row] = []
         while True:
-            match message := await channel.receive(_TO_STANDBY):
+            message = await channel.receive(_TO_STANDBY)
+            match message:
                 case Rows():
                     rows += message.rows
                 case Put():
@@ -199,6 +224,10 @@ class Standby:
                     journal.delete_literals(keys)
                 case Fetch():
                     channel.send(Piece(await asyncio.to_thread(self._read, message)))
+                case FetchRow(shelf, name, checksums):
+                    channel.send(Piece(journal.find(shelf, name, checksums)))
+                case Unfit(reason):
+                    raise StartError(f"can't be a standby: {reason}")
                 case Marked(number):
                     note = replacing(ACKNOWLEDGED, replace(self._folder.head, position=number))
                     self._folder.apply(note)
@@ -206,15 +235,20 @@ class Standby:
                 case Parted():
                     raise StartError(
                         f"the state folder {self._settings.state_dir} has acknowledged work that "
-                        "the leader lacks, as after etcd was restored from a backup. To keep that "
-                        "work, stop the leader and start this scheduler under another "
+                        "the leader lacks, which went on without it. To keep that "
+                        "work, stop the leader and start this scheduler under a new "
                         "cluster_name. To give it up, move this folder away"
                     )
                 case Commit(number, replaces_all):
                     self._folder = Ancestry() if replaces_all else self._folder
                     self._folder.apply(rows)
                     self._writing.append(time.monotonic())
-                    journal.write(rows, partial(self._written, channel, number), replaces_all)
+                    self._has_data |= any(row[0] in _DATA and row[2] for row in rows)
+                    stored = rows
+                    if message.leader:
+                        standing = Standing(self._settings.cluster_name, [message.leader])
+                        self._candidacy.standing, stored = standing, rows + noting(standing)
+                    journal.write(stored, partial(self._written, channel, number), replaces_all)
                     if replaces_all:
                         log.info("caught up with the leader, at its write %d", number)
                         self._machine = self._build([])
@@ -224,6 +258,7 @@ class Standby:
                         asyncio.get_running_loop().call_soon(self._apply)
                     self._unapplied += [rows[at : at + step] for at in range(0, len(rows), step)]
                     rows = []
+            self._candidacy.has_watched = self._machine is not None
 
     async def _copy_literal(self, channel: Channel, put: Put) -> None:
         def progress() -> None:

@@ -69,7 +69,7 @@ class SchedulerMachine:
             events.Tick: self._tick,
             events.Written: self._written,
             events.DiskState: self._disk_state,
-            events.StandbyState: lambda event: setattr(reports, "standbys", event.standbys),
+            events.StandbyState: self._standby_state,
             events.Replay: self._replay,
             events.Lead: self._lead,
             events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
@@ -204,6 +204,12 @@ class SchedulerMachine:
     def _written(self, event: events.Written) -> None:
         for session, message in self.cluster.history.confirm(event.number):
             self.questions.release(session, message)
+
+    def _standby_state(self, event: events.StandbyState) -> None:
+        before, after = self.reports.standbys, event.standbys
+        if before and {*before.in_step, *before.behind} - {*after.in_step, *after.behind}:
+            self.cluster.history.urgent = True  # once it lacks a write, a restart won't wait for it
+        self.reports.standbys = after
 
     def _disk_state(self, event: events.DiskState) -> None:
         self.engine.quota.free, self.cluster.history.error = event.free, event.error

@@ -6,7 +6,7 @@ acknowledges. Only a scheduler whose journal has the marked write may take the l
 acknowledged is ever lost, whatever the clocks say and however old a disk is.
 
 etcd may itself go back to a backup. So each folder also notes the latest mark, and does not
-follow a leader that lacks that write.
+follow a leader that lacks that write. Nor does it lead on etcd's word alone: see `roll_call`.
 """
 
 from __future__ import annotations
@@ -37,6 +37,7 @@ STUCK_BEATS = 24  # for which a standby could store what the leader can't; clien
 NEARLY_WRITES = 50  # behind, from where a standby is waited for, or it might never catch up
 COLD_SECONDS = 0.5  # a vacancy is first left to standbys, which have no journal to read
 FOUNDING_SECONDS = 2.0  # and a new cluster to a state folder that has something in it
+GIVEN_UP = (1 << 63) - 1  # the epoch in the mark of a name that its cluster has left
 
 
 class Step(Enum):

@@ -1,0 +1,96 @@
+"""Whether a scheduler that has not been watching etcd may believe its mark.
+
+etcd may have gone back to a backup meanwhile, and nothing in it says so. So each folder notes its
+rivals: the schedulers that could go on without it. While no one leads, each scheduler answers a
+roll call in etcd. One leads only if its rivals, and theirs, have answered, and none has more.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Hashable
+from math import inf
+
+from msgspec import Struct
+
+from slackwater.core.scheduler.ancestry import Ancestry
+from slackwater.core.state.stored import Head
+from slackwater.protocol.standby import Peer
+
+ANSWERED_TERMS = 64
+
+
+class Standing(Struct, array_like=True):
+    """What a folder notes for itself alone. It is not copied to standbys."""
+
+    cluster_name: str = ""  # under which it last led or followed
+    rivals: list[Peer] = []
+
+
+class Answer(Struct, array_like=True):
+    peer: Peer
+    folder: Ancestry
+    rivals: list[Peer]
+    call: int  # random, and new whenever what was heard before may be out of date
+    heard: list[int]  # others' calls. Only an answer that has one's own is known to be fresh
+
+
+def answer(peer: Peer, folder: Ancestry, rivals: list[Peer], call: int, at: list[Answer]) -> Answer:
+    terms = dict(sorted(folder.earlier.items())[-ANSWERED_TERMS:])
+    heard = sorted(each.call for each in at if each.peer.address != peer.address)
+    return Answer(peer, Ancestry(folder.head, folder.acknowledged, terms), rivals, call, heard)
+
+
+def absent(own: Answer, answers: list[Answer]) -> list[Peer]:
+    """Those that may have later work, and have not answered."""
+    fresh = _fresh(own, answers)
+    asked, missing = list(own.rivals), []
+    for rival in asked:
+        present = [each for each in fresh if each.peer.is_same(rival)]
+        if not present and rival != own.peer and not _has_moved(rival, own):
+            missing.append(rival)
+        for each in present:
+            asked += [further for further in each.rivals if further not in asked]
+    return missing
+
+
+def ahead(own: Answer, answers: list[Answer], mark: Head | None) -> list[Peer]:
+    """Those with more. Even a write that is not noted as acknowledged may have been."""
+    ours = own.folder
+    return [
+        each.peer
+        for each in _fresh(own, answers)
+        if each.folder.has(mark or Head())
+        and not ours.has(each.folder.head)
+        and (each.folder.has(ours.head) or ours.lacks(each.folder.acknowledged))
+    ]
+
+
+def _has_moved(rival: Peer, own: Answer) -> bool:
+    """Whether another's rival is this scheduler, as it was once known."""
+    return rival not in own.rivals and rival.is_same(own.peer)
+
+
+def _fresh(own: Answer, answers: list[Answer]) -> list[Answer]:
+    return [each for each in answers if own.call in each.heard]
+
+
+class Heirs:
+    """A leader's rivals: those whose folders may have its latest marked write."""
+
+    def __init__(self, earlier: list[Peer]) -> None:
+        # Each with the last write that it may have been sent.
+        self._sent: dict[Hashable, tuple[Peer, float]] = {peer: (peer, 0) for peer in earlier}
+
+    @property
+    def peers(self) -> list[Peer]:
+        return list(dict.fromkeys(peer for peer, _ in self._sent.values()))
+
+    def joined(self, link: Hashable, peer: Peer) -> None:
+        self._sent[link] = peer, inf
+
+    def left(self, link: Hashable, last_write: int) -> None:
+        peer, _ = self._sent.pop(link)
+        self._sent[peer] = peer, last_write
+
+    def marked(self, number: int) -> None:
+        self._sent = {link: each for link, each in self._sent.items() if each[1] >= number}
