@@ -8,7 +8,7 @@ from slackwater.core.scheduler import events
 from slackwater.core.scheduler.tuning import LAST_WORKERS_SECONDS, RETURN_SECONDS
 from slackwater.core.state.records import RUNNING
 from slackwater.protocol.base import Cause, basis_of
-from slackwater.protocol.clients import Cancel, Delivered, Detach, Release, SeenFinished
+from slackwater.protocol.clients import Cancel, Delivered, Detach, Release, SeenFinished, Submit
 from slackwater.protocol.workers import Done, Held, Run
 
 
@@ -75,6 +75,25 @@ def test_a_result_that_was_made_while_the_scheduler_was_away_keeps_its_meaning(i
     desk.handle(events.WorkerSpoke("b", [Done(key, key, MIB, 222, 0, 0.1, meaning=7)]))
     frame = desk.cluster.result(key)
     assert (frame.ready, frame.checksum) == (True, 222)
+
+
+def test_a_restart_fails_no_job_for_the_tasks_that_it_had_forgotten():
+    desk = Desk()
+    desk.worker("a", slots=2)
+    ann = desk.client(1)
+    table, kept = ann.literal(), ann.spec()
+    part = ann.spec([table])
+    rest = ann.spec([part.key])
+    ann.change(Submit, 1, "mine", 3, ["group"], [kept, part, rest], [kept.key, rest.key])
+    copy = finish(desk, "a", kept.key, 111)
+    ann.change(Release, [table, rest.key])
+    finish(desk, "a", part.key, 222)
+    desk.wait(3)
+    assert list(desk.cluster.tasks) == [kept.key]
+    desk = desk.restarted()
+    desk.worker("a", inventory=[copy]), desk.client(1), desk.wait(3)
+    job = desk.cluster.tasks[kept.key].group.job
+    assert list(desk.cluster.tasks) == [kept.key] and (job.error, job.failed) == (None, 0)
 
 
 def test_restarts_let_nothing_more_past_a_quota():

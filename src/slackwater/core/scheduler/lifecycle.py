@@ -29,6 +29,26 @@ from slackwater.core.state.records import (
 from slackwater.protocol.base import Cause, Failure
 
 
+def _wanted_users(failed: list[Task]) -> set[Task]:
+    """The unmade tasks that follow from these, and lead to something that is held.
+
+    The journal also brings back forgotten tasks, which may lack an input. That fails no job.
+    """
+    users, stack = set[Task](), failed.copy()
+    while stack:
+        for user in [user for result in stack.pop().results for user in result.dependents or ()]:
+            if not (user.made or user in users):
+                users.add(user)
+                stack.append(user)
+    wanted = {user for user in users if any(r.holds or r.mentions for r in user.results)}
+    stack = list(wanted)
+    while stack:
+        inputs = {dep.task for dep in stack.pop().deps if dep.task in users} - wanted
+        wanted |= inputs
+        stack += inputs
+    return wanted
+
+
 class Lifecycle:
     """Keeps this true, once it is no longer `busy`: a task is active or finished if and only if
     one of its results is needed, by a hold or by an active task.
@@ -196,12 +216,13 @@ class Lifecycle:
 
     def _inherit_failures_again(self, failed: list[Task]) -> None:
         """Before anything is found needed, or a doomed task's other inputs would run again."""
+        wanted = _wanted_users(failed)
         while failed:
             task = failed.pop()
             if task.made or (failure := task.failure) is None:
                 continue
             for user in [user for result in task.results for user in result.dependents or ()]:
-                if user.state == IDLE and not user.made:
+                if user.state == IDLE and user in wanted:
                     self._states.wait(user, [])
                     self._failures.inherit(user, failure)
                     failed.append(user)
