@@ -1,6 +1,6 @@
 # `shared --clear` empties another queue than the one named
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** With `Queue('2027')` and `Queue(2027)` in use, `slackwater shared --clear 'queue
@@ -8,6 +8,7 @@ Status: open
   do the same.
 - **Cause:** `cli/shared.py` compares names without their quotes, and takes the first match, even if
   a later one is exact.
-- **Fix:** not tried yet
+- **Fix:** An exact name wins. A name without its quotes is taken only if one thing has it;
+  otherwise the command lists the choices.
 - **Cost:** none
 - **Test:** `tests/found/test_clear_empties_another_queue.py::test_clear_takes_the_exact_name`

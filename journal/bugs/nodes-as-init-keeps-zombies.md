@@ -1,12 +1,12 @@
 # `nodes` as a container's first process collects zombies
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** Five tasks that crash after starting a program leave 15 zombies under `nodes`, for
   as long as it runs. They count against a container's limit of processes. `worker` in that place
   leaves none.
 - **Cause:** `deploy/supervisor.py` waits only for the children that it started.
-- **Fix:** not tried yet
+- **Fix:** `nodes` and `up` reap every child that has ended.
 - **Cost:** none
 - **Test:** `tests/found/test_nodes_as_init_keeps_zombies.py::test_nodes_reaps_the_orphans_that_it_is_given`

@@ -1,6 +1,6 @@
 # Workers never read a scheduler file again
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** A killed scheduler leaves its `--scheduler-file` behind. A worker that starts
@@ -8,6 +8,7 @@ Status: open
   address for ever, with an empty log, though the file has been rewritten. So do
   workers that were connected.
 - **Cause:** `cli/locate.py` reads the file once, before `runtime/worker.py` begins to call.
-- **Fix:** not tried yet
+- **Fix:** Workers and clients read the file again before each try to connect. At their start they
+  wait for a file whose scheduler answers, and take that one's token.
 - **Cost:** none
 - **Test:** `tests/found/test_scheduler_file_is_read_once.py::test_a_worker_follows_a_rewritten_scheduler_file`

@@ -1,12 +1,12 @@
 # `status` and `history` crash on a letter that the terminal's encoding lacks
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** With Latin-1 output, one user's job name with a Polish letter gives everyone's
   `status` and `history` a UnicodeEncodeError. `shared`, `report` and `user list` do the same, and
   the ellipsis of a shortened name is enough.
 - **Cause:** `cli/__init__.py` leaves standard output's errors strict.
-- **Fix:** not tried yet
+- **Fix:** What the output's encoding lacks is printed as a backslash escape.
 - **Cost:** none
 - **Test:** `tests/found/test_status_crashes_in_other_locale.py::test_commands_print_what_the_terminal_cannot_spell`

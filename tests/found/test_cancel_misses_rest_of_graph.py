@@ -2,12 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="only the tasks that have arrived are cancelled")
 def test_cancel_reaches_the_rest_of_a_graph(fleet):
     operator = fleet.start(workers=0)
     operator.ask("set_user", name="ann", state_quota=1_000_000)  # which holds the rest back

@@ -1,7 +1,5 @@
 """As a container's first process, `nodes` is given every orphan."""
 
-import pytest
-
 from slackwater import wait
 from tests.deploy.processes import descendants, eventually, is_running
 from tests.found.operating import SLACKWATER, run
@@ -13,7 +11,6 @@ os.execv(sys.argv[1], sys.argv[1:])
 """
 
 
-@pytest.mark.xfail(strict=True, reason="`nodes` reaps only the workers that it started")
 def test_nodes_reaps_the_orphans_that_it_is_given(fleet):
     def crash():
         import os

@@ -1,10 +1,8 @@
 """A terminal's encoding may lack a letter of another user's text."""
 
 import dask
-import pytest
 
 
-@pytest.mark.xfail(strict=True, reason="a letter that can't be printed gives a traceback")
 def test_commands_print_what_the_terminal_cannot_spell(fleet):
     client = fleet.start(workers=1)
     result = client.compute(dask.delayed(abs)(-1), job_name="Łukasz's billing")

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import importlib
+import io
 import logging
 import os
 import signal
@@ -30,6 +31,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     arguments = list(sys.argv[1:] if argv is None else argv)
     # A shell starts background jobs with SIGINT ignored, and we are stopped by it.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    if isinstance(sys.stdout, io.TextIOWrapper):  # others' text may not be in its encoding
+        sys.stdout.reconfigure(errors="backslashreplace")
     outcome_file, is_server = None, False
     try:
         if arguments and arguments[0] in DELEGATED:

@@ -57,6 +57,7 @@ def up(options: argparse.Namespace) -> None:
         print("`slackwater status` shows the dashboard's link. Ctrl-C stops all.", flush=True)
         while cluster.is_serving:
             time.sleep(POLL_SECONDS)
+            cluster._supervisor.reap_orphans()
 
 
 def nodes(options: argparse.Namespace) -> None:
@@ -86,6 +87,7 @@ def nodes(options: argparse.Namespace) -> None:
         while supervisor.names() and not terminated:
             time.sleep(POLL_SECONDS)
             supervisor.check()
+            supervisor.reap_orphans()
         supervisor.drain(supervisor.names())
         deadline = time.monotonic() + settings.drain_timeout + node_group.EXIT_SECONDS
         while supervisor.names():

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import argparse
 import asyncio
-import contextlib
 import logging
 import os
 import time
@@ -79,13 +78,22 @@ def find_scheduler(options: argparse.Namespace, settings: WorkerSettings) -> tup
 
 
 async def _written(path: str) -> tuple[str, str]:
+    """Waits for a file whose scheduler answers: a killed one leaves its own behind."""
     warn_at = time.monotonic() + QUIET_SECONDS
     while True:
-        with contextlib.suppress(TimeoutError):
+        try:
             address, token = scheduler_file.read(path, 0)
-            return scheduler_address(address), token
+            (await Schedulers(address := scheduler_address(address)).connect(token)).close()
+        except WrongVersion as error:
+            raise StartError(str(error)) from None
+        except OSError as error:
+            why = (
+                f", as the one that it names is of no use: {error}" if os.path.exists(path) else ""
+            )
+        else:
+            return address, token
         if time.monotonic() > warn_at:
-            log.warning("waiting for a scheduler to write %s", path)
+            log.warning("waiting for a scheduler to write %s%s", path, why)
             warn_at = float("inf")
         await asyncio.sleep(scheduler_file.POLL_SECONDS)
 

@@ -20,6 +20,7 @@ from slackwater.deploy.sources import parse_size
 from slackwater.net.tokens import new_ticket, user_token
 from slackwater.observe.job_report import JobReport
 from slackwater.observe.text import printable
+from slackwater.protocol.questions import MOST_QUOTA
 from slackwater.protocol.views import Explanation, Report, Status, UserView
 
 
@@ -96,9 +97,13 @@ def _user_changes(options: argparse.Namespace) -> dict[str, Any]:
     for name in ("state_quota", "kept_quota"):
         if (quota := getattr(options, name)) is not None:
             try:
-                changes[name] = 0 if quota.strip().lower() == "auto" else parse_size(quota)
-            except ValueError:
-                raise SettingError(f"{name} must be a size such as 10GB, not {quota!r}") from None
+                # In the question 0 stands for `auto`, so a quota of nothing is one byte.
+                changes[name] = 0 if quota.strip().lower() == "auto" else parse_size(quota) or 1
+                if changes[name] > MOST_QUOTA:
+                    raise OverflowError
+            except (ValueError, OverflowError):
+                expected = "`auto` or a size such as 10GB, up to 1000PB"
+                raise SettingError(f"{name} must be {expected}, not {quota!r}") from None
     return changes | {"weight": options.weight}
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import shlex
 
 import msgspec
 
@@ -19,12 +20,7 @@ def shared(options: argparse.Namespace) -> None:
             return msgspec.convert(client.session.coordinate(step, None)[1].result(), steps.Outcome)
 
         if name := " ".join(options.clear or ()):
-            found = [
-                each.name for each in do(steps.List()).listed if _bare(each.name) == _bare(name)
-            ]
-            if not found:
-                raise CommandError(f"nothing in use is called {name!r}; see `slackwater shared`")
-            do(steps.Clear(found[0]))
+            do(steps.Clear(_meant(name, [each.name for each in do(steps.List()).listed])))
         listed = do(steps.List()).listed
     if not printed_as_json(options, [msgspec.structs.asdict(each) for each in listed]):
         for each in listed:
@@ -32,6 +28,19 @@ def shared(options: argparse.Namespace) -> None:
                 f"held by {', '.join(each.holders)}" if each.holders else f"{each.items:,} value(s)"
             )
             print(printable(f"{each.name}: {what}"))
+
+
+def _meant(typed: str, names: list[str]) -> str:
+    """A name that has lost its quotes will do, unless it could be either of two."""
+    if typed.strip() in names:
+        return typed.strip()
+    alike = [name for name in names if _bare(name) == _bare(typed)]
+    if not alike:
+        raise CommandError(f"nothing in use is called {typed!r}; see `slackwater shared`")
+    if len(alike) > 1:
+        choices = " or ".join(shlex.quote(printable(name)) for name in alike)
+        raise CommandError(f"{typed!r} could be more than one thing: give {choices}")
+    return alike[0]
 
 
 def _bare(name: str) -> str:

@@ -74,9 +74,10 @@ class Connection(MaybeAsynchronous):
         refuse("Client", kwargs, _CLIENT_ARGUMENTS)
         limit = seconds(timeout)
         self.timeout = float("inf") if limit is None else limit
+        self._file = ""
         if address is None and scheduler_file is not None:
-            address, found = files.read(scheduler_file, self.timeout)
-            token = token or found
+            self._file = os.path.abspath(os.path.expanduser(scheduler_file))
+            address, _ = files.read(self._file, self.timeout)
         if address is None:
             address = address_from_environment() or dask.config.get("scheduler-address", "") or None
         if address is not None and kwargs:
@@ -108,9 +109,8 @@ class Connection(MaybeAsynchronous):
                 self.cluster, address = address, address.scheduler_address
                 token = token or getattr(self.cluster, "token", None)
             cleanup.callback(self._callbacks.shutdown, wait=False)
-            link = Link(
-                address, token.strip() if token else _of_task(address), self.name, self.timeout
-            )
+            token = token.strip() if token else _of_task(address)
+            link = Link(address, token, self.name, self.timeout, self._file)
             cleanup.callback(link.close)
             self.name = link.welcome.user or self.name
             if differences := version_differences(link.welcome.versions):

@@ -20,6 +20,7 @@ from slackwater.client.output import Printer
 from slackwater.client.session import Outgoing, Session
 from slackwater.client.transfers import Transfers
 from slackwater.config.limits import STALL_SECONDS
+from slackwater.net import scheduler_file
 from slackwater.net.addresses import first_port, normal_addresses
 from slackwater.net.channel import Channel
 from slackwater.net.links import (
@@ -62,10 +63,13 @@ class Link:
     transfers: Transfers
     token: str
 
-    def __init__(self, address: str, token: str | None, user: str, timeout: float) -> None:
-        """Returns once connected."""
+    def __init__(
+        self, address: str, token: str | None, user: str, timeout: float, file: str = ""
+    ) -> None:
+        """Returns once connected. A scheduler `file` may be a killed one's, and yet be replaced."""
         self.address = normal_addresses(address)
-        self._schedulers = Schedulers(self.address)
+        self._schedulers = Schedulers(self.address, file=file)
+        self._token_file = "" if token else file
         self.host = ""  # this end's address
         self.patience = max(timeout, RECONNECT_SECONDS)
         self.printer = Printer()
@@ -166,6 +170,9 @@ class Link:
         token_deadline = None
         pause = 0.01
         while True:
+            if first and self._token_file:
+                with contextlib.suppress(TimeoutError):
+                    _, self._token = scheduler_file.read(self._token_file, 0)
             token = self._token or find_token(first_port(self.address))
             try:
                 async with asyncio.timeout_at(max(deadline, self._loop.time() + TICK_SECONDS)):
@@ -173,7 +180,8 @@ class Link:
             except WrongToken:
                 token_deadline = token_deadline or self._loop.time() + TOKEN_FILE_SECONDS
                 # One that has worked is refused by a scheduler on the wrong folder, which may pass.
-                is_wrong = first and (self._token or self._loop.time() >= token_deadline)
+                is_given = self._token and not self._token_file
+                is_wrong = first and (is_given or self._loop.time() >= token_deadline)
                 if is_wrong or self._loop.time() >= deadline:
                     raise WrongToken(
                         f"the scheduler at {self.address} "

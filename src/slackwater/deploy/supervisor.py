@@ -107,6 +107,16 @@ class Supervisor:
         if failure:
             raise StartError(failure)
 
+    def reap_orphans(self) -> None:
+        """For a program that starts nothing else. A container's first is given every orphan."""
+        with self._lock, contextlib.suppress(ChildProcessError):
+            own = {each.pid: each for each in (self._janitor, *self.processes().values())}
+            while ended := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                if process := own.pop(ended.si_pid, None):
+                    process.poll()
+                else:
+                    os.waitpid(ended.si_pid, 0)
+
     def drain(self, names: list[str]) -> None:
         """Asks these children to stop in their own time, and for good."""
         with self._lock:

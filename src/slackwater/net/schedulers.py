@@ -10,6 +10,9 @@ from functools import partial
 from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import STALL_SECONDS
+from slackwater.config.settings import SettingError
+from slackwater.net import scheduler_file
+from slackwater.net.addresses import normal_addresses
 from slackwater.net.channel import Channel
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
 
@@ -41,7 +44,9 @@ async def giving_up_after(death_timeout: float) -> AsyncIterator[None]:
 class Schedulers:
     """Only the leader listens. It names its standbys, so one that is added later is found too."""
 
-    def __init__(self, addresses: str, as_worker: bool = False) -> None:
+    def __init__(self, addresses: str, as_worker: bool = False, file: str = "") -> None:
+        """A scheduler `file` is read before each try, as the next scheduler may be elsewhere."""
+        self._file = file
         self._connect = partial(connect, as_worker=as_worker)
         self._given = addresses.split(",")
         self._learnt: list[str] = []
@@ -64,6 +69,10 @@ class Schedulers:
         """Tries for a control link, which is aborted if it falls silent and another one leads."""
         channel, self._found = self._found, None
         if channel is None or channel.closed:
+            if self._file:
+                with contextlib.suppress(TimeoutError, SettingError, ValueError):
+                    address, _ = await asyncio.to_thread(scheduler_file.read, self._file, 0)
+                    self.learn(normal_addresses(address).split(","))
             channel = await self._first_to_answer(self.addresses, token, Purpose.CONTROL, timeout)
         self.leader, self._name = channel.address, ""
         if self._watching is not None:

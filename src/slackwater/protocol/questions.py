@@ -7,7 +7,10 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from slackwater.protocol.base import TASK_TICKET
 from slackwater.protocol.clients import Key
+
+MOST_QUOTA = 10**18  # bytes
 
 
 class Question(Struct, forbid_unknown_fields=True):
@@ -127,10 +130,10 @@ class SetUser(Question):
     """Changes the fields that are given."""
 
     name: Annotated[str, Meta(min_length=1, max_length=256)]
-    ticket: Annotated[int, Meta(ge=0)] | None = None  # names the user's token; 0 revokes it
+    ticket: Annotated[int, Meta(ge=0, le=TASK_TICKET - 1)] | None = None  # of its token; 0 revokes
     weight: Annotated[float, Meta(ge=0.001, le=1_000_000)] | None = None
-    state_quota: Annotated[int, Meta(ge=0)] | None = None  # bytes; 0 for the default
-    kept_quota: Annotated[int, Meta(ge=0)] | None = None
+    state_quota: Annotated[int, Meta(ge=0, le=MOST_QUOTA)] | None = None  # 0 for the default
+    kept_quota: Annotated[int, Meta(ge=0, le=MOST_QUOTA)] | None = None
 
 
 VERBS: dict[str, type[Question]] = {

@@ -12,7 +12,7 @@ from slackwater.core.scheduler.names import Names
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import encode
 from slackwater.core.state.records import Result, Session
-from slackwater.core.state.stored import Shelf, StoredSession
+from slackwater.core.state.stored import Shelf
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, session_of
 from slackwater.protocol.slots import NO_SUCH_PLUGIN, PLUGIN_SUFFIX
@@ -43,6 +43,9 @@ class Intake:
         """Commits or refuses a change, unless it has been seen before. May raise NoRoom."""
         if change.seq <= session.seq:
             return
+        cancelled = self._durable.sessions[session.number].cancelled
+        if isinstance(change, link.Submit) and change.job in cancelled:
+            return self.refuse(session, change, Failure(Cause.CANCELLED, cancelled[change.job]))
         try:
             self._commit(session, change)
         except _Refusal as refusal:
@@ -64,7 +67,7 @@ class Intake:
 
     def confirmed(self, session: Session, seq: int) -> None:
         unheard = [each for each in self._refusals(session) if each.seq > seq]
-        stored = StoredSession(session.user, session.seq, unheard)
+        stored = replace(self._durable.sessions[session.number], refusals=unheard)
         self._durable.commit(Shelf.SESSION, session.number, stored)
 
     def _refusals(self, session: Session) -> list[link.Refused]:
@@ -76,7 +79,7 @@ class Intake:
         if refusal is not None:
             refusals = [*refusals, refusal]
             self._cluster.reply(session, refusal)
-        stored = StoredSession(session.user, seq, refusals)
+        stored = replace(self._durable.sessions[session.number], seq=seq, refusals=refusals)
         self._durable.commit(Shelf.SESSION, session.number, stored)
         self._cluster.history.acknowledge(session)
 

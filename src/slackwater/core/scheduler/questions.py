@@ -6,13 +6,16 @@ from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from typing import Any
 
+from msgspec.structs import replace
+
 from slackwater.core.replicas.orders import Order, OrderFailed
+from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.reports import Reports
 from slackwater.core.state.records import DONE, RUNNING, Session, Task, Worker
-from slackwater.core.state.stored import StoredUser
+from slackwater.core.state.stored import Shelf, StoredUser
 from slackwater.protocol import questions as q
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Answer, Ask, ToClient
@@ -269,6 +272,11 @@ class Questions:
             raise OrderFailed(f"job {job.id} is {job.session.user}'s, and you are {user}")
         who = "an operator" if asker.operator else user
         failure = Failure(Cause.CANCELLED, f"job {job.id} was cancelled by {who}")
+        stored = self._durable.sessions.get(job.session.number)
+        if stored and job.received < job.declared:  # the rest of it is refused as it arrives
+            stored = replace(stored, cancelled={**stored.cancelled, job.number: failure.text})
+            self._durable.commit(Shelf.SESSION, job.session.number, stored)
+            note_failure(self._cluster, job, failure)
 
         def cancel(tasks: list[Task]) -> None:
             for task in tasks:

@@ -61,6 +61,7 @@ class StoredSession(Struct, array_like=True):
     user: str
     seq: int
     refusals: list[Refused] = field(default_factory=list)  # that its client has yet to confirm
+    cancelled: dict[int, str] = field(default_factory=dict)  # jobs that were still coming, and why
 
 
 class StoredDataset(Struct, array_like=True, tag="Publish"):
