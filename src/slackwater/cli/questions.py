@@ -98,9 +98,10 @@ def _user_changes(options: argparse.Namespace) -> dict[str, Any]:
         if (quota := getattr(options, name)) is not None:
             try:
                 # In the question 0 stands for `auto`, so a quota of nothing is one byte.
-                changes[name] = 0 if quota.strip().lower() == "auto" else parse_size(quota) or 1
-                if changes[name] > MOST_QUOTA:
+                size = 0 if quota.strip().lower() == "auto" else parse_size(quota) or 1
+                if size > MOST_QUOTA:
                     raise OverflowError
+                changes[name] = size
             except (ValueError, OverflowError):
                 expected = "`auto` or a size such as 10GB, up to 1000PB"
                 raise SettingError(f"{name} must be {expected}, not {quota!r}") from None
