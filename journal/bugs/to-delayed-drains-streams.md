@@ -1,0 +1,15 @@
+# `Bag.to_delayed()` holds a whole generator in memory, though its one user would stream it
+
+Status: open
+
+- **Found by:** an independent test of the fixes to clients and graphs
+- **Showed as:** A partition yields 400 MB of blocks to one delayed function, under a cap of 256
+  MiB, and fails with `TaskMemoryError`. So do 700,000 small dicts under 640 MiB, after 27 s. 0.3
+  took 0.2 s.
+- **Cause:** `_to_delayed` wraps every partition in `copied`, even where it and its user become
+  steps of one task and it never leaves its process. The record of changes takes more than the
+  items.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:**
+  `tests/found/test_to_delayed_drains_streams.py::test_a_delayed_partition_streams_into_its_only_user`
