@@ -45,7 +45,7 @@ class Pieces(Transfer):
             holder.report(events.ReadBack(size))
         damaged = [copy for copy in on_disk if not holder.is_intact_on_disk(copy)]
         for copy in damaged:
-            holder.report(events.FoundDamaged(copy))
+            holder.report(events.Doubted(copy))
         holder.after(seconds, self.sent, holder, all(copies) and not damaged)
 
 

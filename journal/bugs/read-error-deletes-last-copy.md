@@ -1,6 +1,6 @@
 # A passing read error on the spill disk deletes last copies
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core under faults
 - **Showed as:** A spill disk fails its reads (EIO) for 2 s, with every byte intact. Each spilled
@@ -9,7 +9,11 @@ Status: open
 - **Cause:** `SpillFile._read_piece` turns any `OSError` into `Damaged`, as if the checksum had
   failed, and `Store.damaged` deletes the copy with no second try. Serving a peer and vouching read
   the same way.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A failed read is no verdict. It is tried again each second. After 20 s the copy is set
+  aside: it goes off the record, so the cluster carries on, but it stays on disk and is offered
+  again once it can be read (`core/worker/rereading.py`). A section that fails its checksum now has
+  its whole block checked, which tells the two apart.
+- **Cost:** A sector that is bad for good costs 20 s before its result is made again.
 - **Test:**
-  `tests/found/test_read_error_deletes_last_copy.py::test_spilled_results_outlast_a_moment_of_read_errors`
+  `tests/found/test_read_error_deletes_last_copy.py::test_spilled_results_outlast_a_moment_of_read_errors`,
+  and `tests/core/test_rereading.py`

@@ -59,10 +59,30 @@ def test_stale_rows_of_a_catalogue_are_left_out():
     newest = effects.Copy(5, MIB, CHECKSUM, disk=0)
     same_key = effects.Copy(5, MIB, CHECKSUM + 1, disk=2 * MIB)
     overlapping = effects.Copy(6, MIB, CHECKSUM, disk=MIB // 2)
-    past_the_limit = effects.Copy(7, MIB, CHECKSUM, disk=8 * MIB)
-    node = Node(found=[newest, same_key, overlapping, past_the_limit], spill_limit=8 * MIB)
+    node = Node(found=[newest, same_key, overlapping], spill_limit=8 * MIB)
     assert node.store.copies == {5: newest}
     assert node.take(effects.Punch)[0].offset == MIB
+
+
+def test_a_lower_limit_keeps_what_was_found_and_takes_no_more():
+    found = [effects.Copy(100 + at, MIB, CHECKSUM, disk=2 * at * MIB) for at in range(4)]
+    node = Node(found=found, spill_limit=3 * MIB)
+    assert len(node.store.copies) == 4 and not node.take(effects.Uncatalogue)
+    assert node.store.disk.room == 0 and node.store.disk.reserve(MIB, packed=False) is None
+    node.tell(*(events.Checked(check.copy, True, True) for check in node.take(effects.Check)))
+    node.tell(link.Free([(copy.key, copy.number) for copy in found[:2]]))
+    assert node.spill(node.acquire(MIB)).disk >= 0
+
+
+def test_a_disk_that_refuses_writes_is_tried_until_the_deadline():
+    node = Node(drain_timeout=10)
+    node.acquire(MIB)
+    node.tell(events.Signal.TERMINATED, link.Stop())
+    for _ in range(5):
+        assert node.finish_writes(effects.DISK_FULL) and not node.take(effects.Exit)
+        node.wait(2.1)
+    node.finish_writes(effects.DISK_FULL)
+    assert node.take(effects.Exit)[0] == effects.Exit(1, effects.DISK_FULL)
 
 
 def test_a_disk_that_is_still_writing_at_the_deadline_is_waited_for():

@@ -10,7 +10,6 @@ import pytest
 from tests.cluster.fleet import TESTS
 
 
-@pytest.mark.xfail(strict=True, reason="a stopping worker tries only once to save each result")
 @pytest.mark.parametrize("fault", ["unwritable"])
 def test_a_stopping_worker_waits_for_its_disk(fleet, fault):
     (disk := fleet.folder / "disk").touch()

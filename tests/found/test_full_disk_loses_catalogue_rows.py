@@ -8,7 +8,6 @@ import pytest
 from tests.cluster.fleet import TESTS
 
 
-@pytest.mark.xfail(strict=True, reason="a failed write of the spill catalogue is never repeated")
 @pytest.mark.parametrize("fault", ["unwritable"])
 def test_a_worker_that_started_on_a_full_disk_keeps_its_results(fleet, fault):
     (disk := fleet.folder / "disk").write_text(fault)

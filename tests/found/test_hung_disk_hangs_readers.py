@@ -9,7 +9,6 @@ from slackwater import wait
 from tests.cluster.fleet import TESTS
 
 
-@pytest.mark.xfail(strict=True, reason="tasks wait for ever for a read from a hung disk")
 @pytest.mark.parametrize("fault", ["hang"])
 def test_a_job_goes_on_without_a_hung_disk(fleet, fault):
     (disk := fleet.folder / "disk").touch()

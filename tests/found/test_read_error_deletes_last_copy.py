@@ -10,7 +10,6 @@ from slackwater import wait
 from tests.cluster.fleet import TESTS
 
 
-@pytest.mark.xfail(strict=True, reason="one failed read of the spill disk deletes the copy")
 @pytest.mark.parametrize("fault", ["fail"])
 def test_spilled_results_outlast_a_moment_of_read_errors(fleet, fault):
     (disk := fleet.folder / "disk").touch()

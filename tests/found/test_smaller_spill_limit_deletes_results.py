@@ -1,13 +1,10 @@
 """A worker starts again with a `spill_limit` that is below what its folder holds."""
 
-import pytest
-
 from slackwater import wait
 from tests.deploy.processes import eventually
 from tests.found.operating import make_counted, runs
 
 
-@pytest.mark.xfail(strict=True, reason="what lies past the new limit is deleted without a word")
 def test_a_lower_spill_limit_deletes_no_saved_result(fleet):
     client = fleet.start(workers=1)
     parts = client.map(make_counted(fleet.folder), range(8))

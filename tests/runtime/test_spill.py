@@ -1,8 +1,10 @@
 """The spill file and its catalogue, on a real disk."""
 
 import asyncio
+import errno
 import os
 import random
+import threading
 import time
 
 import pytest
@@ -107,6 +109,30 @@ def test_a_damaged_row_costs_only_its_own_copy(tmp_path):
     content[100] ^= 1
     path.write_bytes(content[:-3])
     assert [copy.key for copy in Catalogue(path).load()] == [5, 3]
+
+
+def test_a_catalogue_whose_first_row_was_never_written_lists_the_others(tmp_path):
+    write_catalogue(path := tmp_path / "catalogue")
+    path.write_bytes(path.read_bytes().replace(MARK, bytes(len(MARK))))
+    assert [copy.key for copy in Catalogue(path).load()] == [5, 4, 3, 1]
+
+
+def test_rows_that_the_disk_refused_are_written_later(tmp_path, monkeypatch):
+    catalogue, refused = Catalogue(path := tmp_path / "catalogue"), threading.Event()
+    catalogue.load()
+
+    def refuse(*_):
+        monkeypatch.undo()
+        refused.set()
+        raise OSError(errno.ENOSPC, "full")
+
+    monkeypatch.setattr(os, "pwrite", refuse)
+    for key in range(1, 4):
+        catalogue.add(Copy(key, 100, 7), 4096 * key, scheduler=9)
+    catalogue.flush()
+    assert refused.wait(60)
+    catalogue.close(keep=True)
+    assert [copy.key for copy in Catalogue(path).load()] == [3, 2, 1]
 
 
 def test_a_catalogue_of_another_version_lists_nothing(tmp_path):

@@ -1,4 +1,5 @@
 """The reasons for a stall that a worker gives in `Health.paused`, while its disk has room."""
 
 SLOW_DISK = "memory is full, and the disk is slow"
+HUNG_DISK = "the spill disk does not answer"
 FULL_OF_TASKS = "memory is full, and tasks are using it"  # nothing is wrong, so nobody is warned

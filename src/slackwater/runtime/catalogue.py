@@ -1,8 +1,8 @@
 """Lists what is in a spill file, for the next worker that starts in the same folder.
 
 Format 1 is a table of fixed-size rows. The first holds MARK, which ends with the version. Each
-other row is zeros, or a copy's fields followed by their checksum. Rows are never synced: a copy
-is checked against its own checksum before any use, so a lost or stale row costs only time.
+other row is zeros, or a copy's fields followed by their checksum. Rows are never synced. A copy
+is checked against its own checksum before any use, so a stale row does no harm.
 """
 
 from __future__ import annotations
@@ -11,15 +11,21 @@ import contextlib
 import logging
 import os
 import struct
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
-from slackwater.core.worker.effects import Copy
+from slackwater.config.limits import MIB
+from slackwater.core.worker.effects import DISK_FULL, Copy
+from slackwater.system.ranges import set_room_aside
 
 log = logging.getLogger(__name__)
 
+SPARE_BYTES = MIB  # of room ahead of its end, as the spill file may take all that the disk has
+RETRY_SECONDS = 0.5
 MARK = b"slackwater spill catalogue 1"
 # Its turn, key, size, checksum, basis, place on disk, scheduler and index digest.
 _FIELDS = struct.Struct("<7qQ")
@@ -43,31 +49,43 @@ class Catalogue:
         self._free_rows: list[int] = []
         self._changes: dict[int, bytes] = {}
         self._turn = 0
+        self._flushing: Future[None] | None = None
+        # These are the writer's.
+        self._unwritten: dict[int, bytes] = {}
+        self._error = ""
+        self._room = 0
 
     def __len__(self) -> int:
         return len(self._rows)
 
     def load(self) -> list[Copy]:
         """The copies that it lists, newest first. A file of another format lists none."""
-        found: dict[int, tuple[int, Copy]] = {}
+        found: dict[int, tuple[int, int, Copy]] = {}  # its turn and row too, by its place
         with open(self._descriptor, "rb", closefd=False) as file:
-            known = file.read(_ROW_BYTES) == _HEAD
-            while known and len(row := file.read(_ROW_BYTES)) == _ROW_BYTES:
+            head = file.read(_ROW_BYTES)  # zeros, if the disk was full when it was to be written
+            is_foreign = head != _HEAD and head.startswith(MARK[:-1])
+            rows = () if is_foreign else iter(partial(file.read, _ROW_BYTES), b"")
+            for number, row in enumerate(rows, 1):
                 if row == _EMPTY or row != _sealed(row[: _FIELDS.size]):
                     continue
                 turn, key, size, checksum, basis, disk, scheduler, index = _FIELDS.unpack_from(row)
+                self._changes[number] = _EMPTY  # unless it is its place's newest
                 if turn > found.get(disk, (0,))[0]:
                     copy = Copy(key, size, checksum, basis, disk=disk, recorded_by=scheduler)
                     copy.index_digest = index
-                    found[disk] = turn, copy
-        copies = [copy for _, copy in sorted(found.values(), key=lambda each: each[0])]
+                    found[disk] = turn, number, copy
+        # Rows stay where they are, so a write that fails now can lose none of them.
+        self._rows = {disk: number for disk, (_, number, _) in found.items()}
+        taken = set(self._rows.values())
+        last = max(taken, default=0)
+        self._free_rows = [number for number in range(last, 0, -1) if number not in taken]
+        self._turn = max((turn for turn, _, _ in found.values()), default=0)
+        self._changes = {n: _EMPTY for n in self._changes if n < last and n not in taken}
+        os.ftruncate(self._descriptor, _ROW_BYTES * (last + 1) if last else 0)
         self._changes[0] = _HEAD
-        for copy in copies:  # written afresh, with no gaps
-            self.add(copy, copy.disk, copy.recorded_by)
         self._write(self._changes)
         self._changes = {}
-        os.ftruncate(self._descriptor, _ROW_BYTES * (len(copies) + 1))
-        return copies[::-1]
+        return [copy for _, _, copy in sorted(found.values(), key=lambda each: -each[0])]
 
     def add(self, copy: Copy, disk: int, scheduler: int) -> None:
         self._turn += 1
@@ -82,20 +100,41 @@ class Catalogue:
             self._changes[row] = _EMPTY
 
     def flush(self) -> None:
-        if self._changes:
-            self._writer.submit(self._write, self._changes)
+        """Also tries again whatever the disk has refused."""
+        is_idle = self._flushing is None or self._flushing.done()
+        if self._changes or (self._error and is_idle):
+            self._flushing = self._writer.submit(self._write, self._changes)
             self._changes = {}
 
-    def close(self, keep: bool) -> None:
+    def close(self, keep: bool, patience: float = 0.0) -> None:
+        """Waits for a disk that refuses rows, for up to `patience` seconds."""
         self.flush()
         self._writer.shutdown()
         if not keep:
             with contextlib.suppress(OSError):
                 self._path.unlink()
+            return
+        deadline = time.monotonic() + patience
+        self._write({})
+        while self._error and time.monotonic() < deadline:
+            time.sleep(RETRY_SECONDS)
+            self._write({})
+        if lost := sum(bool(row) and each != _EMPTY for row, each in self._unwritten.items()):
+            log.error(
+                "%s lacks %d results, as it can't be written: %s", self._path, lost, self._error
+            )
 
     def _write(self, changes: dict[int, bytes]) -> None:
+        unwritten = self._unwritten
+        unwritten.update(changes)
+        if (end := (max(changes, default=0) + 1) * _ROW_BYTES) + SPARE_BYTES // 2 > self._room:
+            self._room = end + SPARE_BYTES
+            set_room_aside(self._descriptor, self._room)
         try:
-            for row, content in changes.items():
-                os.pwrite(self._descriptor, content, row * _ROW_BYTES)
-        except OSError as error:  # the disk is full or failing, which spilling will report
-            log.debug("can't write %s: %s", self._path, error)
+            for row in sorted(unwritten):  # those within the file need no more room
+                if os.pwrite(self._descriptor, unwritten[row], row * _ROW_BYTES) < _ROW_BYTES:
+                    raise OSError(DISK_FULL)
+                del unwritten[row]
+            self._error = ""
+        except OSError as error:
+            self._error = str(error)

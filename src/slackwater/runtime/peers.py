@@ -17,7 +17,7 @@ from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import MIB, PAGE
 from slackwater.core.worker.effects import Busy, Copy, Send
-from slackwater.core.worker.events import Event, Lagging, Received, Requested, Sent
+from slackwater.core.worker.events import Doubted, Event, Lagging, Received, Requested, Sent
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool, Purpose
@@ -28,7 +28,7 @@ from slackwater.runtime.arena import Arena
 from slackwater.runtime.following import Arrival, pass_on, pass_on_from_disk, watch
 from slackwater.runtime.rates import Rate
 from slackwater.runtime.sections import Sections
-from slackwater.runtime.spill import Damaged, SpillFile
+from slackwater.runtime.spill import Damaged, SpillFile, Unreadable
 
 PEERS_AT_ONCE = 8
 IDLE_LINKS = 24
@@ -144,6 +144,9 @@ class Peers:
             await send(copy)
         except Damaged:
             damaged = True
+            raise
+        except Unreadable:
+            self._report(Doubted(copy))
             raise
         finally:
             self._report(Sent(copy, damaged))

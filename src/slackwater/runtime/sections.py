@@ -10,15 +10,15 @@ import asyncio
 import contextlib
 import mmap
 from collections import OrderedDict
-from collections.abc import AsyncGenerator, Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import cycle
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.core.worker.effects import Copy
-from slackwater.core.worker.events import Event, FoundDamaged, ReadBack
+from slackwater.core.worker.events import Doubted, Event, ReadBack
 from slackwater.core.worker.extents import whole_pages
 from slackwater.exchange import blocks
 from slackwater.exchange.blocks import FRAME, Bytes
@@ -26,9 +26,10 @@ from slackwater.net.blobs import send_slowly
 from slackwater.net.channel import Channel
 from slackwater.protocol.exchanges import Blocks, GetSections, MeasureSections, SectionSizes
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.hangs import give_back
 from slackwater.runtime.rates import Stopwatch
 from slackwater.runtime.serving import Errands
-from slackwater.runtime.spill import Damaged, SpillFile
+from slackwater.runtime.spill import Damaged, SpillFile, Unreadable
 from slackwater.system.pages import address_of
 from slackwater.system.ranges import read_ranges
 
@@ -52,7 +53,7 @@ def _within(bounds: range, value: int) -> int:
 
 
 class Sections:
-    """Measures and serves sections. A damaged block is reported, and raises OSError."""
+    """Measures and serves sections. A block in doubt is reported, and raises OSError."""
 
     def __init__(
         self,
@@ -80,6 +81,7 @@ class Sections:
             self._buffers.put_nowait(
                 memoryview(mmap.mmap(-1, self._buffer_bytes, mmap.MAP_PRIVATE))
             )
+        self._filling: dict[int, Future[None]] = {}  # the latest read into each buffer, by its id
         self._indexes: OrderedDict[int, bytes] = OrderedDict()  # of spilled blocks, by digest
         self._index_bytes = self._latest_index_bytes = 0
         self._admissions = cycle([True] + [False] * (ADMITTED_ONE_IN - 1))
@@ -137,14 +139,20 @@ class Sections:
         digest, left = xxh3_64(), pieces[::-1]
         position = left[-1][1] if left else 0
         while left:
-            buffer = await self._buffers.get()
-            try:
+            async with self._buffer() as buffer:
                 spans, reads, position = self._fill(buffer, left, position)
                 if reads:
-                    await self._read_disk(reads)
+                    await self._read_disk(buffer, reads)
                 yield buffer[: self._pack(buffer, spans, digest)]
-            finally:
-                self._buffers.put_nowait(buffer)
+
+    @contextlib.asynccontextmanager
+    async def _buffer(self) -> AsyncIterator[memoryview]:
+        async with self._spill.hangs.waiting():
+            buffer = await self._buffers.get()
+        try:
+            yield buffer
+        finally:
+            give_back(self._buffers, buffer, self._filling.pop(id(buffer), None))
 
     def _fill(
         self, buffer: memoryview, left: list[Section], position: int
@@ -191,15 +199,17 @@ class Sections:
                 self._fail(copy)
         return at
 
-    async def _read_disk(self, reads: list[int]) -> None:
+    async def _read_disk(self, buffer: memoryview, reads: list[int]) -> None:
         """If a read fails, the checksum will tell."""
-        work = asyncio.wrap_future(self._readers.submit(read_ranges, self._spill.descriptor, reads))
-        try:
-            with self.reading:
-                await asyncio.shield(work)
-        finally:
-            if not work.done():  # cancelled, and the buffer is about to be used again
-                await asyncio.wait([work])
+
+        def read() -> None:
+            with self._spill.hangs.reading():
+                read_ranges(self._spill.descriptor, reads)
+
+        work = self._filling[id(buffer)] = self._readers.submit(read)
+        with self.reading:
+            async with self._spill.hangs.waiting():
+                await asyncio.wrap_future(work)
         self._report(ReadBack(sum(reads[1::3])))
 
     async def _visit_indexes(self, wanted: Blocks, visit: Visit) -> None:
@@ -225,13 +235,13 @@ class Sections:
         if not size or step > self._buffer_bytes:
             return [left.pop()]
         copies = [left.pop() for _ in range(min(self._buffer_bytes // step, len(left)))]
-        buffer, others = await self._buffers.get(), []
-        try:
+        others = []
+        async with self._buffer() as buffer:
             address, starts, reads = address_of(buffer), [], list[int]()
             for at, copy in zip(range(0, len(buffer), step), copies, strict=False):
                 starts.append(at + (lead := copy.disk % PAGE))
                 reads += address + at, whole_pages(lead + size), copy.disk - lead
-            await self._read_disk(reads)
+            await self._read_disk(buffer, reads)
             for start, copy in zip(starts, copies, strict=True):
                 index = buffer[start : start + size]
                 if (
@@ -241,8 +251,6 @@ class Sections:
                     visit(copy, self._remember(copy, bytes(index)))
                 else:
                     others.append(copy)
-        finally:
-            self._buffers.put_nowait(buffer)
         return others
 
     def _block(self, key: int, checksum: int) -> Copy:
@@ -271,7 +279,7 @@ class Sections:
                     index += part[: size - len(index)]
                     if len(index) == size and xxh3_64_intdigest(index) == copy.index_digest:
                         break
-        except Damaged:
+        except (Damaged, Unreadable):
             self._fail(copy)
         if not size:
             self._fail(copy)
@@ -292,6 +300,6 @@ class Sections:
     def _fail(self, copy: Copy) -> None:
         if self._find(copy.key, copy.checksum) is not copy:
             raise Gone("a block was let go while it was being read")
-        self._report(FoundDamaged(copy))
+        self._report(Doubted(copy))
         self._step()
-        raise Damaged("a block failed its checksum")
+        raise OSError("a block can't be read, or failed its checksum")

@@ -8,9 +8,9 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import ctypes
 import errno
 import fcntl
+import logging
 import mmap
 import os
 import threading
@@ -30,11 +30,16 @@ from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.catalogue import Catalogue
+from slackwater.runtime.hangs import Hangs, give_back
 from slackwater.runtime.owners import note_owner, owner_of
 from slackwater.runtime.rates import Rate
 from slackwater.system import compression
 from slackwater.system.folders import is_in_memory
+from slackwater.system.ranges import punch_hole
 
+log = logging.getLogger(__name__)
+
+COMPLAINT_SECONDS = 60.0  # between lines in the log about failed reads
 PIECE_BYTES = 8 * MIB  # in one call; a read is checksummed piece by piece, while that is in cache
 BATCH_BYTES = MIB  # for less, the hand-over to a thread costs more than the disk
 BUFFER_BYTES = 2 * RUN_BYTES  # for bytes that don't go straight between the arena and the disk
@@ -42,11 +47,14 @@ TIMED_SECONDS = 0.5  # reads are measured together, until they have taken this o
 LONGEST_GAP = 32 * KIB  # between small copies that one read fetches; a second read costs more
 SLOTS_A_THREAD = 4  # each further writer, reader and peer served from disk takes this many slots
 MOST_THREADS = 8
-_PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, which `os` does not offer
+
+
+class Unreadable(OSError):
+    """The disk gave an error, which says nothing of the bytes."""
 
 
 class Damaged(OSError):
-    pass
+    """The bytes were read, and are wrong."""
 
 
 def _claim(folder: Path, name: str) -> tuple[Path, int]:
@@ -70,6 +78,10 @@ def new_buffer() -> memoryview:
 
 def _is_whole(data: memoryview, copy: Copy) -> bool:
     return as_checksum(xxhash.xxh3_64(data).intdigest()) == copy.checksum
+
+
+def _verdict(error: OSError) -> bool | None:
+    return False if isinstance(error, Damaged) else None
 
 
 def batches(copies: list[Copy], writing: bool) -> Iterator[list[Copy]]:
@@ -115,14 +127,17 @@ class SpillFile:
         except OSError as error:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None
         self.rate = Rate()
+        self.hangs = Hangs()
+        self._patience = settings.drain_timeout
         self._arena = arena
         self._packs = self._has_packed = "spill" in settings.compressed
         threads = min(1 + settings.slots // SLOTS_A_THREAD, MOST_THREADS)
         self._writers = ThreadPoolExecutor(threads, "spill-writer")
         self._readers = ThreadPoolExecutor(threads + 1, "spill-reader")
         self._puncher = ThreadPoolExecutor(1, "spill-puncher")
-        self._punching: Future[int] | None = None
+        self._punching: Future[None] | None = None
         self._writing = self._reading = 0
+        self._complained_at = -COMPLAINT_SECONDS
         self._timed = 0, 0.0  # the bytes and seconds of reads that are not yet in the rate
         # Checks have threads of their own, and one in memory never waits for the disk.
         self._checkers = [ThreadPoolExecutor(1, "checker") for _ in range(2)]
@@ -130,8 +145,6 @@ class SpillFile:
         self._stream_buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
         for _ in range(threads + 2):
             self._stream_buffers.put_nowait(new_buffer())
-        self._fallocate = ctypes.CDLL(None).fallocate64
-        self._fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 
     @property
     def free_space(self) -> int:
@@ -161,17 +174,16 @@ class SpillFile:
         work = self._writers.submit(self._write, buffer[: whole_pages(size)], position)
         return await asyncio.wrap_future(work)
 
-    def read(self, copies: list[Copy]) -> Future[list[bool]]:
-        """Takes one of `batches`. Gives whether each copy is intact."""
+    def read(self, copies: list[Copy]) -> Future[list[bool | None]]:
+        """Takes one of `batches`. Gives whether each copy is intact: None if it can't be read."""
         return self._readers.submit(self._read_all, copies)
 
-    def check(self, check: Check) -> Future[tuple[bool, bool]]:
+    def check(self, check: Check) -> Future[tuple[bool, bool | None]]:
         """Gives whether the bytes in memory, and those on disk, are intact."""
         return self._checkers[check.disk >= 0].submit(self._check, check)
 
     def punch(self, offset: int, size: int) -> None:
-        hole = self.descriptor, _PUNCH_HOLE, offset, size
-        self._punching = self._puncher.submit(self._fallocate, *hole)
+        self._punching = self._puncher.submit(punch_hole, self.descriptor, offset, size)
 
     def finish_punching(self) -> None:
         """Must come before another process is told to write to the file."""
@@ -179,22 +191,24 @@ class SpillFile:
             self._punching.result()
 
     async def stream(self, copy: Copy) -> AsyncGenerator[memoryview, None]:
-        """Yields a spilled copy piece by piece. Raises Damaged, at the latest before the last."""
-        buffer, left = await self._stream_buffers.get(), copy.size
-        pieces = self._pieces(copy, copy.disk, buffer)
+        """Yields a spilled copy piece by piece. Raises OSError, at the latest before the last."""
+        async with self.hangs.waiting():
+            buffer, left = await self._stream_buffers.get(), copy.size
+        pieces, work = self._pieces(copy, copy.disk, buffer), None
         try:
             while left:
-                piece = await asyncio.wrap_future(self._readers.submit(pieces.__next__))
+                async with self.hangs.waiting():
+                    piece = await asyncio.wrap_future(work := self._readers.submit(pieces.__next__))
                 left -= len(piece)
                 yield piece
         finally:
-            self._stream_buffers.put_nowait(buffer)
+            give_back(self._stream_buffers, buffer, work)
 
     def close(self) -> None:
         """The file stays for the next worker if it holds anything."""
         keep = bool(self.catalogue)
         self._writers.shutdown(wait=False, cancel_futures=True)
-        self.catalogue.close(keep)
+        self.catalogue.close(keep, self._patience)
         if not keep:
             note_owner(self.path, "")
             with contextlib.suppress(OSError):
@@ -207,7 +221,7 @@ class SpillFile:
         buffer: memoryview = self._local.buffer
         return buffer
 
-    def _write_all(self, copies: list[Copy], punching: Future[int] | None) -> list[str]:
+    def _write_all(self, copies: list[Copy], punching: Future[None] | None) -> list[str]:
         if punching is not None:
             punching.result()
         view = self._arena.view
@@ -252,22 +266,24 @@ class SpillFile:
             self._writing -= 1
         return ""
 
-    def _read_all(self, copies: list[Copy]) -> list[bool]:
+    def _read_all(self, copies: list[Copy]) -> list[bool | None]:
         if copies[0].size > MOST_PACKED:
             return list(map(self._read, copies))
         start, size = copies[0].disk, copies[-1].disk + copies[-1].size - copies[0].disk
         try:
             data = self._read_piece(self._buffer(), start, size)
-        except Damaged:
-            return [self._read_all([copy])[0] for copy in copies] if len(copies) > 1 else [False]
-        intact = []
+        except OSError as error:
+            if len(copies) > 1:
+                return [self._read_all([copy])[0] for copy in copies]
+            return [_verdict(error)]
+        intact: list[bool | None] = []
         for copy in copies:
             target = self._arena.view(copy.offset, copy.size)
             target[:] = data[copy.disk - start :][: copy.size]
             intact.append(_is_whole(target, copy))
         return intact
 
-    def _read(self, copy: Copy) -> bool:
+    def _read(self, copy: Copy) -> bool | None:
         digest = xxhash.xxh3_64()
         self._arena.make_pages(copy.offset, copy.size)
         try:
@@ -281,18 +297,18 @@ class SpillFile:
                 size = min(PIECE_BYTES, copy.size - start)
                 target = self._arena.view(copy.offset + start, whole_pages(size))
                 digest.update(self._read_piece(target, copy.disk + start, size))
-        except Damaged:
-            return False
+        except OSError as error:
+            return _verdict(error)
         return as_checksum(digest.intdigest()) == copy.checksum
 
-    def _check(self, check: Check) -> tuple[bool, bool]:
+    def _check(self, check: Check) -> tuple[bool, bool | None]:
         copy = check.copy
         in_memory = check.offset < 0 or _is_whole(self._arena.view(check.offset, copy.size), copy)
         try:
             for _ in self._pieces(copy, check.disk, self._buffer()) if check.disk >= 0 else ():
                 pass
-        except Damaged:
-            return in_memory, False
+        except OSError as error:
+            return in_memory, _verdict(error)
         return in_memory, True
 
     def _pieces(self, copy: Copy, position: int, buffer: memoryview) -> Iterator[memoryview]:
@@ -326,10 +342,15 @@ class SpillFile:
         lead, began = position % PAGE, time.monotonic()
         self._reading += 1
         try:
-            read = os.preadv(self.descriptor, [target[: whole_pages(lead + size)]], position - lead)
+            with self.hangs.reading():
+                pages = target[: whole_pages(lead + size)]
+                read = os.preadv(self.descriptor, [pages], position - lead)
             self._time_read(read, (time.monotonic() - began) / (self._reading + self._writing))
         except OSError as error:
-            raise Damaged(f"a spilled result can't be read: {error}") from None
+            if self._complained_at < (now := time.monotonic()) - COMPLAINT_SECONDS:
+                self._complained_at = now
+                log.warning("the spill file %s can't be read: %s", self.path, error.strerror)
+            raise Unreadable(f"a spilled result can't be read: {error}") from None
         finally:
             self._reading -= 1
         if read < lead + size:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 
 from xxhash import xxh3_64
 
@@ -14,12 +14,13 @@ from slackwater.core.worker.events import Event, Signal, TakenApart
 from slackwater.core.worker.unbundling import Unbundling
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime.serving import Errands
-from slackwater.runtime.spill import Damaged, SpillFile, new_buffer
+from slackwater.runtime.spill import Damaged, SpillFile, Unreadable, new_buffer
 from slackwater.serialization import buffer_spans
 
 log = logging.getLogger(__name__)
 
-RETRY_SECONDS = 1.0  # while the disk has no room
+RETRY_SECONDS = 1.0  # while the disk has no room, or fails
+MOST_TRIES = 300  # at reading a bundle, behind which the others wait
 
 
 class _Reader:
@@ -52,10 +53,10 @@ class Unbundler:
     async def _take_apart(self, bundle: Copy) -> None:
         members: list[Copy] = []
         try:
-            async with contextlib.aclosing(self._spill.stream(bundle)) as pieces:
+            async with contextlib.aclosing(self._stream(bundle)) as pieces:
                 async for _ in pieces:  # which checks it, so that its header can be trusted
                     pass
-            async with contextlib.aclosing(self._spill.stream(bundle)) as pieces:
+            async with contextlib.aclosing(self._stream(bundle)) as pieces:
                 first = await anext(pieces)
                 reader, buffer = _Reader(pieces, first), new_buffer()
                 for key, (start, size) in enumerate(buffer_spans(first), bundle.key):
@@ -68,6 +69,21 @@ class Unbundler:
             self._act(TakenApart(bundle, members, intact=False))
         else:
             self._act(TakenApart(bundle, members, intact=True))
+
+    async def _stream(self, bundle: Copy) -> AsyncGenerator[memoryview, None]:
+        """Goes on from where it was, after a read that failed or hung."""
+        given = 0
+        for _ in range(MOST_TRIES):
+            with contextlib.suppress(Unreadable, TimeoutError):
+                async with contextlib.aclosing(self._spill.stream(bundle)) as pieces:
+                    read = 0
+                    async for piece in pieces:
+                        if (read := read + len(piece)) > given:
+                            given = read
+                            yield piece
+                return
+            await asyncio.sleep(RETRY_SECONDS)
+        raise Damaged("a bundle can't be read")
 
     async def _store(self, member: Copy, reader: _Reader, start: int, buffer: memoryview) -> None:
         """It waits for a disk that is full or failing, as the bundle may be the last copy."""

@@ -233,6 +233,8 @@ class Worker:
             self._gathering.senders.tick()
             self._slots.tick()
             spill.catalogue.flush()
+            if spill.hangs.tick(pause):
+                self._report(events.Signal.DISK_HUNG)
             self._act_on(events.Signal.TICK)
             if (channel := self._channel) is not None:
                 # Any byte counts, since on a busy link one frame may take long.
@@ -315,7 +317,10 @@ class Worker:
                     spill.catalogue.remove(effect.disk)
                 case effects.TakeApart():
                     self._unbundler.start(effect)
-                case effects.Exit():
+                case effects.Exit(unsaved, error):
+                    if unsaved:
+                        why = error or "the spill disk did not take them"
+                        log.error("stopping with %d results unsaved: %s", unsaved, why)
                     self._stop()
                 case effects.StopGathering():
                     self._gathering.stop(effect.holders)
@@ -362,5 +367,5 @@ def _resolve(settings: WorkerSettings) -> ipaddress.IPv4Address | ipaddress.IPv6
         raise cannot_listen(settings.host, settings.port, error) from None
 
 
-def _checked(copy: effects.Copy, intact: tuple[bool, bool]) -> list[events.Event]:
+def _checked(copy: effects.Copy, intact: tuple[bool, bool | None]) -> list[events.Event]:
     return [events.Checked(copy, *intact)]

@@ -5,7 +5,8 @@ from __future__ import annotations
 from math import inf
 
 from slackwater.config.limits import GIB, MIB
-from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.disk import AT_LIMIT
+from slackwater.core.worker.effects import Busy, Copy
 from slackwater.core.worker.store import Store
 
 WRITES_AT_ONCE = 4_096
@@ -18,7 +19,7 @@ class Departure:
     """Waits for the scheduler to take the results away, and writes out those that it can't.
 
     A worker that later starts in the same folder offers what was written. The deadline ends the
-    wait for tasks and for the scheduler, but not the writing.
+    wait for tasks, for the scheduler and for a disk that refuses writes, but not the writing.
     """
 
     def __init__(self, store: Store, timeout: float) -> None:
@@ -27,6 +28,8 @@ class Departure:
         self._timeout = timeout
         self._released = False  # the scheduler will take no more
         self._unsaved: list[Copy] = []
+        self._listed_any = False
+        self._was_refused = False  # a write, since that list was made
         self._listed_at = -inf
         self._listed_up_to = -1  # a copy's number
         self._written, self._writing_since, self._was_writing = 0, 0.0, False
@@ -60,16 +63,27 @@ class Departure:
         """Starts some writes. True once everything that the disk will take is on it."""
         store = self._store
         has_more = self._released and store.last_number != self._listed_up_to  # from running tasks
-        if not self._unsaved and (has_more or store.now > self._listed_at + 1):
+        if not self._unsaved and (
+            has_more or (store.now > self._listed_at + 1 and not store.leaving)
+        ):
             self._listed_at, self._listed_up_to = store.now, store.last_number
-            self._unsaved = [copy for copy in store.copies.values() if copy.disk < 0]
+            self._unsaved = [copy for copy in store.copies.values() if self._is_unsaved(copy)]
+            self._was_refused, self._listed_any = False, bool(self._unsaved)
         while self._unsaved and not store.leaving:
             for copy in self._unsaved[-WRITES_AT_ONCE:]:
-                wanted = copy.number or copy in store.unclaimed
-                if not wanted or copy.busy or copy.disk >= 0:
+                if copy.busy or not self._is_unsaved(copy):
                     continue
                 if copy.data is None or store.pack(copy):
                     copy.elsewhere = False  # the other holders may be leaving too
                     store.push_out(copy)
             del self._unsaved[-WRITES_AT_ONCE:]
-        return not (self._unsaved or store.leaving)
+        self._was_refused |= self._listed_any and store.disk.error not in ("", AT_LIMIT)
+        tries_again = self._was_refused and store.now < self.deadline
+        return not (self._unsaved or store.leaving or tries_again)
+
+    def count_unsaved(self) -> int:
+        return sum(map(self._is_unsaved, self._store.copies.values()))
+
+    def _is_unsaved(self, copy: Copy) -> bool:
+        is_wanted = bool(copy.number) or copy in self._store.unclaimed
+        return is_wanted and (copy.disk < 0 or copy.busy is Busy.WRITING)

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 from slackwater.config.limits import PAGE
 from slackwater.core.worker.effects import Effect, Punch
-from slackwater.core.worker.extents import Extents
+from slackwater.core.worker.extents import Extents, whole_pages
 
 NO_LIMIT = 1 << 43  # half of the largest file on ext4
+AT_LIMIT = "the spill limit is reached"
 RETRY_SECONDS = 1.0  # between tries at a disk that has refused a write
 
 
@@ -20,13 +21,23 @@ class Disk(Extents):
         self.free_space = NO_LIMIT  # of the file system, as last measured
         self._effects = effects
         self.retry_at = 0.0
+        self._reaches_past_limit = False
 
     @property
     def room(self) -> int:
         """What it would still take."""
-        return 0 if self.error else min(self.limit - self.used, self.free_space + self.warm)
+        return 0 if self.error else min(max(self.limit - self.used, 0), self.free_space + self.warm)
+
+    def restore(self, ranges: list[tuple[int, int]]) -> None:
+        """They are kept even past the limit, which may have been higher when they were written."""
+        if ranges and (beyond := whole_pages(sum(ranges[-1])) - self.limit) > 0:
+            self._cold.add(self.limit, beyond)
+            self._reaches_past_limit = True
+        super().restore(ranges)
 
     def reserve(self, size: int, packed: bool) -> int | None:
+        if self._reaches_past_limit and self.used + whole_pages(size) > self.limit:
+            return None
         take = self.pack if packed else self.allocate
         if (start := take(size)) is None:
             self.trim()  # warm and cold gaps don't merge, and together they may be enough

@@ -148,6 +148,9 @@ class Send(Struct, gc=False):
 class Exit(Struct, gc=False):
     """The worker has handed over or written out all that it could, and ends."""
 
+    unsaved: int = 0  # results that are lost with it
+    error: str = ""  # of its disk
+
 
 class Tell(Struct, gc=False):
     slot: int

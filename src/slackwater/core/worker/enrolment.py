@@ -34,22 +34,25 @@ class Enrolment:
     def restore(self, found: list[Copy], file_size: int) -> list[Copy]:
         """Takes what an earlier worker left in the spill file, newest first. Returns those taken.
 
-        The catalogue may be behind the file, so copies can overlap, and a key can come twice.
+        The catalogue may be behind the file, so copies can overlap, and a key can come twice. Those
+        that a smaller cap has no room to list stay in the file, for a later start.
         """
         store, end = self._store, 0
         newest = {copy.key: copy for copy in reversed(found)}
         most = store.ledger.usable // 2 // COPY_BOOKKEEPING  # the cap may be smaller than it was
         taken: list[Copy] = []
+        kept = []
         for copy in sorted(found, key=lambda each: each.disk):
-            fits = end <= copy.disk <= store.disk.limit - copy.size and len(taken) < most
-            if fits and newest[copy.key] is copy:
+            if copy.disk < end or newest[copy.key] is not copy:
+                store.effects.append(Uncatalogue(copy.disk))
+                continue
+            kept.append((copy.disk, copy.size))
+            end = copy.disk + copy.size
+            if len(taken) < most:
                 store.insert(copy)
                 store.number(copy)
                 taken.append(copy)
-                end = copy.disk + copy.size
-            else:
-                store.effects.append(Uncatalogue(copy.disk))
-        store.disk.restore([(copy.disk, copy.size) for copy in taken])
+        store.disk.restore(kept)
         if (rest := file_size - whole_pages(end)) > 0:
             store.effects.append(Punch(whole_pages(end), rest, on_disk=True))
         self._recorders = sorted({copy.recorded_by for copy in taken} - {0})[-MOST_RECORDERS:]

@@ -32,6 +32,7 @@ class Signal(Enum):
     DISCONNECTED = auto()  # the link to the scheduler has broken
     TERMINATED = auto()  # SIGTERM: hand over the results, and then exit
     TICK = auto()  # about ten times a second
+    DISK_HUNG = auto()  # at each tick, while reads have been waiting for too long
     HEARTBEAT = auto()  # report health now, for a driver whose ticks are rarer than heartbeats
 
 
@@ -58,7 +59,7 @@ class Written(Struct, gc=False):
 
 class Loaded(Struct, gc=False):
     copy: Copy
-    intact: bool
+    intact: bool | None  # None if it could not be read
 
 
 class Checked(Struct, gc=False):
@@ -66,7 +67,7 @@ class Checked(Struct, gc=False):
 
     copy: Copy
     in_memory: bool
-    on_disk: bool
+    on_disk: bool | None  # None if it could not be read
 
 
 class Received(Struct, gc=False):
@@ -106,8 +107,8 @@ class TakenApart(Struct):
     intact: bool
 
 
-class FoundDamaged(Struct, gc=False):
-    """Part of a copy was read from disk without a pin, and failed its checksum."""
+class Doubted(Struct, gc=False):
+    """Part of a copy could not be read, or failed its checksum. A Check will tell which."""
 
     copy: Copy
 
@@ -147,5 +148,5 @@ class Ended(Struct, gc=False):
 
 NodeEvent = Found | Connected | Signal | Rates | Measured
 PeerEvent = Received | Requested | Lagging | Sent | Awaited
-CopyEvent = Written | Loaded | Checked | PeerEvent | FoundDamaged | ReadBack | TakenApart
+CopyEvent = Written | Loaded | Checked | PeerEvent | Doubted | ReadBack | TakenApart
 Event = ToWorker | NodeEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended | Installed

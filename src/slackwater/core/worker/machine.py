@@ -21,6 +21,7 @@ from slackwater.core.worker.enrolment import Enrolment
 from slackwater.core.worker.lease import Leasing
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.pausing import Pausing
+from slackwater.core.worker.rereading import Rereading
 from slackwater.core.worker.seceding import Seceding
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
@@ -68,6 +69,7 @@ class WorkerMachine:
         self._seceding = Seceding(store, slots, tasks, self.admission)
         self._acquiring = Acquiring(store, slots, pausing)
         self._vouching = vouching = Vouching(store)
+        self._rereading = Rereading(store, vouching)
         self.unbundling = Unbundling(store)
         self._assembling = Assembling(store)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
@@ -97,10 +99,10 @@ class WorkerMachine:
             events.Ended: lambda ended: slots.ended(slots.at(ended.slot)),
             events.Received: lambda got: store.fetched(got.copy, got.address, got.intact),
             events.Written: lambda written: store.written(written.copy, written.error),
-            events.Loaded: lambda loaded: store.loaded(loaded.copy, loaded.intact),
-            events.Checked: lambda it: vouching.checked(it.copy, it.in_memory, it.on_disk),
+            events.Loaded: self._rereading.loaded,
+            events.Checked: self._rereading.checked,
             events.Lagging: lambda lagging: store.lagging(lagging.copy, lagging.silent),
-            events.FoundDamaged: lambda found: store.damaged_on_disk(found.copy),
+            events.Doubted: lambda it: vouching.doubt(it.copy) if store.has(it.copy) else None,
         }
 
     def handle(self, event: events.Event, now: float) -> None:
@@ -161,6 +163,9 @@ class WorkerMachine:
                 store.read_back += event.size
             case events.Signal.TICK:
                 self._tick()
+            case events.Signal.DISK_HUNG:
+                self._rereading.hung()
+                self._pausing.disk_hung()
             case events.Signal.HEARTBEAT:
                 self._report_health()
             case events.Measured():
@@ -190,6 +195,7 @@ class WorkerMachine:
 
     def _advance(self) -> None:
         pausing = self._pausing
+        self._rereading.advance()
         if self.health.paused:
             pausing.update(self.admission.blocked)
         self._seceding.advance()
@@ -205,7 +211,7 @@ class WorkerMachine:
         self._vouching.advance()
         self._timesheet.update()
         if self._departure.deadline < inf and self._departure.advance(bool(self.assigned)):
-            self._effects.append(Exit())
+            self._effects.append(Exit(self._departure.count_unsaved(), self.store.disk.error))
         self.store.disk.end_run()  # a page on disk is written only once
         self.ledger.settle()
 

@@ -7,11 +7,12 @@ from collections.abc import Callable
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
-from slackwater.protocol.pauses import FULL_OF_TASKS, SLOW_DISK
+from slackwater.protocol.pauses import FULL_OF_TASKS, HUNG_DISK, SLOW_DISK
 from slackwater.protocol.workers import Health
 
 STALL_SECONDS = 2.0  # by which a pause may outlast twice the usual time of its writes
 LONGEST_BRIEF_PAUSE = 15.0  # whatever its writes usually take
+HUNG_SECONDS = 2.0  # for which word of a hung disk holds; it is repeated at each tick
 OUT_OF_ROOM_SECONDS = 1.0  # at least, so that a task that it refused can go to another worker
 
 
@@ -35,6 +36,7 @@ class Pausing:
         self._changed = changed
         self._since = self._counted_until = 0.0
         self._spilled_before = 0
+        self._hung_until = 0.0
 
     @property
     def excess_to_spill(self) -> int:
@@ -64,6 +66,8 @@ class Pausing:
         self._counted_until = store.now
         if not (health.paused or (blocked and store.leaving)):
             self._since, self._spilled_before = store.now, store.spilled
+        if store.now < self._hung_until:
+            return
         past = False
         if self.excess_to_spill > 0:
             if health.paused or self._is_past_pause_at():
@@ -82,6 +86,12 @@ class Pausing:
     def out_of_room(self, reason: str) -> None:
         """Stalls at once, because nothing more can leave memory."""
         self._set(reason, stalled=True, out_of_room=True)
+
+    def disk_hung(self) -> None:
+        """Stalls, since the memory that reads have taken may never be free again."""
+        self._hung_until = self._store.now + HUNG_SECONDS
+        if self.health.paused != HUNG_DISK:
+            self._set(HUNG_DISK, stalled=True)
 
     def _excess(self, share: float) -> int:
         """Bytes past a share of usable memory. Negative if it is short of that share."""

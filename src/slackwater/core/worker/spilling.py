@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Container
 
 from slackwater.config.limits import KIB
+from slackwater.core.worker.disk import AT_LIMIT
 from slackwater.core.worker.effects import DISK_FULL, Busy, Catalogue, Copy, Write
 from slackwater.core.worker.extents import MOST_PACKED, footprint
 from slackwater.core.worker.holdings import Holdings, heap_of
@@ -135,7 +136,7 @@ class Spilling(Holdings):
             return None
         while (start := disk.reserve(size, packed)) is None and needed:
             if not self.delete_unclaimed(size, _disk_of):
-                disk.failed("the spill limit is reached", self.now)
+                disk.failed(AT_LIMIT, self.now)
                 break
         return start
 

@@ -39,13 +39,19 @@ class Vouching:
             else:
                 self._check(copy, [vouch.round])
 
-    def checked(self, copy: Copy, in_memory: bool, on_disk: bool) -> None:
-        """False for a place means that it was checked, and failed."""
+    def doubt(self, copy: Copy) -> None:
+        """Has a copy checked, though nobody has asked."""
+        if copy not in self._checking and copy.data is None:
+            self._read(copy, [])
+
+    def checked(self, copy: Copy, in_memory: bool, on_disk: bool | None) -> None:
+        """See `events.Checked`."""
+        is_unread = on_disk is None and not copy.ready
         if not in_memory:
             self._store.damaged(copy)
-        elif not on_disk:
+        elif not (on_disk or is_unread):
             self._store.damaged_on_disk(copy)
-        self._answer(copy, self._checking.pop(copy))
+        self._answer(copy, self._checking.pop(copy), is_unread)
         if rounds := self._next.pop(copy, None):
             self._check(copy, rounds)
         self._store.returned(copy, used=False)
@@ -73,15 +79,18 @@ class Vouching:
     def _check(self, copy: Copy, rounds: list[int]) -> None:
         if copy.data is not None or not copy.number:  # immutable bytes on the heap, or gone
             self._answer(copy, rounds)
-            return
+        else:
+            self._read(copy, rounds)
+
+    def _read(self, copy: Copy, rounds: list[int]) -> None:
         self._checking[copy] = rounds
         self._store.pin(copy)
         disk = -1 if copy.busy is Busy.WRITING else copy.disk
         self._store.effects.append(Check(copy, copy.offset if copy.ready else -1, disk))
 
-    def _answer(self, copy: Copy, rounds: list[int]) -> None:
+    def _answer(self, copy: Copy, rounds: list[int], is_unread: bool = False) -> None:
         for answer in map(self._answer_to, rounds):
-            if copy.number:
+            if copy.number and not is_unread:
                 answer.copies.append((copy.key, copy.number))
             else:
                 answer.refused.append(copy.key)

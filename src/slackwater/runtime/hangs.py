@@ -1,0 +1,64 @@
+"""Notices that the spill disk has stopped answering reads, and ends the waits for it."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Iterator
+from concurrent.futures import Future
+from typing import Any
+
+from slackwater.core.worker.rereading import UNREADABLE_SECONDS
+
+
+class Hangs:
+    """Time is counted in ticks, so that of a worker which stood still is not held against it."""
+
+    def __init__(self) -> None:
+        self._reads: set[object] = set()
+        self._quiet = 0.0  # seconds with reads under way, and none ending
+        self._waits: set[asyncio.Timeout] = set()
+
+    @contextlib.contextmanager
+    def reading(self) -> Iterator[None]:
+        """On the thread that reads."""
+        self._reads.add(read := object())
+        try:
+            yield
+        finally:
+            self._reads.remove(read)
+            self._quiet = 0.0
+
+    @contextlib.asynccontextmanager
+    async def waiting(self) -> AsyncIterator[None]:
+        """Raises TimeoutError at a tick that finds the disk hung."""
+        async with asyncio.timeout(None) as wait:
+            self._waits.add(wait)
+            try:
+                yield
+            finally:
+                self._waits.discard(wait)
+
+    def tick(self, seconds: float) -> bool:
+        """Whether it is hung."""
+        self._quiet = self._quiet + seconds if self._reads else 0.0
+        is_hung = self._quiet > UNREADABLE_SECONDS
+        while is_hung and self._waits:
+            self._waits.pop().reschedule(0)
+        return is_hung
+
+
+def give_back(
+    buffers: asyncio.LifoQueue[memoryview], buffer: memoryview, work: Future[Any] | None
+) -> None:
+    """A read that nobody waits for any more may still be filling the buffer."""
+    if work is None or work.cancel() or work.done():
+        buffers.put_nowait(buffer)
+        return
+    loop = asyncio.get_running_loop()
+
+    def later(_: object) -> None:
+        with contextlib.suppress(RuntimeError):  # the worker has stopped meanwhile
+            loop.call_soon_threadsafe(buffers.put_nowait, buffer)
+
+    work.add_done_callback(later)
