@@ -172,6 +172,8 @@ def test_a_merge_with_one_sides_index_is_sliced(monkeypatch, seed):
         [
             (plain, indexed, {"left_on": "k", "right_index": True}),
             (indexed, plain, {"right_on": "k", "left_index": True}),
+            (plain, indexed, {"on": "k"}),
+            (indexed, plain, {"on": "k"}),
         ]
     )
     use = USES[pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "among"])]
@@ -219,6 +221,7 @@ def largest_merge(monkeypatch, build, hops=1):
     monkeypatch.setattr(sliced, "memory_limit", lambda: 2 * MIB)
     monkeypatch.setattr(sliced._Run, "_merge_of", measured)
     check(build, describe, all_hops=[hops])
+    assert sizes, "it was merged whole"
     return max(sizes)
 
 
@@ -243,6 +246,14 @@ def test_long_text_is_sliced_within_a_piece_and_through_string_functions(monkeyp
     monkeypatch.setattr(sliced, "_end_to_end", None)  # nothing is put together
     lengths = merged.name.str.upper().str.len().astype(int)
     assert largest_merge(monkeypatch, lengths.sum, hops) < MIB / 8
+
+
+@pytest.mark.xfail(strict=True, reason="a merge of two indexes is not sliced, and must fit whole")
+def test_a_merge_of_two_indexes_is_sliced(monkeypatch):
+    sides = heavy(40_000, "u"), heavy(1, "v")
+    left, right = (s.map_partitions(pd.DataFrame.set_index, "k").clear_divisions() for s in sides)
+    merged = left.merge(right, left_index=True, right_index=True, broadcast=False)
+    assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
 
 
 def test_a_step_that_nothing_follows_keeps_its_key():
@@ -336,6 +347,14 @@ def test_a_skewed_merge_is_written_to_the_files_that_dask_writes(client, tmp_pat
         return stored(folder)
 
     assert write(tmp_path / "ours", client.get) == write(tmp_path / "dask's", "sync")
+
+
+@pytest.mark.xfail(strict=True, reason="to_json makes one string of a skewed partition")
+def test_a_skewed_merge_is_written_as_json(client, tmp_path):
+    left, right = dd.from_map(orders, range(60)), dd.from_map(customers, range(10))
+    merged = left.merge(right, "left", on="k", broadcast=False, shuffle_method="tasks")
+    files = merged.to_json(tmp_path, compute_kwargs={"scheduler": client.get})
+    assert len(files) == merged.npartitions
 
 
 def test_wide_text_that_a_heavy_key_repeats_is_merged_in_slices(client, tmp_path):

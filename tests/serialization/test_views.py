@@ -102,6 +102,21 @@ def test_an_absent_mask_stays_absent():
     assert round_trip(np.ma.masked) is np.ma.masked
 
 
+def test_a_mask_over_a_mapped_file_is_stored(tmp_path):
+    mapped = np.memmap(tmp_path / "numbers", "f8", "w+", shape=4)
+    assert round_trip(np.ma.array(mapped, mask=[1, 0, 0, 1])).tolist() == [None, 0, 0, None]
+
+
+@pytest.mark.xfail(strict=True, reason="a stored set is rebuilt, and may then have another order")
+def test_a_set_keeps_its_order():
+    numbers = set(range(100))
+    numbers -= set(range(100)) - {1, 8, 64}
+    numbers.update(range(1000, 1200))
+    for each in range(1000, 1200):
+        numbers.remove(each)
+    assert list(round_trip(numbers)) == list(numbers)
+
+
 def test_a_task_of_an_earlier_release_stores_views_and_masks_as_it_did():
     matrix = np.arange(400.0).reshape(20, 20)
     token = in_former_way.set(True)

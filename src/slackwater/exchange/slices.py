@@ -98,7 +98,7 @@ def are_alike(one: Any, other: Any) -> bool:
 @dataclass
 class Slicing:
     how: str
-    on: tuple[list[Any], list[Any]]  # each side's key columns, or its INDEX
+    on: tuple[list[Any], list[Any]]  # each side's key columns, its index's name, or INDEX
     large: int  # LEFT or RIGHT
     slices: Callable[[], Iterator[Any]]  # of the large side
     other: Any  # the other side, whole
@@ -127,13 +127,14 @@ class Slicing:
 
         Which type pandas then gives a key depends on which rows match, as in this pair.
         """
-        ours = self._keys(next(self.slices()), self.large)
+        ours = self._keys(first := next(self.slices()), self.large)
         theirs = self._keys(self.other, 1 - self.large)
         if all(map(same_dtype, ours.dtypes, theirs.dtypes)):
             return None
         firsts = pd.concat(map(self._firsts, self.slices()))
         ours = self._keys(firsts := self._firsts(firsts), self.large)
-        is_blended = self.how in ("right", "outer") or [INDEX] in self.on
+        on_index = map(self._is_on_index, self._pair(first, self.other), (LEFT, RIGHT))
+        is_blended = self.how in ("right", "outer") or any(on_index)
         if not all(_can_be_cast(ours[at], theirs[at], is_blended) for at in ours):
             raise CannotSliceError
         return self._pair(firsts, self.other)
@@ -194,8 +195,11 @@ class Slicing:
     def _pair(self, large: Any, other: Any) -> Pair:
         return (large, other) if self.large == LEFT else (other, large)
 
+    def _is_on_index(self, frame: Any, side: int) -> bool:
+        return self.on[side] == [INDEX] or self.on[side][0] not in frame.columns
+
     def _keys(self, frame: Any, side: int) -> Any:
-        if self.on[side] == [INDEX]:
+        if self._is_on_index(frame, side):
             return pd.DataFrame({0: pd.Series(frame.index.array, dtype=frame.index.dtype)})
         return frame[self.on[side]].set_axis(range(len(self.on[side])), axis=1)
 

@@ -12,7 +12,9 @@ def reduce(array: Any) -> Any:
     hooks = "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"
     if any(getattr(type(array), each) is not getattr(np.ma.MaskedArray, each) for each in hooks):
         return NotImplemented
-    return load, (type(array), np.ndarray.view(array, np.ndarray), vars(array))
+    copied = {"_optinfo", "_basedict", *array._optinfo}  # from its data, such as a memmap's file
+    attributes = {name: each for name, each in vars(array).items() if name not in copied}
+    return load, (type(array), np.ndarray.view(array, np.ndarray), attributes)
 
 
 def load(kind: type, data: Any, attributes: dict[str, Any]) -> Any:

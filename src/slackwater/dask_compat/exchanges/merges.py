@@ -162,17 +162,23 @@ def is_constant(expr: Any) -> bool:
 
 
 def _keys_of(merge: Any) -> tuple[list[Any], list[Any]] | None:
-    """Each side's. None unless they are columns, or one side's columns and the other's index."""
+    """Each side's. None unless all of one side's are columns."""
     keys: list[list[Any]] = []
+    has_columns = False
     for side, labels, by_index in (
         (merge.left, merge.left_on, merge.left_index),
         (merge.right, merge.right_on, merge.right_index),
     ):
-        if by_index and side._meta.index.nlevels == 1:
+        is_flat, name = side._meta.index.nlevels == 1, side._meta.index.name
+        listed = list(labels) if isinstance(labels, list | tuple) else [labels]
+        if by_index and is_flat:
             keys.append([INDEX])
         elif not by_index and are_columns(labels, side):
-            keys.append(list(labels) if isinstance(labels, list | tuple) else [labels])
-    return (keys[0], keys[1]) if len(keys) == 2 and keys != [[INDEX], [INDEX]] else None
+            keys.append(listed)
+            has_columns = True
+        elif not by_index and [type(each) for each in listed] == [str] and listed == [name]:
+            keys.append(listed)
+    return (keys[0], keys[1]) if len(keys) == 2 and has_columns else None
 
 
 def _is_by_row(expr: Any) -> bool:
