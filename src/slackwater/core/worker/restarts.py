@@ -15,7 +15,7 @@ class Reason(Enum):
     """The most times for one task, what it fails with after that, and the user's words for it."""
 
     MOVED = 1_000, Cause.CRASHED, "its process became a holder, or had a changed value"
-    WANTED_AGAIN = 100, Cause.CANCELLED, "it was cancelled, and then wanted again"
+    INTERRUPTED = 100, Cause.CANCELLED, "the signal that cancelled another task reached it"
     CRASHED = MOST_CRASHES, Cause.CRASHED, "its process ended"
     OUSTED = 10, Cause.NO_ROOM, "it did not fit beside the tasks that were running with it"
     OUTGREW = 1, Cause.MEMORY, "it filled memory inside one system call, which can't wait"

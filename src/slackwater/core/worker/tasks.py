@@ -195,7 +195,7 @@ class Tasks:
         assert task is not None
         self._leave(slot, raised.tainted)
         if failure.cause is Cause.CANCELLED:
-            self.restart(task, Reason.WANTED_AGAIN)
+            self.restart(task, Reason.INTERRUPTED)
         elif failure.cause is Cause.MEMORY:
             too_large = self._too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
