@@ -43,6 +43,7 @@ EXIT_SECONDS = 30.0
 RETIRE_SECONDS = 120.0  # which outlasts dropped packets
 IDLE_CONNECTIONS = 150
 # These take turns on one victim. All others overlap freely.
+OPERATOR_SECONDS = 30.0  # after which a node that stays frozen is said to be gone
 _EXCLUSIVE = ("kill", "freeze", "terminate", "retire", "stall", "twin", *RESTARTING, *OF_STANDBYS)
 
 
@@ -101,6 +102,12 @@ class Injector:
         process = self._cluster.processes[fault.victim]
         process.freeze()
         self.lasting.callback(process.thaw)
+        self._cluster.spawn(self._say_gone(fault.victim))
+
+    async def _say_gone(self, name: str) -> None:
+        """As an operator would, since what only that node has is waited for until then."""
+        await asyncio.sleep(OPERATOR_SECONDS)
+        await self._cluster.observer.ask("give_up", workers=[name])
 
     async def terminate(self, fault: Fault) -> None:
         process = self._cluster.processes[fault.victim]
