@@ -247,8 +247,11 @@ class Folder:
 
 
 class Deleting(Folder):
-    def __del__(self):
+    def close(self):
         shutil.rmtree(self.name, ignore_errors=True)
+
+    def __del__(self):
+        self.close()
 
 
 class Finalised(Folder):
@@ -279,17 +282,31 @@ def test_a_result_keeps_its_folder_until_it_is_released(tmp_path, kind):
         eventually(lambda: not os.listdir(tmp_path))
 
 
-@pytest.mark.xfail(strict=True, reason="a __del__ deep within a result is not noticed")
-def test_a_result_keeps_a_folder_that_a_nested_object_deletes(client, tmp_path):
+def test_a_result_keeps_a_folder_that_a_nested_object_deletes(own_client, tmp_path):
+    client = own_client
     wait(folder := client.submit(lambda: [[unpack(Deleting, tmp_path)]]))
     assert call(client, lambda it: os.path.exists(it[0][0].name), folder)
 
 
-@pytest.mark.xfail(strict=True, reason="a change to an Enum's value outlasts its task")
 def test_a_change_to_the_value_of_an_enum_in_a_small_input_reaches_no_later_task(own_client):
     make, change, read = changes()["enum value"]
     call(own_client, change, member := own_client.submit(make))
     assert call(own_client, read, member) == 1
+
+
+class Closing(Folder):
+    def __del__(self):
+        tidy(self.name)
+
+
+def tidy(path):
+    shutil.rmtree(path, ignore_errors=True)
+
+
+@pytest.mark.xfail(strict=True, reason="a __del__ that deletes through other code is not noticed")
+def test_a_result_keeps_a_folder_that_its_finaliser_deletes_indirectly(own_client, tmp_path):
+    wait(folder := own_client.submit(unpack, Closing, tmp_path))
+    assert call(own_client, lambda it: os.path.exists(it.name), folder)
 
 
 def test_another_users_task_does_not_destroy_a_result_that_stays():

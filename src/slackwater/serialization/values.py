@@ -14,7 +14,7 @@ import functools
 import pickle
 import struct
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextvars import ContextVar
 from types import FunctionType
 from typing import Any, TypeVar
@@ -51,13 +51,14 @@ class Serialized:
     not 0. Only a task's result is given one: see `meanings`.
     """
 
-    __slots__ = ("has_sets", "meaning", "parts", "size")
+    __slots__ = ("has_sets", "kinds", "meaning", "parts", "size")
 
     def __init__(self, parts: list[memoryview], size: int) -> None:
         self.parts = parts
         self.size = size
         self.meaning = 0
         self.has_sets = False
+        self.kinds: Collection[type] = ()  # of the objects in it, but for built-in ones
 
     def checksum(self) -> int:
         digest = xxh3_64()
@@ -111,7 +112,7 @@ def serialize(value: Any, dense: bool = False) -> Serialized:
         output.buffers.clear()
         output = dump(value, start, sort)
     result = _assemble(_SORTED_SETS if sort else 0, chunks, [[each] for each in output.buffers])
-    result.has_sets = sort
+    result.has_sets, result.kinds = sort, output.kinds
     if output.has_former_meaning:
         result.meaning = as_checksum(_digest(value, sort, masks.former_meaning))
     return result
@@ -300,6 +301,7 @@ class _Storing(Output):
         self._write = write
         self.buffers: list[memoryview] = []
         self.has_former_meaning = False
+        self.kinds: set[type] = set()
         self._is_former, self._dense, self._masked = in_former_way.get(), dense, masked
         self._arrays: dict[int, memoryview] = {}  # by the id of the buffer that stands in
 
@@ -312,6 +314,7 @@ class _Storing(Output):
 
     def reduce(self, value: Any, usual: canonical.Reducer) -> Any:
         kind: Any = type(value)
+        self.kinds.add(kind)
         reducer = self._reduce_array if is_array(kind) else canonical.reducer_for(kind)
         if self._is_former and reducer is masks.reduce:
             self.has_former_meaning, reducer = True, self._masked

@@ -10,6 +10,7 @@ from functools import partial
 from slackwater.serialization import locks
 from slackwater.system.imports import after_import
 from slackwater.system.kinship import adopt_orphans, die_with_parent
+from slackwater.task import enums
 from slackwater.task import worker as this_worker
 from slackwater.task.slot import Slot
 from slackwater.task.stopping import leave_stopping_to_the_worker, let_forks_obey_stop_signals
@@ -43,6 +44,7 @@ def main(
         after_import(
             name, partial(locks.share_with_cluster, in_task=lambda: bool(this_worker.task))
         )
+    after_import("cloudpickle.cloudpickle", enums.restore_on_load)
     del sys.argv[1:]  # user code that parses its arguments should find none
     Slot(int(link), gate, int(arena), int(arena_bytes), spill_path, files).serve()
 

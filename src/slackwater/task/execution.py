@@ -91,14 +91,20 @@ class Execution:
             self._given.clear()
         self._doing = "the task's result can't be pickled"
         try:
-            if not self._order.sets_up:
-                owners.check(self._carried)
-            return serialize_result(self._carried)
+            stored = serialize_result(self._carried)
         except Exception as error:
             if self._order.sets_up or any(map(_is_refusal, exception_chain(error))):
                 raise
             self._report.stays = True
             return staying.keep(self._order.key, self._carried, error)
+        if (
+            stored.kinds
+            and not self._order.sets_up
+            and owners.owns_files(self._carried, stored.kinds)
+        ):
+            self._report.stays = True
+            return staying.keep_original(self._order.key, self._carried, stored)
+        return stored
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
         """`is_last` says that no later step of the task takes an input."""

@@ -5,7 +5,6 @@ What is stored is a stub. The worker starts every task that takes one in that sa
 
 from __future__ import annotations
 
-import contextlib
 import os
 import pickle
 from collections.abc import Iterator
@@ -14,7 +13,6 @@ from typing import Any
 from slackwater.serialization import Serialized, describe_exception, deserialize, serialize
 from slackwater.serialization.canonical import Call
 from slackwater.task import worker
-from slackwater.task.owners import OwnsFiles
 
 REASON_CHARACTERS = 150  # so that a stub is tiny
 
@@ -24,13 +22,20 @@ is_touched = False  # the running task has made or taken one, which may now refe
 
 def keep(key: int, value: Any, error: Exception) -> Serialized:
     """No two stubs are equal, as nothing can show that a value was made again the same."""
+    reason = describe_exception(error)[:REASON_CHARACTERS]
+    return serialize(Call(_find, (key, _hold(key, value), reason)))
+
+
+def keep_original(key: int, value: Any, stored: Serialized) -> Serialized:
+    """For a value that must stay alive. Clients, and other processes, get a copy."""
+    return serialize(Call(_find_or_copy, (key, _hold(key, value), stored.tobytes())))
+
+
+def _hold(key: int, value: Any) -> bytes:
     global is_touched
     is_touched, mark = True, os.urandom(8)
     kept[key] = mark, value
-    if isinstance(error, OwnsFiles):
-        with contextlib.suppress(Exception):  # it can't be pickled either
-            return serialize(Call(_find_or_copy, (key, mark, serialize(value).tobytes())))
-    return serialize(Call(_find, (key, mark, describe_exception(error)[:REASON_CHARACTERS])))
+    return mark
 
 
 def keep_referents(key: int) -> None:
