@@ -53,6 +53,7 @@ class Watch:
         self._opaque: list[Any] = []
         self._parts: dict[Hashable, Any] = {}  # of opaque objects, that are watched
         self._functions: list[Any] = []  # that came by value
+        self._enums: list[enum.Enum] = []  # likewise
         self._classes: dict[type, dict[str, Any]] = {}  # likewise, with their attributes
         self._by_value = set(pickled_classes())
         try:
@@ -115,6 +116,7 @@ class Watch:
 
     def _digest_rest(self) -> tuple[int, list[int]]:
         held = [id(part) for each in self._functions for part in _parts_of(each)]
+        held += [id(part) for each in self._enums for part in vars(each).values()]
         return opaque.digest(self._opaque, self._parts), held
 
     def _walk(self, *roots: Any) -> None:
@@ -174,7 +176,8 @@ class Watch:
         """A process makes an Enum's members once, even if their class comes by value."""
         if type(member) in self._by_value:
             self.outlasts_loads |= type(member._value_) not in SCALARS
-            self._walk(vars(member), type(member))
+            self._enums.append(member)
+            self._walk(*vars(member).values(), type(member))
 
     def _watch_arrow(self, data: Any) -> None:
         def watch(buffer: pickle.PickleBuffer) -> None:
