@@ -123,10 +123,17 @@ def shifted(base, n, tried):
     return base + n
 
 
-def start_from_two_inputs(client, task, *more, **options):
-    """Even sums follow from the first input alone, and odd ones from the second."""
-    client.gather(inputs := client.map(int, [1_000, 2_000]))
-    sums = start_sums(client, lambda n: (task, inputs[n // 4 % 2], n, *more), add, **options)
+def start_from_inputs(client, task, *more, **options):
+    """Even sums follow from the first input, and odd ones from the second. Part 0 has the third."""
+    inputs = []
+    for value in (1_000, 2_000, 1_000):
+        inputs.append(client.submit(int, value, pure=False))
+        inputs[-1].result()  # so that no two are written in one row
+
+    def part(n):
+        return task, inputs[n // 4 % 2 if n else 2], n, *more
+
+    sums = start_sums(client, part, add, **options)
     expected = [4_000 * (1 + n % 2) + 16 * n + 6 for n in range(1, SUMS)]
     assert [each.result(60) for each in sums[1:]] == expected
     return sums[0], inputs
@@ -140,10 +147,10 @@ def forgotten_and_written(client):
 def test_a_retried_part_outlives_its_neighbours_input_and_a_restart(fleet):
     client = fleet.start(workers=3, cap=ROOMY)
     late = client.submit(int, resources={"LATE": 1})
-    first, inputs = start_from_two_inputs(
+    first, inputs = start_from_inputs(
         client, shifted, str(fleet.folder / "tried"), after=lambda n: n or late, retries=1
     )
-    inputs.pop().release()
+    inputs[1].release()
     forgotten_and_written(client)
     fleet.restart("scheduler")
     let_sums_start(fleet)
@@ -151,8 +158,8 @@ def test_a_retried_part_outlives_its_neighbours_input_and_a_restart(fleet):
 
 
 def test_a_part_that_its_user_retried_is_made_again_after_a_restart(fleet):
-    client = fleet.start(workers=1, cap=ROOMY, slots=3)
-    first, inputs = start_from_two_inputs(client, shifted, str(fleet.folder / "tried"))
+    client = fleet.start(workers=3, cap=ROOMY)
+    first, inputs = start_from_inputs(client, shifted, str(fleet.folder / "tried"))
     assert isinstance(first.exception(60), OSError)
     first.retry()
     assert first.result(60) == 4_006
@@ -161,8 +168,11 @@ def test_a_part_that_its_user_retried_is_made_again_after_a_restart(fleet):
     forgotten_and_written(client)
     fleet.restart("scheduler")
     assert client.submit(abs, first).result(60) == 4_006
-    fleet.kill("w0")
-    fleet.worker("new", cap=ROOMY)
+    for name in ("w0", "w1", "w2"):
+        fleet.kill(name)
+    fleet.restart("scheduler")  # which has kept the sum itself, as it is tiny
+    for name in ("w0", "w1", "w2"):
+        fleet.worker(name, cap=ROOMY)
     assert client.submit(int, first).result(60) == 4_006
 
 
@@ -174,7 +184,7 @@ def shifted_slowly(base, n, go):
 
 def test_cancelling_an_input_spares_a_running_part_that_does_not_take_it(fleet):
     client = fleet.start(workers=3, cap=ROOMY)
-    first, inputs = start_from_two_inputs(client, shifted_slowly, go := str(fleet.folder / "go"))
+    first, inputs = start_from_inputs(client, shifted_slowly, go := str(fleet.folder / "go"))
     inputs[1].cancel()
     client.submit(int).result(60)
     Path(go).touch()

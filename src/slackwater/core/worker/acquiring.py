@@ -55,14 +55,9 @@ class Acquiring:
             return False
         if size > ledger.available:
             if acquire.to_disk:  # a copy that must be made, and not only one that may be useful
-                reclaim(
-                    store,
-                    self._slots,
-                    size - ledger.available,
-                    None,
-                    (),
-                    deadline - ACQUIRE_SECONDS,
-                )
+                # Queued tasks' inputs stay: they would be read back at once, and none would start.
+                short, since = size - ledger.available, deadline - ACQUIRE_SECONDS
+                reclaim(store, self._slots, short, None, store.uses, since)
             else:
                 store.evict(size - ledger.available)
             return False
