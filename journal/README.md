@@ -9,7 +9,7 @@ since. [The docs](../README.md#documentation) describe today's product.
 | Entry | Subject | Since replaced |
 |---|---|---|
 | [fusion-and-ordering](fusion-and-ordering.md) | Turning millions of tasks into batches, in an order that keeps few results alive | Taking turns at a `SerializableLock` through the graph, by [live-objects](live-objects.md) |
-| [tiles](tiles.md) | Scheduling many small tasks as one | |
+| [tiles](tiles.md) | Scheduling many small tasks as one, and why that was removed | |
 | [parts](parts.md) | Keeping each band of an array on a few workers | |
 | [cost-of-collections](cost-of-collections.md) | Expanding arrays from templates, and building delayed calls | |
 | [cost-of-a-future](cost-of-a-future.md) | What `submit` and `map` cost the client | |
@@ -21,7 +21,7 @@ since. [The docs](../README.md#documentation) describe today's product.
 
 | Entry | Subject | Since replaced |
 |---|---|---|
-| [scheduler-shape](scheduler-shape.md) | Its records and events, for 20,000 tasks a second | One record for each fused chain, by [tiles](tiles.md) in the largest graphs |
+| [scheduler-shape](scheduler-shape.md) | Its records and events, for 20,000 tasks a second | One record for each fused chain |
 | [scheduler-stalls](scheduler-stalls.md) | Keeping each turn of its loop short | Keeping every socket in one process, by [link-processes](link-processes.md) |
 | [link-processes](link-processes.md) | 2,000 workers' links, failing over at the peak, and congestion | |
 | [one-owner](one-owner.md) | One module that writes each fact | |

@@ -1,5 +1,44 @@
 # Tiles
 
+Version 0.3 scheduled up to 128 chains as one task. That has been removed. The sections from
+[the problem](#the-problem) on tell how tiles were built, and what they gained.
+
+## Why they were removed
+
+A review found fourteen ways in which a tiled graph differed from its tasks, each with a file in
+[bugs](bugs/README.md). Some could have been mended one by one. Three causes could not:
+
+- A finished member's value stays in the process of the next one. If that is stuck, or is stopped,
+  the finished one is held back or runs twice.
+- A bundle is lost, awaited, given up and judged as a whole. Once a tile has been opened so that its
+  members can be judged, a bundle that comes back is of no use.
+- The scheduler kept a second set of edges and counts, which a restart had to rebuild.
+
+Storing and reporting each member as it ends would cure them, but that is what a task does. Tiling
+only graphs that are known to be harmless was weighed too. Nothing shows that a user's function
+ends, takes no lock and draws no random number, and the night is made of such functions.
+
+A format 3 state folder may hold tiles. `core/scheduler/old_tiles.py` reads each as its tasks, and a
+worker copies each result out of a spilled bundle, so nothing that had finished runs again. That
+needs room on its disk for one more bundle, and it waits until there is. One thing can't be kept:
+0.3 hashed the *meaning* of a whole bundle only, so a member that is lost after the upgrade is
+judged by its bytes.
+
+## What that costs
+
+Single runs on one machine of 32 cores, which other work kept about half busy.
+
+| | With tiles | Without |
+|---|---|---|
+| `benchmarks/scheduler_alone.py --workers 2000 --tasks 3000000`, of 50 ms each (floor 75 s) | 92 s | 160 s |
+| The deciding process, for each task | 7 µs, 138 bytes | 48 µs, 519 bytes |
+| Its longest stall | 0.07 s | 0.59 s |
+| Bytes that the stand-in workers copied | 28 GiB | 75 GiB |
+| A sum of 20,000 blocks of 100 numbers on 3 slots, three runs | 1.8 to 2.2 s | 8.4 to 14 s |
+
+So the nightly job of 3 million tasks takes 1.5 GiB and under three minutes of the scheduler. A graph
+with under 512 chains, an exchange, or few tasks for each slot was never tiled, and costs what it did.
+
 ## The problem
 
 The client, the scheduler and the worker each paid for every fused chain. On 14 workers of 8 slots,
