@@ -92,7 +92,7 @@ def serving(current_status=None, host="127.0.0.1", ask=None, port=0):
 
     try:
         settings = SchedulerSettings(host, state_dir=os.devnull, dashboard_port=port)
-        dashboard = run(serve_dashboard(settings, TOKEN, ask or ask_for_status))
+        dashboard = run(serve_dashboard(settings, TOKEN, ask or ask_for_status, lambda _: True))
         try:
             yield dashboard.port
         finally:

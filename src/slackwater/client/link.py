@@ -42,6 +42,7 @@ TICK_SECONDS = 1.0
 SILENT_TICKS = 10  # ticks, not seconds, so that this process's own stalls don't count
 LINGER_SECONDS = 0.02  # for which tiny results that were dropped wait for more
 RECONNECT_SECONDS = 600.0
+HAND_BACK_SECONDS = 0.1
 LONGEST_RETRY_SECONDS = 0.2
 UPLOAD_SECONDS = 60.0  # of failed tries while the control link works, before a call gives up
 FULL_SECONDS = 10.0  # for which uploads wait for room in the state folder, as other changes do
@@ -162,6 +163,34 @@ class Link:
             self._end_sidecars()
             if not self._connected.done():
                 self._connected.set_exception(error)
+        if isinstance(error, TurnedAway) and self._instances:
+            await self._hand_back_leases()
+
+    async def _hand_back_leases(self) -> None:
+        """Its locks stay held until they are released, since its threads may be inside them.
+
+        The scheduler takes nothing more from this client, but reads each greeting.
+        """
+        session = self.session
+        told: set[int] | None = None  # a release may have come since the last greeting
+        try:
+            while session.leases or told != session.unsettled:
+                await asyncio.sleep(HAND_BACK_SECONDS)
+                if told != (held := set(session.unsettled)) and await self._greet_in_vain():
+                    told = held
+        except asyncio.CancelledError:  # it is being closed
+            session.unsettled.clear()
+            session.leases.clear()
+            await self._greet_in_vain()
+
+    async def _greet_in_vain(self) -> bool:
+        """Whether the scheduler heard it."""
+        try:
+            channel, _ = await asyncio.wait_for(self._greet(self.token), STALL_SECONDS)
+            channel.close()
+        except OSError as error:
+            return isinstance(error, TurnedAway)
+        return True
 
     async def _connect(self) -> tuple[Channel, list[ToClient]]:
         first = not self._connected.done()

@@ -362,7 +362,8 @@ class Session:
         elif isinstance(message, Answer) and (item := self._requests.pop(message.request, None)):
             assert item.reply is not None
             if message.error:
-                item.reply.set_exception(ClusterError(message.error))
+                kind = ClusterFull if message.is_full else ClusterError
+                item.reply.set_exception(kind(message.error))
             else:
                 item.reply.set_result(message.value)
 

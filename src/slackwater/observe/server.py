@@ -78,8 +78,9 @@ class Snapshot:
 
 
 class Pages:
-    def __init__(self, token: str, ask: Ask) -> None:
+    def __init__(self, token: str, ask: Ask, accepts: Callable[[int], bool]) -> None:
         self._key = dashboard_key(token)
+        self._accepts = accepts
         self._ask = ask
         self._snapshot: Snapshot | None = None
         self._history = History()
@@ -118,7 +119,7 @@ class Pages:
     def _viewer(self, request: web.Request) -> str | None:
         scheme, _, key = request.headers.get("Authorization", "").partition(" ")
         try:
-            return viewer_of(self._key, key if scheme == "Bearer" else "")
+            return viewer_of(self._key, key if scheme == "Bearer" else "", self._accepts)
         except ValueError:
             raise web.HTTPUnauthorized(
                 text="This needs the dashboard key, which `slackwater status` shows.\n",
@@ -204,9 +205,11 @@ class Dashboard:
         await self._runner.cleanup()
 
 
-async def serve_dashboard(settings: SchedulerSettings, token: str, ask: Ask) -> Dashboard:
+async def serve_dashboard(
+    settings: SchedulerSettings, token: str, ask: Ask, accepts: Callable[[int], bool]
+) -> Dashboard:
     """Raises OSError if the port can't be had. `ask` is `Questions.inspect`."""
-    pages = Pages(token, ask)
+    pages = Pages(token, ask, accepts)
     http_log = log.getChild("http")
     http_log.addFilter(_is_our_fault)
     runner = web.AppRunner(

@@ -110,6 +110,7 @@ class Submit(Change):
     user: str = ""  # set by the scheduler
     age: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the client began on this job
     format: int = 4  # of the state folder that first had it. Up to 3, its row does not say
+    by_token: bool = False  # set by the scheduler: its user's own token is behind it
 
 
 class Want(Change):
@@ -304,6 +305,7 @@ class Answer(Message):
     request: int
     value: Any = None
     error: str = ""
+    is_full: bool = False  # the error is a want of room
 
 
 _Tasks = (

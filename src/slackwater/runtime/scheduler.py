@@ -109,7 +109,9 @@ class Scheduler:
         settings, host, certificate = self._settings, self._settings.host, make_certificate()
         async with contextlib.AsyncExitStack() as stack:
             try:
-                pages = await serve_dashboard(settings, self._token, self._ask)
+                pages = await serve_dashboard(
+                    settings, self._token, self._ask, self._machine.accepts
+                )
             except OSError as error:
                 raise cannot_listen(host, settings.dashboard_port, error) from None
             stack.push_async_callback(pages.close)

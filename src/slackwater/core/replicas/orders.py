@@ -14,11 +14,10 @@ from typing import Protocol
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.tuning import ORDER_SECONDS, ORDERED_AT_ONCE, PAUSE_SECONDS
-from slackwater.core.state import facts
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Fact
-from slackwater.core.state.records import Result, Worker
-from slackwater.core.state.users import User
+from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.records import Result, Session, Worker
+from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.workers import Stop
 
 Order = Generator[None, None, object]
@@ -31,6 +30,10 @@ class Membership(Protocol):
 
 
 class OrderFailed(Exception):
+    pass
+
+
+class PastQuota(OrderFailed):
     pass
 
 
@@ -117,18 +120,18 @@ class Orders:
             self._drain(worker, targets)
 
     def replicate(
-        self, results: list[Result], copies: int | None, names: list[str] | None, user: User | None
+        self, results: list[Result], copies: int | None, names: list[str] | None, by: Session | None
     ) -> Order:
-        """A `user` can't lower the count of another's result. None stands for an operator."""
-        cluster = self._cluster
+        """A user can't lower the count of another's result. `by` is None for an operator."""
+        cluster, record = self._cluster, Facts(self._cluster).record
         asked = copies or len(cluster.find_workers(names) if names else cluster.workers) or 1
         for result in results:
-            own = user in (None, result.group.session.principal)
-            if (count := cluster.requested_copies.get(result.key, 0)) < asked or (
-                own and count > asked
-            ):
-                cluster.history.fact(result, Fact.COPIES, asked)
-                facts.apply(cluster, result, Fact.COPIES, asked)
+            count = cluster.requested_copies.get(result.key, 0)
+            if by is None or by.principal is result.group.session.principal:
+                if count != asked or result.key in cluster.guest_copies:
+                    record(result, Fact.COPIES, asked)
+            elif count < (most := min(asked, (1 << COUNTER_BITS) - 1)):
+                record(result, Fact.GUEST_COPIES, by.number << COUNTER_BITS | most)
         with self._arbiter.gathering(results):
             yield from self._gather(results, asked, names)
         self._short.update((each.key, each) for each in results)  # for workers that join later

@@ -55,11 +55,11 @@ class Capacity:
         self._held_back: dict[Job, Queue] = {}
         self._shortages: dict[Group, _Shortage] = {}
         self._next_look = self._next_failure = 0.0
-        self._quota = KeptQuota(cluster)
+        self.quota = KeptQuota(cluster)
 
     def hold_back(self, assignments: list[Assignment]) -> None:
         """Takes back those of these new assignments that there is no room for."""
-        quota = self._quota
+        quota = self.quota
         limited = assignments
         if not quota.is_crowded:
             limited = [each for each in limited if each[0].group.session.principal.kept_quota]
@@ -94,8 +94,8 @@ class Capacity:
 
     def tick(self) -> None:
         if self._held_back and self._cluster.now >= self._next_look:
-            self._quota.survey()
-            self._next_look = self._quota.next_survey
+            self.quota.survey()
+            self._next_look = self.quota.next_survey
             self._let_through()
 
     def cycle(self, elapsed: float) -> None:
@@ -117,7 +117,7 @@ class Capacity:
         self._next_failure = now + RELIEF_SECONDS
         if all_stuck and any(worker.seceded for worker in workers) and self._fail_deepest():
             return
-        failing, kept = set(), self._quota.kept
+        failing, kept = set(), self.quota.kept
         for job in sorted(overdue, key=lambda job: (-kept[job.session.principal], -job.held)):
             failing.add(job)
             if job.held:
@@ -138,7 +138,7 @@ class Capacity:
 
     def _short_of_room(self, all_stuck: bool) -> dict[Group, bool]:
         """The groups that wait for room, each with whether some is on its way."""
-        cluster, quota, short = self._cluster, self._quota, dict[Group, bool]()
+        cluster, quota, short = self._cluster, self.quota, dict[Group, bool]()
         if all_stuck:  # by failing disks, unforeseen sizes, or tasks that wait for others
             short = {g: False for g in cluster.groups.values() if g.active and g.job.runnable}
         for task in self._placement.parked() + self._reservations.parked():
@@ -164,12 +164,12 @@ class Capacity:
         self._held_back.setdefault(task.group.job, empty).push(task)
 
     def _is_limited(self, task: Task) -> bool:
-        small = self._quota.is_small(task.group.session.principal)
+        small = self.quota.is_small(task.group.session.principal)
         return kept_growth(task) > 0 and not (small or task.in_gang)
 
     def _let_through(self) -> None:
         """Users who keep least go first, and within a job the earliest tasks."""
-        cluster, quota = self._cluster, self._quota
+        cluster, quota = self._cluster, self.quota
         opened = (worker for worker in cluster.workers.values() if worker.open)
         free = {w: quota.free_on(w) for w in opened}
         any_let_through = False
@@ -215,7 +215,7 @@ class Capacity:
     def _fail(self, jobs: set[Job]) -> chores.Chore:
         """Fails those of their tasks that are held back, or have only full workers to go to."""
         heads = (each.first() for job, each in self._held_back.items() if job in jobs)
-        reasons = {task.group.job: self._quota.explain(task) for task in heads if task}
+        reasons = {task.group.job: self.quota.explain(task) for task in heads if task}
         full = [w for w in self._cluster.workers.values() if w.health.out_of_room]
         all_full = 0 < len(full) == len(self._cluster.workers)
         stranded = (

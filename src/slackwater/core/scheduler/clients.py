@@ -7,6 +7,8 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from math import inf
 
+from msgspec.structs import replace
+
 from slackwater.core.scheduler import culprits
 from slackwater.core.scheduler.coordination import Coordination
 from slackwater.core.scheduler.durable import Durable
@@ -71,7 +73,13 @@ class Clients:
                 self._engine.facts.record(task.result, Fact.FAILED, failure)
 
     def accepts(self, ticket: int) -> bool:
-        return not ticket or ticket in self._durable.tickets or self._parent(ticket) is not None
+        if parent := self._parent(ticket):
+            return not parent.is_revoked
+        return not ticket or ticket in self._durable.tickets
+
+    def turned_away(self, hello: link.ClientHello) -> None:
+        """It calls to give back the locks that it held when its token stopped working."""
+        self._coordination.hand_back([hello.session, *hello.former], hello.unsettled)
 
     def join(self, hello: link.ClientHello, ticket: int = 0) -> Session | None:
         """None if the number can't be used: its session has ended, or is another user's."""
@@ -83,7 +91,8 @@ class Clients:
         stored = durable.sessions.get(number) or StoredSession(user, 0)
         if number in durable.departed or stored.user != user:
             return None
-        durable.commit(Shelf.SESSION, number, stored)
+        by_token = parent.by_token if parent else bool(ticket)
+        durable.commit(Shelf.SESSION, number, replace(stored, by_token=by_token))
         session = self._cluster.sessions[number]
         if session.connected:
             self.leave(session)
@@ -153,7 +162,7 @@ class Clients:
 
     def revoked(self) -> list[Session]:
         """A task's client lasts while its parent or its parent's tasks do, or it holds a lock."""
-        return [
+        return [each for each in self._cluster.sessions.values() if each.is_revoked] or [
             session
             for session, each in self._connections.items()
             if not (

@@ -159,6 +159,14 @@ class Coordination:
                 self._settle(number, undo=receipt.tentative)
         self._serve()
 
+    def hand_back(self, sessions: list[int], unsettled: list[int]) -> None:
+        """Ends the leases of sessions that are over, but for those that are still in use."""
+        for number, receipt in self._receipts(*sessions):
+            is_over = self._owner(number) not in self._cluster.sessions
+            if receipt.leased and is_over and number not in unsettled:
+                self._settle(number, undo=False)
+        self._serve()
+
     def has_receipts(self, session: Session) -> bool:
         return session.number in self._shared.receipts or session.number in self._heirs.values()
 

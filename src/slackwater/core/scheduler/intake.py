@@ -91,7 +91,7 @@ class Intake:
                 self._release(session, change.keys)
             case link.Want():
                 for result in self._cluster.results(change.keys):
-                    self._holds.commit(result, Fact.WANTED, session.number)
+                    self._holds.want(session, result)
                 if gone := [key for key in change.keys if key not in session.held]:
                     failure = Failure(Cause.LOST, "was released")
                     self._advance(session, change.seq, link.Refused(change.seq, failure, gone))
@@ -114,7 +114,7 @@ class Intake:
                 self._retry(list(filter(None, map(session.held.get, change.keys))))
             case link.Reset():
                 self._reset(session)
-            case link.Detach():
+            case link.Detach() if not session.is_revoked:
                 for result in self._cluster.results(change.keys):
                     if not (result.ready or result.error or result.key in self._holds.detached):
                         self._holds.commit(result, Fact.DETACHED, 1)
@@ -156,7 +156,7 @@ class Intake:
             )
         if submit.tasks:
             self._check_batch(session, submit)
-            submit.user = session.user
+            submit.user, submit.by_token = session.user, session.by_token
             submit.files = self._durable.files.version_for(session.jobs.get(submit.job))
             blob, uploaded = encode(submit), sum(size for _, size in uploaded_literals(submit))
             if objection := self._quota.objection(session.principal, len(blob), uploaded):
@@ -213,7 +213,7 @@ class Intake:
     def _release(self, session: Session, keys: list[int]) -> None:
         for key in keys:
             if result := session.held.get(key):
-                self._holds.commit(result, Fact.RELEASED, session.number)
+                self._holds.release(session, result)
                 if result.children:
                     self._saving.changed.setdefault(session)
 

@@ -21,7 +21,7 @@ from slackwater.core.scheduler.tuning import (
     TIMES_FREE,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import RUNNING, Task, Worker
+from slackwater.core.state.records import RUNNING, Result, Task, Worker
 from slackwater.core.state.users import User
 
 
@@ -56,7 +56,11 @@ class KeptQuota:
 
     @property
     def is_crowded(self) -> bool:
-        return self._cluster.stored > CROWDED * self._cluster.capacity
+        return self._cluster.stored > self._crowd
+
+    @property
+    def _crowd(self) -> float:
+        return CROWDED * self._cluster.capacity
 
     def may_bind(self, user: User) -> bool:
         return bool(user.kept_quota) or self.is_crowded
@@ -84,10 +88,9 @@ class KeptQuota:
                 records += len(job.groups)
             if job.active or job.ended > lately:
                 self._working.add(user)
+        records += len(cluster.requested_copies) + len(cluster.guest_copies)
         self.next_survey = cluster.now + SURVEY_SECONDS_A_RECORD * records
-        for result in cluster.hot.values():
-            spare = len(result.holders or ()) - cluster.requested_copies.get(result.key, 1)
-            self.kept[result.group.session.principal] -= max(spare, 0) * result.size
+        self._count_copies()
         earlier, self._guessed_since = self._guessed_since, {}
         for worker in cluster.workers.values():
             for task in worker.assigned.values():
@@ -100,6 +103,44 @@ class KeptQuota:
                         self._guessed[task.group.session.principal] += self._guess(task)
         self._present = {each.principal for each in cluster.sessions.values()}
         self._free = cluster.capacity - self.kept.total() - self._coming.total()
+
+    def _count_copies(self) -> None:
+        """Each further copy is on the account of the user who asked for it, or on nobody's."""
+        cluster, requested = self._cluster, self._cluster.requested_copies
+        for result in {*cluster.hot.values(), *cluster.results(cluster.guest_copies)}:
+            _, own = cluster.guest_copies.get(result.key) or (0, requested.get(result.key, 1))
+            further = max(len(result.holders or ()) - max(own, 1), 0)
+            self.kept[result.group.session.principal] -= further * result.size
+        for result in cluster.results(requested):
+            count, asker = min(requested[result.key], len(cluster.workers)), result.group.session
+            made = min(len(result.holders or ()), count)
+            number, own = cluster.guest_copies.get(result.key, (0, 0))
+            if guest := cluster.sessions.get(number):
+                asker = guest
+                self.kept[guest.principal] += max(made - max(own, 1), 0) * result.size
+            if asker.principal.kept_quota and result.refs:
+                self._coming[asker.principal] += (count - made) * result.size
+
+    def take_copies(self, user: User, results: list[Result], count: int) -> str:
+        """Counts what `count` copies of each would add, or says why there is no room for that."""
+        requested, size = self._cluster.requested_copies, 0
+        for result in results:
+            counted = max(requested.get(result.key, 0), not result.literal or bool(result.holders))
+            size += max(count - counted, 0) * result.size
+        if not size or not (user.kept_quota or size + self._cluster.stored > self._crowd):
+            return ""
+        self.survey()
+        if not self._has_room(user, size, 0):
+            quota = f"its quota is {user.kept_quota / MIB:,.0f} MiB"
+            return (
+                f"{user.name} keeps {(self.kept[user] + self._coming[user]) / MIB:,.0f} MiB of "
+                f"results, and these copies need {size / MIB:,.0f} MiB more, but "
+                f"{quota if user.kept_quota else 'the rest is kept for other users'}: "
+                "release futures"
+            )
+        self._coming[user] += size
+        self._free -= size
+        return ""
 
     def free_on(self, worker: Worker) -> int:
         """Once its window has run. Further copies count as free, as they are dropped first."""
@@ -133,7 +174,9 @@ class KeptQuota:
         return _beyond_inputs(task, size)
 
     def _fits(self, task: Task, size: int, other_bytes: int) -> bool:
-        user = task.group.session.principal
+        return self._has_room(task.group.session.principal, size, other_bytes, task.group.active)
+
+    def _has_room(self, user: User, size: int, other_bytes: int, times: int = 1) -> bool:
         total = self.kept[user] + self._coming[user] + other_bytes + size
         free = self._free - other_bytes - size
         if user.kept_quota:
@@ -142,7 +185,7 @@ class KeptQuota:
             return True
         # What is kept for others is lent while they are idle, but only to work that will then fit.
         lendable = self._free + self._coming[user]
-        return self._working <= {user} and task.group.active * size <= lendable
+        return self._working <= {user} and times * size <= lendable
 
     def count(self, task: Task) -> None:
         """It has been admitted, and is being sent."""

@@ -169,6 +169,7 @@ class Links:
         if not self._clients.accepts(ticket):
             if hello.met and self._names.strangers([hello.met]):
                 return self._reject(link, Rejected(UNKNOWN_TOKEN, final=False))
+            self._clients.turned_away(hello)
             return self._reject(link, Rejected(REVOKED))
         session, identity = self._clients.join(hello, ticket), self.identity
         if session is not None:
@@ -177,12 +178,13 @@ class Links:
             self.sessions[link], self._link_of[session] = session, link
         distinct = {str(each.versions): each.versions for each in self._cluster.workers.values()}
         user = session.user if session else ""
+        own = session.principal.ticket if session and session.by_token else 0
         welcome = clients.ClientWelcome(
             identity.instance,
             session.seq if session else -1,
             [identity.versions, *distinct.values()],
             identity.dashboard_port,
-            key_for(identity.dashboard_key, user) if ticket else identity.dashboard_key,
+            key_for(identity.dashboard_key, user, own) if ticket else identity.dashboard_key,
             user,
         )
         self._greetings.append((link, [welcome]))

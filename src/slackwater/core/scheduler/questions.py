@@ -8,14 +8,16 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from slackwater.core.replicas.orders import Order, OrderFailed
+from slackwater.core.replicas.orders import Order, OrderFailed, PastQuota
 from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.reports import Reports
+from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import DONE, RUNNING, Session, Task, Worker
 from slackwater.core.state.stored import Shelf, StoredUser
+from slackwater.core.state.users import User
 from slackwater.protocol import questions as q
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Answer, Ask, ToClient
@@ -111,7 +113,7 @@ class Questions:
         except StopIteration as end:
             answer = Answer(pending.request, end.value)
         except OrderFailed as error:
-            answer = Answer(pending.request, error=str(error))
+            answer = Answer(pending.request, error=str(error), is_full=isinstance(error, PastQuota))
         except Exception as error:  # or the client would ask again after every restart
             answer = Answer(pending.request, error=f"{INTERNAL_ERROR}: {error!r}")
             self._cluster.note("error", None, None, f"{pending.question!r:.200}: {answer.error}")
@@ -222,11 +224,20 @@ class Questions:
         return dataset.keys, dataset.description
 
     def _replicate(self, asker: Session, question: q.Replicate) -> Order:
-        if question.workers:
-            self._named(question.workers)
-        user = None if asker.operator else asker.principal
-        results = self._cluster.results(question.keys)
-        return self._engine.orders.replicate(results, question.n, question.workers, user)
+        cluster, user, names = self._cluster, asker.principal, question.workers
+        pool = len(self._named(names) if names else cluster.workers)
+        results = cluster.results(question.keys)
+        for result in results if user.kept_quota else ():
+            while result.refs and result.task.active:  # until its size is known
+                yield
+        count, deadline = min(question.n or pool, pool), cluster.now + cluster.settings.full_timeout
+        take = self._engine.capacity.quota.take_copies
+        while objection := take(user, results := cluster.results(question.keys), count):
+            if cluster.now > deadline:
+                raise PastQuota(objection)
+            yield
+        by = None if asker.operator else asker
+        return (yield from self._engine.orders.replicate(results, question.n, names, by))
 
     def _rebalance(self, question: q.Rebalance) -> Order:
         results = None if question.keys is None else self._cluster.results(question.keys)
@@ -297,7 +308,16 @@ class Questions:
             user.kept_quota if question.kept_quota is None else question.kept_quota,
         )
         self._names.set_user(user, stored)
+        if had_token and not user.ticket:
+            self._stop_fired_work(user)
         return had_token
+
+    def _stop_fired_work(self, user: User) -> None:
+        holds = self._durable.holds
+        for result in list(holds.detached.values()):
+            if result.group.session.principal is user and result.group.session.by_token:
+                holds.commit(result, Fact.DETACHED, 0)
+                self._engine.lifecycle.call_off(result)
 
     def _named(self, names: list[str]) -> list[Worker]:
         for name in names:

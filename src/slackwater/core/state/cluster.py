@@ -72,6 +72,8 @@ class Cluster:
         self.hot: dict[int, Result] = {}
         self.largest: dict[int, Result] = {}
         self.requested_copies: dict[int, int] = {}  # what users asked `replicate` for
+        # Where another user raised that count: its session, or 0 by now, and the owner's count.
+        self.guest_copies: dict[int, tuple[int, int]] = {}
         self.weakened: dict[int, Result] = {}  # hot or replicated results that lost a holder
         self.network_rate = ASSUMED_NETWORK_RATE
         self.totals = Totals()
@@ -111,6 +113,8 @@ class Cluster:
                 del self.hot[result.key]
             if self.requested_copies:
                 self.requested_copies.pop(result.key, None)
+            if self.guest_copies:
+                self.guest_copies.pop(result.key, None)
         if self.meanings or self.steered or self.retries_used or self.crashes:
             for notes in self.meanings, self.steered, self.retries_used, self.crashes:
                 notes.pop(task.key, None)
@@ -219,6 +223,14 @@ class Cluster:
             for result in latest
             if result.holders and not result.waiter_count
         )
+
+    def end_guest_copies(self, key: int, session: int) -> None:
+        """A user's further copies of another's result are kept up only while it holds that."""
+        guest, own = self.guest_copies.get(key, (0, 0))
+        if guest == session:
+            self.guest_copies[key], self.requested_copies[key] = (0, own), own
+            if not own:
+                del self.requested_copies[key]
 
     def weaken_replicated(self) -> None:
         """Has every count of copies that a user asked for looked at again."""

@@ -7,7 +7,7 @@ from functools import partial
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Job, Meaning, Result
-from slackwater.protocol.base import Failure
+from slackwater.protocol.base import COUNTER_BITS, Failure
 
 
 class Fact(IntEnum):
@@ -31,6 +31,7 @@ class Fact(IntEnum):
     MADE = 15  # as a client says, though a restart has lost its checksum
     SEEN = 16  # the same, but it only counts as finished in its job's record
     CONTAINS = 17  # its value has a future for this key in it
+    GUEST_COPIES = 18  # that another user asked for, with its session's number as in a key
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | bytes) -> None:
@@ -64,6 +65,12 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         result.delivered = 1
     elif fact == Fact.COPIES:
         cluster.requested_copies[result.key] = value
+        if result.key in cluster.guest_copies:
+            cluster.guest_copies[result.key] = 0, value
+    elif fact == Fact.GUEST_COPIES:
+        key, (guest, count) = result.key, divmod(value, 1 << COUNTER_BITS)
+        _, own = cluster.guest_copies.get(key) or (0, cluster.requested_copies.get(key, 0))
+        cluster.guest_copies[key], cluster.requested_copies[key] = (guest, own), count
     elif fact == Fact.CLEARED:
         task.failure = None
         _take_back_error(cluster, task.group.job)

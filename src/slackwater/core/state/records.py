@@ -295,6 +295,7 @@ class Session:
     seq: int = 0
     connected: bool = False
     operator: bool = False  # it connected with the cluster's own token
+    by_token: bool = False  # it, or the client whose task it is in, has its user's own token
     joined: float = 0.0
     absent: float = 0.0  # seconds since it was last connected
     outbox: list[ToClient] = field(default_factory=list)
@@ -305,6 +306,10 @@ class Session:
     tasks: int = 0
     reset_at: int = 0  # its last key before its latest Reset
     principal: User = field(default_factory=lambda: User(""))
+
+    @property
+    def is_revoked(self) -> bool:
+        return self.by_token and not self.principal.ticket
 
 
 class Slowness(NamedTuple):

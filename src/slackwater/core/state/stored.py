@@ -42,6 +42,7 @@ class Shelf(IntEnum):
     PAST_JOB = 13  # name: as for JOB; the history's record of a job that has none left
     PAST_DAY = 14  # name: a hash of its user and day
     WORKER = 15  # name: a hash of its own; one that is here, or may be back with results
+    WANTS = 16  # name: a hash of its session and batch
 
 
 PRESENT, DRAINED, GIVEN_UP = range(3)  # the first are waited for after a restart
@@ -62,6 +63,15 @@ class StoredSession(Struct, array_like=True):
     seq: int
     refusals: list[Refused] = field(default_factory=list)  # that its client has yet to confirm
     cancelled: dict[int, str] = field(default_factory=dict)  # jobs that were still coming, and why
+    by_token: bool = False  # see Session
+
+
+class StoredWants(Struct, array_like=True):
+    """What a session holds of one batch, having asked for it by name."""
+
+    session: int
+    batch: int
+    keys: set[int]
 
 
 class StoredDataset(Struct, array_like=True, tag="Publish"):
@@ -180,6 +190,7 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.SESSION: Decoder(StoredSession),
     Shelf.BATCH: Decoder(Submit),
     Shelf.FACTS: Decoder(list[tuple[int, int, int | Failure | bytes]]),
+    Shelf.WANTS: Decoder(StoredWants),
     Shelf.DATASET: Decoder(StoredDataset),
     Shelf.FILE: Decoder(StoredFile),
     Shelf.WORKERS: Decoder(list[str]),

@@ -84,7 +84,8 @@ class Durable:
                 self._end_session(name)
             case Shelf.SESSION:
                 self.sessions[name] = value
-                self._name_session(name, value.user).seq = value.seq
+                session = self._name_session(name, value.user)
+                session.seq, session.by_token = value.seq, value.by_token
             case Shelf.BATCH if value is None:
                 self._drop_batch(name)
             case Shelf.BATCH:
@@ -93,6 +94,8 @@ class Durable:
                 for fact, key, argument in self._engine.old_tiles.translate(value or ()):
                     if result := self._cluster.result(key):
                         self.holds.apply(result, fact, argument)
+            case Shelf.WANTS:
+                self.holds.read_wants(name, value)
             case Shelf.DATASET:
                 self._set_dataset(name, value)
             case Shelf.FILE:
@@ -123,6 +126,7 @@ class Durable:
         self._engine.old_tiles.open_all()
         for number in sorted(self._cluster.sessions.keys() - self.sessions.keys()):
             self.apply(Record(Shelf.SESSION, number, None))
+        self.holds.end_guest_copies()
 
     def settle(self) -> list[int]:
         """Stops counting what has been forgotten since the last write. Returns its literals."""
@@ -153,6 +157,8 @@ class Durable:
 
     def _add_batch(self, key: int, submit: Submit, size: int) -> None:
         session = self._name_session(session_of(key), submit.user)
+        if session.number not in self.sessions:
+            session.by_token = submit.by_token
         batch = self.batches[key] = Batch(key, files=submit.files)
         self._engine.batches.add(session, submit, batch, partial(self.holds.hold, session))
         self.files.batch_added(key, submit, session.jobs[submit.job])

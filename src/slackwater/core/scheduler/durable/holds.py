@@ -5,11 +5,13 @@ from __future__ import annotations
 from collections.abc import Sequence
 
 from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.durable.wants import Wants
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.quota import LITERAL
 from slackwater.core.state import facts
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import Result, Session
+from slackwater.core.state.stored import StoredWants
 from slackwater.protocol.base import Failure
 
 _HOLDS = {Fact.HELD, Fact.WANTED, Fact.RELEASED, Fact.DETACHED, Fact.CONTAINS}
@@ -26,6 +28,7 @@ class Holds:
         self._quota = engine.quota
         self._saving = engine.saving
         engine.recovery.end_detached = self._end_finished
+        self._wants = Wants(engine.cluster.history)
         self.detached: dict[int, Result] = {}
         self._by_row: dict[tuple[int, int], list[Result]] = {}
 
@@ -63,10 +66,45 @@ class Holds:
         sessions = self._cluster.sessions
         return sessions.get(number) or sessions.setdefault(number, Session(number, ""))
 
+    def want(self, session: Session, result: Result) -> None:
+        if result.key not in session.held:
+            self._hold_by_name(session, result)
+        elif result.key in session.wanted:
+            self._delivery.report_end(session, result)
+        else:
+            self.commit(result, Fact.WANTED, session.number)
+
+    def release(self, session: Session, result: Result) -> None:
+        if self._wants.is_only_here(session.number, result):
+            self._let_go(session, result)
+        else:
+            self.commit(result, Fact.RELEASED, session.number)
+
+    def read_wants(self, name: int, stored: StoredWants | None) -> None:
+        former = self._wants.stored(name)
+        if (either := stored or former) is None:
+            return
+        session, results = self.session(either.session), self._cluster.results
+        before, after = (set(each.keys) if each else set() for each in (former, stored))
+        for result in results(sorted(after - before)):
+            self._hold_by_name(session, result)
+        for result in results(sorted(before - after)):
+            if self._wants.is_only_here(session.number, result):
+                self._let_go(session, result)
+            self._wants.remove(session.number, result)
+
+    def _hold_by_name(self, session: Session, result: Result) -> None:
+        is_held = result.key in session.held
+        self.hold(session, result, wanted=True)
+        self._wants.add(session.number, result, is_held)
+        self._lifecycle.activate(result)
+
     def hold(self, session: Session, result: Result, wanted: bool) -> None:
         if result.key not in session.held:
             session.held[result.key] = result
             self._lifecycle.hold(result)
+        else:
+            self._wants.held_again(session.number, result)
         if wanted:
             session.wanted[result.key] = result
             self._delivery.report_end(session, result)
@@ -81,7 +119,18 @@ class Holds:
         for result in former:
             self._lifecycle.let_go(result)
 
+    def end_guest_copies(self) -> None:
+        """Those whose guest no longer holds their result. No row says that it let go."""
+        for key, (number, _) in list(self._cluster.guest_copies.items()):
+            guest = self._cluster.sessions.get(number)
+            if number and not (guest and key in guest.held):
+                self._cluster.end_guest_copies(key, number)
+
     def let_go_of_all(self, session: Session) -> Chore:
+        self._wants.session_ended(session.number)  # in the same write as its end
+        return self._letting_go(session)
+
+    def _letting_go(self, session: Session) -> Chore:
         for results in session.held.pages():
             for result in results:
                 self._let_go(session, result)
@@ -100,4 +149,7 @@ class Holds:
     def _let_go(self, session: Session, result: Result) -> None:
         if session.held.take(result.key):
             session.wanted.take(result.key)
+            self._wants.remove(session.number, result)
+            if self._cluster.guest_copies:
+                self._cluster.end_guest_copies(result.key, session.number)
             self._lifecycle.let_go(result)
