@@ -1,6 +1,6 @@
 # A standby that listens on another machine's loopback counts as in step
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** `--host` is forgotten for a standby on a second machine. `status` lists it in step,
@@ -8,6 +8,7 @@ Status: open
   so the old leader can't serve again either.
 - **Cause:** `runtime/standby.py` and `runtime/leading.py` never check that a remote standby's
   address can be reached from elsewhere, as `runtime/worker.py` does for a worker.
-- **Fix:** not tried yet
+- **Fix:** A standby that listens on loopback, and whose leader is on another machine, exits and
+  names the `--host` to give.
 - **Cost:** none
 - **Test:** `tests/found/test_loopback_standby_takes_over.py::test_a_standby_on_another_machines_loopback_is_refused`

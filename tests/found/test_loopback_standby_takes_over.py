@@ -21,7 +21,6 @@ def enter(fleet, name):
 
 
 @pytest.mark.skipif(not all(map(shutil.which, ["unshare", "nsenter", "ip"])), reason="needs ip")
-@pytest.mark.xfail(strict=True, reason="a standby that nobody could reach counts as in step")
 def test_a_standby_on_another_machines_loopback_is_refused(fleet):
     run(fleet, "first", "unshare", "-rn", *NEW_MACHINE)
     first = enter(fleet, "first")

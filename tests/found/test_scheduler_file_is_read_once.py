@@ -1,13 +1,10 @@
 """A killed scheduler's file names an address at which the next one does not listen."""
 
-import pytest
-
 from slackwater import Client, Variable
 from slackwater.net import scheduler_file
 from tests.deploy.processes import eventually, free_port
 
 
-@pytest.mark.xfail(strict=True, reason="a worker reads its scheduler file only once")
 def test_a_worker_follows_a_rewritten_scheduler_file(fleet):
     file = fleet.folder / "scheduler.json"
     flag = f"--scheduler-file={file}"

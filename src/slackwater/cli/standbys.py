@@ -69,6 +69,7 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
         print("Give clients and `slackwater status` all of those. Ctrl-C stops all.", flush=True)
         while any(name.startswith("scheduler") for name in supervisor.names()):
             time.sleep(POLL_SECONDS)
+            supervisor.reap_orphans()
 
 
 def _etcd_ports(state: Path, first: int) -> list[int]:

@@ -46,7 +46,18 @@ class Future(Handle, StandIn, Remote, Generic[T]):
     # Libraries such as Prefect put attributes of their own on futures.
     __slots__ = ("__dict__", "__weakref__", "_lease", "client", "session")
 
-    def __init__(self, key: Hashable, lease: Lease, session: Session, client: Connection) -> None:
+    def __init__(
+        self,
+        key: Hashable,
+        lease: Lease | None = None,
+        session: Session | None = None,
+        client: Connection | None = None,
+    ) -> None:
+        if lease is None or session is None or client is None:
+            raise TypeError(
+                f"a future can't be made from the key {key!r}, since each client has keys of its "
+                "own: use client.futures[key], or publish_dataset to share one"
+            )
         self.key = key
         self.id = lease.hold.id
         self.session = session

@@ -11,6 +11,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from functools import partial
+from ipaddress import ip_address
 from math import inf
 
 from msgspec.msgpack import Decoder
@@ -31,6 +32,7 @@ from slackwater.core.scheduler.succession import (
 )
 from slackwater.core.state.stored import EXPENDABLE, Row, Shelf
 from slackwater.net.channel import Channel
+from slackwater.net.handshake import is_local
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
 from slackwater.observe.acceptor import plan_port
 from slackwater.protocol.standby import (
@@ -191,6 +193,7 @@ class Standby:
         checking = keep_checking(partial(self._check_literals, channel), asyncio.Event())
         duties = [asyncio.create_task(self._report(channel)), asyncio.create_task(checking)]
         try:
+            await self._check_reachable(channel)
             if self._machine is not None:  # its records can't be freed, or brought up to date
                 raise Deposed(f"it must catch up anew with the leader at {leader}")
             self._stored = 0
@@ -209,6 +212,18 @@ class Standby:
             for duty in duties:
                 duty.cancel()
             channel.abort()
+
+    async def _check_reachable(self, to_leader: Channel) -> None:
+        """Otherwise it would take over, keep the lease, and serve nobody."""
+        host = self._settings.host
+        if is_local(to_leader) or self._settings.contact_address:
+            return
+        found = await asyncio.get_running_loop().getaddrinfo(host, None)
+        if all(ip_address(address[0]).is_loopback for *_, address in found):
+            raise StartError(
+                f"the leader is on another machine, so workers there can't reach {host}: "
+                f"start this scheduler with --host {to_leader.local_host}"
+            )
 
     async def _copy(self, channel: Channel) -> None:
         journal = self._journal

@@ -85,7 +85,9 @@ class Worker:
     """Reports what happens to the machine, and carries out what it decides. It decides nothing."""
 
     def __init__(self, scheduler: str, settings: WorkerSettings, token: str) -> None:
-        self._schedulers = schedulers = Schedulers(scheduler, as_worker=True)
+        self._schedulers = schedulers = Schedulers(
+            scheduler, as_worker=True, file=settings.scheduler_file
+        )
         self._settings = settings
         self._token = token
         self._loop = asyncio.get_running_loop()

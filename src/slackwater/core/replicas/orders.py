@@ -167,6 +167,9 @@ class Orders:
     def await_drained(self, workers: list[Worker]) -> Order:
         while alive := [each for each in map(self._cluster.incarnation, workers) if each.alive]:
             if kept := next((each for each in alive if not each.retiring), None):
+                if fixed := next((r for r in kept.held.values() if r.stays), None):
+                    why = f"{fixed.name} can't be pickled, so it can't leave {kept.name}"
+                    raise OrderFailed(f"{why}: release it first")
                 raise OrderFailed(f"no other worker has room for what {kept.name} holds")
             yield
         return None

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 from traceback import walk_tb
 
-from slackwater.core.state.records import Session, Task
+from slackwater.core.state.records import Group, Job, Result, Session, Task
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.coordination import Coordinate
@@ -27,8 +27,8 @@ def job_name(session: Session, number: int) -> str:
 
 
 def culprit_of(error: BaseException) -> str | None:
-    """The request that was being taken, or else the job of the task that was being handled."""
-    request = job = None
+    """The request that was being taken, or else the job of the task or other record in hand."""
+    request = job = near = None
     for frame, _ in walk_tb(error.__traceback__):  # the innermost is the last
         values = list(frame.f_locals.values())
         session = next((each for each in values if isinstance(each, Session)), None)
@@ -37,7 +37,11 @@ def culprit_of(error: BaseException) -> str | None:
                 request = request_name(session, value)
             elif isinstance(value, Task):
                 job = job_name(value.group.session, value.group.job.number)
-    return request or job
+            elif isinstance(value, Result | Group | Job):
+                its = value.group if isinstance(value, Result) else value
+                its = its.job if isinstance(its, Group) else its
+                near = job_name(its.session, its.number)
+    return request or job or near
 
 
 def refusal(name: str) -> Failure:

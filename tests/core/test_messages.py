@@ -1,0 +1,61 @@
+"""Errors name their real cause."""
+
+import pytest
+
+from slackwater import Future
+from slackwater.config.limits import MIB
+from slackwater.core.scheduler import events
+from slackwater.core.scheduler.culprits import culprit_of
+from slackwater.protocol import clients, workers
+from tests.core.desk import Desk
+
+
+def test_a_future_from_a_bare_key_says_what_to_use():
+    with pytest.raises(TypeError, match=r"client\.futures\[key\]"):
+        Future("model")
+
+
+def test_retiring_blames_a_result_that_cannot_be_pickled():
+    desk = Desk()
+    desk.worker("a")
+    key = (ann := desk.client(1)).submit()
+    desk.handle(events.WorkerSpoke("a", [workers.Done(key, 1, MIB, 7, 0, 0.1, stays=True)]))
+    desk.worker("b")
+    request = ann.pose("retire", workers=["a"])
+    desk.wait(120)
+    assert "can't be pickled, so it can't leave a" in ann.answer(request).error
+
+
+def culprit_of_fault_with(record):
+    def handle(_):
+        raise KeyError
+
+    with pytest.raises(KeyError) as raised:
+        handle(record)
+    return culprit_of(raised.value.with_traceback(raised.tb.tb_next))
+
+
+def test_a_fault_is_put_down_to_the_job_of_any_record_in_hand():
+    desk = Desk()
+    result = desk.cluster.result(desk.client(1).submit())
+    for record in (result.task, result, result.group, result.group.job):
+        assert culprit_of_fault_with(record) == "job 1-0"
+
+
+@pytest.mark.xfail(strict=True, reason="only a request or a job can be refused after a fault")
+def test_a_fault_on_a_workers_message_has_a_culprit():
+    desk = Desk()
+    desk.worker("a")
+    assert culprit_of_fault_with(desk.cluster.workers["a"])
+
+
+@pytest.mark.xfail(strict=True, reason="a job's success is told before it is on disk")
+def test_a_job_that_its_client_saw_finish_is_in_the_history_after_a_crash():
+    desk = Desk()
+    desk.worker("a")
+    ann, desk.syncing = desk.client(1), False
+    ann.batch(spec := ann.spec(), job=1, steps=1)
+    desk.handle(events.WorkerSpoke("a", [workers.Done(spec.key, 1, MIB, 7, 0, 0.1)]))
+    desk.wait(0.05)
+    found = desk.restarted().client(2).ask("history").value["jobs"]
+    assert not ann.heard(clients.Finished) or [job["state"] for job in found] == ["finished"]
