@@ -1,12 +1,14 @@
 """An operator's slips, and passing faults, cost no worker, client or saved result."""
 
 import os
+import shutil
 import signal
 import socket
 
 import pytest
 
-from slackwater import Lock, wait
+from slackwater import Client, LocalCluster, Lock, Variable, wait
+from slackwater.serialization import bytecode
 from tests.cluster.fleet import TOKEN, worker_names
 from tests.deploy.processes import descendants, eventually, free_port
 from tests.found.operating import SLACKWATER, make_counted, run, runs
@@ -147,3 +149,59 @@ def test_a_worker_reconnects_while_its_own_name_does_not_resolve(fleet):
     fleet.restart("scheduler")
     check_parts(fleet, client, parts)
     assert worker.poll() is None
+
+
+def rate_plugin(rate):
+    class Rate:
+        def setup(self, worker):
+            os.environ["RATE"] = rate
+
+    return Rate()
+
+
+def test_an_old_folder_names_a_plugin_that_has_changed(fleet):
+    client = fleet.start(workers=1)
+    client.register_plugin(rate_plugin("old"), name="rate")
+    fleet.freeze("scheduler")
+    shutil.copytree(fleet.state, backup := fleet.folder / "backup")
+    fleet.thaw("scheduler")
+    client.register_plugin(rate_plugin("new"), name="rate")
+    client.close(), fleet.kill("scheduler"), fleet.scheduler(state=backup)
+    client = fleet.client()
+    with pytest.raises(Exception, match=r"plugin rate failed.*register it again"):
+        client.submit(os.getenv, "RATE", pure=False).result(60)
+    client.register_plugin(rate_plugin("newer"), name="rate")
+    assert client.submit(os.getenv, "RATE", pure=False).result(60) == "newer"
+
+
+def test_code_from_another_python_is_refused_by_name_and_can_be_removed(fleet, monkeypatch):
+    client, ours = fleet.start(workers=0), bytecode.PYTHON
+    with monkeypatch.context() as earlier:
+        earlier.setattr(bytecode, "PYTHON", "3.1")
+        unfinished = client.submit(lambda: 1)
+        Variable("rule", client).set(lambda: 1)
+        client.register_plugin(rate_plugin("old"), name="rate")
+    fleet.worker("w0")
+    refusal = f"pickled by Python 3.1, and Python {ours} can't"
+    with pytest.raises(Exception, match=f"plugin rate failed.*{refusal}"):
+        client.submit(sum, [1, 2, 3], pure=False).result(60)
+    client.unregister_worker_plugin("rate")
+    assert client.submit(sum, [1, 2, 3], pure=False).result(60) == 6
+    unfinished.exception(60), unfinished.retry()
+    for use in (unfinished.result, Variable("rule", client).get):
+        with pytest.raises(RuntimeError, match=refusal):
+            use(60)
+
+
+@pytest.mark.parametrize("source", ["file", "environment"])
+def test_a_local_cluster_takes_its_state_folder_from_any_source(source, tmp_path, monkeypatch):
+    (file := tmp_path / "settings.toml").write_text(f'[scheduler]\nstate_dir = "{tmp_path}/s"\n')
+    if source == "environment":
+        monkeypatch.setenv("SLACKWATER_STATE_DIR", str(tmp_path / "s"))
+    for names in ([], ["prices"]):
+        with (
+            LocalCluster(n_workers=0, config=str(file) if source == "file" else None) as cluster,
+            Client(cluster, set_as_default=False) as client,
+        ):
+            assert list(client.list_datasets()) == names
+            client.publish_dataset(prices=42, override=True)

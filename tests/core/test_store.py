@@ -1,9 +1,10 @@
 """When a worker deletes a copy, when it vouches for one, and where small ones go."""
 
+import pytest
+
 from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.enrolment import INVENTORY_PAGE
-from slackwater.core.worker.holdings import KEEP_SECONDS
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.tasks import Input
@@ -121,14 +122,12 @@ def test_a_stranger_does_free_what_it_recorded_itself():
     assert node.store.copies == {old.key: old}
 
 
-def test_unclaimed_copies_go_in_the_end():
+def test_unclaimed_copies_are_kept_however_long_the_mistake_lasts():
     node = Node()
     node.acquire(MIB)
     meet_a_stranger(node)
-    node.wait(KEEP_SECONDS - 1)
-    assert node.store.copies
-    node.wait(2)
-    assert not node.store.copies
+    node.wait(4_000)
+    assert node.connect(scheduler=3, strangers=[2])
 
 
 def test_unclaimed_copies_leave_memory_first_and_then_give_up_the_disk():
@@ -208,3 +207,15 @@ def test_a_shortage_of_memory_deletes_no_unclaimed_copy_from_the_disk():
     meet_a_stranger(node)
     assert not node.store.evict(300 * MIB)
     assert node.store.copies == {old.key: old}
+
+
+@pytest.mark.xfail(strict=True, reason="a full disk deletes what a wrong folder does not know")
+def test_a_wrong_folder_costs_no_result_even_if_the_disk_fills():
+    node = Node(spill_limit=10 * MIB)
+    old = node.acquire(8 * MIB)
+    node.spill(old)
+    meet_a_stranger(node)
+    node.acquire(8 * MIB)
+    node.store.evict(MIB)
+    node.tell()
+    assert old.key in node.connect(scheduler=3, strangers=[2])

@@ -2,6 +2,7 @@
 
 import json
 import os
+import pickle
 import subprocess
 import sys
 from importlib.util import find_spec
@@ -37,7 +38,7 @@ def objective(trial):
 
 
 @pytest.mark.filterwarnings("ignore:.*DaskStorage is experimental")
-def test_optuna_shares_a_study_between_tasks_and_names_its_loss(tmp_path):
+def test_optuna_shares_a_study_between_tasks_and_across_a_restart(tmp_path):
     integration = pytest.importorskip("optuna_integration")
     import optuna
 
@@ -56,10 +57,15 @@ def test_optuna_shares_a_study_between_tasks_and_names_its_loss(tmp_path):
             assert study.best_value == min(trial.value for trial in study.trials)
         assert len(storages[0].get_base_storage().get_all_trials(0)) == 6
 
+        before = [study.trials for study in studies]
+        given = integration.DaskStorage(optuna.storages.InMemoryStorage(), name="given")
         scheduler = cluster.scheduler_process
         scheduler.kill()
         scheduler.wait()
-        with pytest.raises(DataLost, match="'kept' is not beside this scheduler"):
-            studies[1].get_trials()
-        integration.DaskStorage(url, name="kept")
+        assert [study.trials for study in studies] == before
+        again = optuna.load_study(study_name="s", storage=pickle.loads(pickle.dumps(storages[0])))
+        client.submit(again.optimize, objective, n_trials=1).result()
+        assert len(studies[0].trials) == 7
+        with pytest.raises(DataLost, match="'given' was given an object"):
+            given.get_all_studies()
         assert len(studies[1].trials) == 6

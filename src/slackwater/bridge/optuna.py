@@ -1,18 +1,29 @@
 """Runs Optuna's `DaskStorage`, which keeps its studies in an extension of Dask's scheduler.
 
-Here that extension lives in the process beside the scheduler that all clients share.
+Here each storage has a log in the state folder, whose first entry says what it was given. If that
+was nothing, the rest is the log of Optuna's own `JournalStorage`, and each client runs the
+extension over that. Otherwise the extension is in the process beside the scheduler, since a
+database's URL or an object of the user's means what it does there.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
+from importlib import import_module
 from types import SimpleNamespace
 from typing import Any
 
 import slackwater
 
-_scheduler = SimpleNamespace(extensions={}, handlers={})  # all that the extension uses of Dask's
+_IN_LOG, _AN_OBJECT = "in this log", "an object"  # or else a URL
+
+
+def _new_scheduler() -> Any:
+    return SimpleNamespace(extensions={}, handlers={})  # all that the extension uses of Dask's
+
+
+_beside_scheduler = _new_scheduler()
 
 
 def change_optuna(module: Any) -> None:
@@ -20,8 +31,11 @@ def change_optuna(module: Any) -> None:
 
     def client(storage: Any) -> Any:
         found = find_client(storage)
-        is_ours = isinstance(found, slackwater.Client)
-        return _StorageClient(found, storage.name) if is_ours else found
+        if not isinstance(found, slackwater.Client):
+            return found
+        if "_ours" not in vars(storage):
+            storage._ours = _StorageClient(found, storage.name)
+        return storage._ours
 
     module.DaskStorage.client = property(client)
 
@@ -30,7 +44,12 @@ class _StorageClient:
     """A client as one storage sees it."""
 
     def __init__(self, client: Any, name: str) -> None:
+        from slackwater.client.log import Log
+
         self._client, self._name = client, name
+        self._log = Log(f"optuna {name}", client)
+        self._given = ""
+        self._local = _new_scheduler()
         self.scheduler = _Handlers(self._call)
 
     def run_on_scheduler(self, function: Callable[..., Any], **options: Any) -> Any:
@@ -39,11 +58,42 @@ class _StorageClient:
     def _call(self, function: Callable[..., Any], options: dict[str, Any]) -> Any:
         from slackwater.client.asynchronous import in_thread
 
-        call = partial(self._client.run_in_shared_sidecar, function, self._name, options)
+        call = partial(self._call_and_wait, function, options)
         return in_thread(call) if self._client.asynchronous else call()
+
+    def _call_and_wait(self, function: Callable[..., Any], options: dict[str, Any]) -> Any:
+        if is_new := "storage" in options:  # which only the call that makes it has
+            self._log.begin(_described(options["storage"]))
+        self._given = self._given or self._open()
+        if self._given == _IN_LOG:
+            return function(self._local, options)
+        url = None if is_new or self._given == _AN_OBJECT else self._given
+        return self._client.run_in_shared_sidecar(_in_sidecar, function, self._name, url, options)
+
+    def _open(self) -> str:
+        if not isinstance(given := next(self._log.read(0), None), str):
+            raise slackwater.DataLost(f"this cluster has no DaskStorage called {self._name!r}")
+        if given == _IN_LOG:
+            journal = import_module("optuna.storages").JournalStorage(_Backend(self._log))
+            _register(self._local, journal, self._name)
+        return given
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._client, name)
+
+
+class _Backend:
+    """Optuna's `BaseJournalBackend`."""
+
+    def __init__(self, log: Any) -> None:
+        self._log = log
+
+    def read_logs(self, log_number_from: int) -> Iterator[dict[str, Any]]:
+        return iter(list(self._log.read(1 + log_number_from)))
+
+    def append_logs(self, logs: list[dict[str, Any]]) -> None:
+        for each in logs:
+            self._log.append(each)
 
 
 class _Handlers:
@@ -54,20 +104,34 @@ class _Handlers:
         return lambda **options: self._call(partial(_handle, handler), options)
 
 
-def _run(function: Callable[..., Any], name: str, options: dict[str, Any]) -> Any:
-    if "storage" not in options:  # which only the call that makes it has
-        _check_kept(name)
-    return function(dask_scheduler=_scheduler, **options)
+def _described(storage: Any) -> str:
+    if storage is None:
+        return _IN_LOG
+    return storage if isinstance(storage, str) else _AN_OBJECT
 
 
-def _handle(handler: str, name: str, options: dict[str, Any]) -> Any:
-    _check_kept(name)
-    return _scheduler.handlers[handler](None, **options)
+def _register(scheduler: Any, storage: Any, name: str) -> None:
+    import_module("optuna_integration.dask.dask")._register_with_scheduler(scheduler, storage, name)
 
 
-def _check_kept(name: str) -> None:
-    if not _scheduler.extensions or name not in _scheduler.extensions["optuna"].storages:
+def _run(function: Callable[..., Any], scheduler: Any, options: dict[str, Any]) -> Any:
+    return function(dask_scheduler=scheduler, **options)
+
+
+def _handle(handler: str, scheduler: Any, options: dict[str, Any]) -> Any:
+    return scheduler.handlers[handler](None, **options)
+
+
+def _in_sidecar(
+    function: Callable[..., Any], name: str, url: str | None, options: dict[str, Any]
+) -> Any:
+    scheduler = _beside_scheduler
+    if url is not None:
+        _register(scheduler, url, name)  # again, if the scheduler has restarted
+    is_there = scheduler.extensions and name in scheduler.extensions["optuna"].storages
+    if not (is_there or "storage" in options):
         raise slackwater.DataLost(
-            f"the DaskStorage {name!r} is not beside this scheduler, which may have restarted. "
-            "Make it again: one that was given a database's URL still has its studies"
+            f"the DaskStorage {name!r} was given an object, which ended with an earlier "
+            "scheduler. Make it again: with a database's URL, or nothing, it outlasts a restart"
         )
+    return function(scheduler, options)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import io
 import pickle
 from collections.abc import Iterator, MutableMapping
+from types import CodeType
 from typing import Any
 
 import cloudpickle
@@ -17,6 +18,7 @@ from slackwater.client.holds import Lease
 from slackwater.client.session import UNNUMBERED
 from slackwater.dask_compat.private import SingletonExpr
 from slackwater.protocol.clients import Publish, Unpublish, name_taken
+from slackwater.serialization import bytecode
 
 _NO_DEFAULT: Any = object()
 
@@ -158,6 +160,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # futures in it. Built anew, it is named after the futures that it is given.
         if isinstance(value, SingletonExpr):
             return type(value), tuple(value.operands)
+        if type(value) is CodeType:
+            return bytecode.reduce(value)
         return super().reducer_override(value)
 
     def persistent_id(self, value: Any) -> int | None:

@@ -77,7 +77,7 @@ class LocalCluster:
             SchedulerSettings,
             given | {"port": scheduler_port, **_dashboard_port(dashboard_address, host)},
             config,
-            defaults={"port": 0},
+            defaults={"port": 0, "state_dir": os.devnull},
         )
         worker = load(WorkerSettings, given | {"contact_address": ""}, config)
         count = nodes.default_count(worker) if n_workers is None else n_workers
@@ -98,8 +98,9 @@ class LocalCluster:
         self.status = "running"
         atexit.register(self.close)
         try:
-            state_dir = given.get("state_dir") or self._supervisor.folder / "state"
-            self._start_scheduler(replace(scheduler, state_dir=str(state_dir)))
+            if scheduler.state_dir == os.devnull:
+                scheduler = replace(scheduler, state_dir=str(self._supervisor.folder / "state"))
+            self._start_scheduler(scheduler)
             self.scale(count)
         except BaseException:
             self.close()

@@ -77,6 +77,13 @@ class Read(Message):
     allow_older: bool = False  # even if the state folder is known to lack a later change
 
 
+class Scan(Message):
+    """Gives the number of the name's items, and a page of them from a position on."""
+
+    name: str
+    start: Natural
+
+
 class Take(Message):
     """Waits for this many items, or with 0 takes whatever there is, and sets them aside.
 
@@ -110,7 +117,7 @@ class List(Message):
     pass
 
 
-Step = Acquire | Set | Append | Read | Take | Keep | Count | Clear | List
+Step = Acquire | Set | Append | Read | Scan | Take | Keep | Count | Clear | List
 
 
 class Coordinate(Message):

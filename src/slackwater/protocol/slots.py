@@ -175,6 +175,7 @@ FromSlot = (
 
 INSTALLED = ""  # in `Context.code`: the files after it are others', and hide no installed module
 PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
+OUTDATED_PLUGIN = b"outdated"  # in place of one that the state folder has an old version of
 NO_SUCH_PLUGIN = "there is no such plugin"  # why an empty one is refused
 INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED
 TEARDOWN_SECONDS = 30.0  # at most

@@ -16,14 +16,14 @@ import struct
 import sys
 from collections.abc import Callable, Collection
 from contextvars import ContextVar
-from types import FunctionType
+from types import CodeType, FunctionType
 from typing import Any, TypeVar
 
 from xxhash import xxh3_64
 
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
-from slackwater.serialization import canonical, masks, sets, tables, views
+from slackwater.serialization import bytecode, canonical, masks, sets, tables, views
 
 VERSION = 1
 ALIGNMENT = 64
@@ -374,6 +374,8 @@ def _cloud_pickler() -> Any:
         output: Output
 
         def reducer_override(self, value: Any) -> Any:
+            if type(value) is CodeType and not in_former_way.get():
+                return bytecode.reduce(value)
             return self.output.reduce(value, super().reducer_override)
 
     return CloudPickler

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
-from slackwater.protocol.slots import PLUGIN_SUFFIX, TEARDOWN_SECONDS, Context
+from slackwater.protocol.slots import OUTDATED_PLUGIN, PLUGIN_SUFFIX, TEARDOWN_SECONDS, Context
 from slackwater.serialization import describe_exception, deserialize
 from slackwater.task import descriptors
 from slackwater.task.worker import Worker
@@ -111,7 +111,13 @@ class Plugins:
                 raise RuntimeError("its set-up ended the process that ran it, twice")
             if source.endswith(PLUGIN_SUFFIX):
                 with open(os.path.join(self._folder, source), "rb") as file:
-                    applied.plugin = deserialize(memoryview(bytearray(file.read())))
+                    content = file.read()
+                if content == OUTDATED_PLUGIN:
+                    raise RuntimeError(
+                        "it has changed since the copy of the state folder that the scheduler was "
+                        "started from: register it again, or unregister it"
+                    )
+                applied.plugin = deserialize(memoryview(bytearray(content)))
                 self._worker.plugins[name], prefix = applied.plugin, ""
             else:
                 applied.plugin, prefix = _preload(source), "dask_"

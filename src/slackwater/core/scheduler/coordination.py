@@ -10,13 +10,13 @@ for is confirmed in the same way, as its waiter may have been lost meanwhile.
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from math import inf
 
 from msgspec.structs import replace
 
-from slackwater.config.limits import MAX_ITEM_BYTES
+from slackwater.config.limits import MAX_ITEM_BYTES, MIB
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.quota import Quota
@@ -30,6 +30,7 @@ from slackwater.protocol.coordination import Item, Outcome, Process, receipt_num
 
 SUSPECT_SECONDS = 2.5  # of silence from a holder that is connected; a live client pings sooner
 SILENT_SECONDS = 30.0  # of silence from a holder, after which those who wait for it are told
+PAGE_ITEMS = 1_000
 PATIENCE_SECONDS = 10.0  # for which a change waits for a state folder that takes no writes
 
 
@@ -317,6 +318,8 @@ class Coordination:
         match step:
             case steps.Count():
                 return Outcome(count=len(rows) + len(shared.leases.get(step.name, ())))
+            case steps.Scan(_, start):
+                return Outcome(count=len(rows), items=self._page(rows, start))
             case steps.Read() if rows:
                 stored = shared.items[rows[0]]
                 if not stored.keys:
@@ -354,6 +357,14 @@ class Coordination:
         self._names.leased()
         lease = StoredReceipt(waiter.session.user, free[: step.needed], step.limit, step.process)
         return self._record(waiter, replace(lease, tentative=not at_once))
+
+    def _page(self, rows: Sequence[int], start: int) -> list[Item]:
+        page, size = list[Item](), 0
+        for at in range(start, min(len(rows), start + PAGE_ITEMS)):
+            page.append(Item(self._shared.items[rows[at]].data))
+            if (size := size + len(page[-1].data)) > MIB:
+                break
+        return page
 
     def _wanted(self, name: str) -> int:
         """How many items the first getter waits for, which may be more than the list's limit."""

@@ -17,6 +17,7 @@ from slackwater.core.state.records import Session, Worker
 from slackwater.core.state.stored import Shelf, StoredDataset, StoredFile, StoredFolder, StoredUser
 from slackwater.core.state.users import User, number_of
 from slackwater.protocol.clients import FORMAT_1_FILES, Publish, UploadFile
+from slackwater.protocol.slots import OUTDATED_PLUGIN, PLUGIN_SUFFIX
 from slackwater.protocol.stamps import SHARED_STAMPS, Stamps
 
 REMEMBERED_INSTANCES = 64
@@ -155,6 +156,7 @@ class Names:
         for name, owner in sorted(owners):
             if has_changed(Shelf.FILE, name):
                 content = _OUTDATED_MODULE if name.endswith(".py") else b""
+                content = OUTDATED_PLUGIN if name.endswith(PLUGIN_SUFFIX) else content
                 durable.commit(
                     Shelf.FILE, self._next_stamp(), StoredFile(0, name, content, 0, owner)
                 )

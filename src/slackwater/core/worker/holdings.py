@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from itertools import takewhile
 
 from slackwater.core.worker.disk import Disk
 from slackwater.core.worker.effects import Busy, Copy, Uncatalogue
@@ -13,32 +12,32 @@ from slackwater.core.worker.ledger import Ledger
 from slackwater.protocol import workers as link
 
 COPY_BOOKKEEPING = 512  # bytes of heap for each copy: its record, and its entries in the tables
-KEEP_SECONDS = 3600.0  # an unclaimed copy; for an operator to notice, and to use the right folder
 
 
 def heap_of(copy: Copy) -> int:
     return COPY_BOOKKEEPING + len(copy.data or b"")
 
 
-class Unclaimed(dict[Copy, float]):
+class Unclaimed(dict[Copy, None]):
     """Copies that a scheduler freed although its state folder may be the wrong one.
 
-    Each has the time until which it is kept, oldest first. They give way to anything else.
+    The oldest come first. They are kept until anything else needs their room.
     """
 
     def __init__(self) -> None:
         self.size = 0
         self._in_arena: dict[Copy, None] = {}  # entries go stale
 
-    def add(self, copy: Copy, now: float) -> None:
+    def add(self, copy: Copy) -> None:
         if copy not in self:
-            self[copy] = now + KEEP_SECONDS
+            self[copy] = None
             self.size += copy.size
         if copy.offset >= 0:
             self._in_arena[copy] = None
 
     def discard(self, copy: Copy) -> None:
-        if self.pop(copy, None) is not None:
+        if copy in self:
+            del self[copy]
             self.size -= copy.size
             self._in_arena.pop(copy, None)
 
@@ -49,9 +48,6 @@ class Unclaimed(dict[Copy, float]):
             if copy.offset >= 0 and not (copy.pins or copy.busy):
                 return copy
         return None
-
-    def expired(self, now: float) -> list[Copy]:
-        return list(takewhile(lambda copy: self[copy] <= now, self))
 
 
 class Holdings:
@@ -111,7 +107,7 @@ class Holdings:
             return
         elif not copy.number:
             if copy in self.unclaimed:
-                self.unclaimed.add(copy, self.now)
+                self.unclaimed.add(copy)
             else:
                 self.delete(copy)
         elif copy.offset >= 0:

@@ -218,8 +218,6 @@ class WorkerMachine:
     def _tick(self) -> None:
         store, now = self.store, self.store.now
         store.expire_offers()
-        for copy in store.unclaimed.expired(now):
-            store.delete(copy)
         self.store.report_moves()
         stuck = self.health.stalled or bool(self.health.paused and not store.leaving)
         self._tasks.tick()

@@ -232,7 +232,7 @@ class Store(Spilling):
                 self.end_offer(copy)
             if copy.recorded_by:
                 self.eviction.discard(copy)
-                self.unclaimed.add(copy, self.now)
+                self.unclaimed.add(copy)
             self.rest(copy)
 
     def keep(self, key: int) -> None:
