@@ -86,6 +86,28 @@ def test_a_cut_off_run_is_still_before_its_task_starts_elsewhere(fleet, where):
     assert path.read_text() == "whole"
 
 
+def test_a_held_child_does_not_go_on_when_its_worker_is_killed(fleet):
+    _, future, path = start_writer(fleet, "child")
+    fleet.cut("w0")
+    future.result(60)
+    tree = [Path(f"/proc/{pid}/cmdline") for pid in descendants(fleet.processes["w0"].pid)]
+    (child,) = [each for each in tree if str(path).encode() in each.read_bytes()]
+    fleet.processes["w0"].kill()
+    try:
+        eventually(lambda: path.read_text() != "whole" or has_ended(child))
+        assert path.read_text() == "whole"
+    finally:
+        if not has_ended(child):
+            os.kill(int(child.parent.name), signal.SIGKILL)
+
+
+def has_ended(command_line):
+    try:
+        return not command_line.read_bytes()
+    except OSError:
+        return True
+
+
 def count_starts(folder):
     with open(f"{folder}/starts", "a") as file:
         file.write(".")

@@ -35,7 +35,8 @@ int must_hold(struct page *tree) { return tree->fenced && has_lapsed(tree); }
 static void await_renewal(void) {
     int saved = errno;
     for (int32_t answers; answers = page->answers, has_lapsed(page) && !page->closed;) {
-        if (syscall(SYS_faccessat, AT_FDCWD, page->bell, F_OK) && errno == ENOENT) break;
+        if (syscall(SYS_faccessat, AT_FDCWD, page->bell, F_OK) && errno == ENOENT && !page->closed)
+            kill(getpid(), SIGKILL); /* the worker is gone, so no renewal will come */
         syscall(SYS_futex, &page->answers, FUTEX_WAIT, answers, &(struct timespec){0, LOOK_NS});
     }
     errno = saved;
