@@ -19,7 +19,7 @@ from slackwater.serialization import buffer_spans
 
 log = logging.getLogger(__name__)
 
-RETRY_SECONDS = 1.0  # while the disk has no room, or fails
+RETRY_SECONDS = 1.0  # while the disk has no room, or gives errors, or fails
 MOST_TRIES = 300  # at reading a bundle, behind which the others wait
 
 
@@ -67,6 +67,11 @@ class Unbundler:
                     pass
         except Damaged:
             self._act(TakenApart(bundle, members, intact=False))
+        except OSError as error:  # which says nothing of its bytes
+            log.debug("can't take a bundle apart yet: %s", error)
+            await asyncio.sleep(RETRY_SECONDS)
+            self._machine.put_off(members)
+            self._act(Signal.TICK)
         else:
             self._act(TakenApart(bundle, members, intact=True))
 

@@ -35,6 +35,13 @@ class Unbundling:
             member.disk = start
         return start is not None
 
+    def put_off(self, members: list[Copy]) -> None:
+        """The first bundle can't be read just now, so the others go before it."""
+        for member in members:
+            self._store.free_disk(member)
+        self._queue.rotate(-1)
+        self._store.effects.append(TakeApart(self._queue[0]))
+
     def ended(self, end: TakenApart) -> None:
         store, bundle, held = self._store, self._queue.popleft(), []
         for member in reversed(end.members):  # the first one's row hides the bundle's
