@@ -11,6 +11,7 @@ Status: fixed
   finds the holder unreadable.
 - **Fix:** When no read has ended for 20 s, peers' requests fail, all that is only on that disk is
   set aside as for a read error, and the worker stalls with that reason until the disk answers.
+  Its tasks and backlog go to the others, as they do when no write has ended for as long.
 - **Cost:** 20 s of waiting, and the work that is done again.
 - **Test:** `tests/found/test_hung_disk_hangs_readers.py::test_a_job_goes_on_without_a_hung_disk`,
   and `tests/core/test_rereading.py`

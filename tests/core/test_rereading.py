@@ -71,7 +71,7 @@ def test_a_hung_disk_stalls_its_worker_and_loses_nothing():
     node = Node()
     copies = [node.spill(node.acquire(MIB)) for _ in range(100)]
     read_for_a_task(node, copies[0])
-    node.tell(events.Signal.DISK_HUNG)
+    node.tell(events.Signal.READS_HUNG)
     assert len(node.take(link.Damaged)) == 100
     assert node.health.paused == HUNG_DISK and node.health.stalled
     node.tell(events.Loaded(copies[0], True))

@@ -122,6 +122,7 @@ def test_the_default_cap_is_the_cgroups(tmp_path, membership, root, mount, limit
         (tmp_path / "c g" / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / "c g" / name).write_text(f"{limit}\n")
     assert machine.memory_limit(tmp_path) == GIB
+    assert machine.default_cap(tmp_path) == GIB - (32 << 20)
 
 
 def test_the_default_folder_avoids_memory_and_is_removed(monkeypatch):

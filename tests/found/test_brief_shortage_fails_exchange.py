@@ -10,7 +10,6 @@ from slackwater import wait
 from tests.cluster.fleet import given_up
 
 
-@pytest.mark.xfail(strict=True, reason="an exchange is judged by the capacity of one moment")
 @pytest.mark.parametrize("pauses", [True])
 def test_an_exchange_outlasts_the_pause_of_the_worker_with_most_room(fleet, pauses):
     fleet.start(1, flags=["--spill-limit=1MiB"])

@@ -74,7 +74,7 @@ def worker(options: argparse.Namespace) -> None:
             raise StartError(f"Slackwater can't work with dask {found} ({error})") from None
     machine.raise_file_limit()
     if not settings.memory_limit:
-        settings = replace(settings, memory_limit=machine.memory_limit())
+        settings = replace(settings, memory_limit=machine.default_cap())
     address, token = find_scheduler(options, settings)
     with contextlib.ExitStack() as stack:
         if not settings.spill_dir:

@@ -286,7 +286,7 @@ def _dask_memory_limit(limit: str | float | None) -> str | float | None:
     if limit == "auto":
         return None
     if limit in (None, 0, "0"):  # "no limit", which here is all that there is
-        return machine.memory_limit()
+        return machine.default_cap()
     if isinstance(limit, float) and 0 < limit <= 1:
         return int(limit * machine.memory_limit())
     return limit

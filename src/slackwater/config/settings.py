@@ -77,7 +77,7 @@ class WorkerSettings:
     port: int = _setting(0, "port that peers fetch from; 0 picks a free one")
     name: str = _setting("", "this worker's name; its address by default")
     slots: int = _setting(1, "tasks that run at once")
-    memory_limit: int = _setting(0, "the memory cap; by default the cgroup's limit", size=True)
+    memory_limit: int = _setting(0, "the memory cap; by default nearly all there is", size=True)
     spill_dir: str = _setting("", "folder on a real disk for spilled results")
     spill_limit: int = _setting(0, "most bytes to spill; 0 allows the whole disk", size=True)
     spill_at: float = _setting(0.88, "share of usable memory past which results are spilled")

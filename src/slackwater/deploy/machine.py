@@ -7,9 +7,11 @@ import os
 import resource
 from pathlib import Path
 
+from slackwater.config.limits import MIB, MIN_MEMORY_LIMIT
 from slackwater.system import cgroups
 
 PROC = Path("/proc/self")
+LEAST_HEADROOM = 32 * MIB
 MOST_OPEN_FILES = 1 << 20
 
 
@@ -21,6 +23,12 @@ def memory_limit(proc: Path = PROC) -> int:
             with contextlib.suppress(OSError, ValueError):  # absent, or "max"
                 limits.append(int((folder / name).read_text()))
     return min(limits)
+
+
+def default_cap(proc: Path = PROC) -> int:
+    """Short of that limit, which kills, by room for an overshoot and for the kernel's memory."""
+    limit = memory_limit(proc)
+    return max(limit - max(LEAST_HEADROOM, limit // 32), min(limit, MIN_MEMORY_LIMIT))
 
 
 def cores() -> int:

@@ -82,6 +82,7 @@ class Health(Message):
     disk_room: int = 1 << 50  # bytes that its disk would still take
     sent: int = 0  # to other machines
     reading: float = 0.0  # seconds in which an exchange's readers waited for its disk
+    disk_size: int = 0  # bytes that its disk would take if nothing else were on it
 
 
 class Locate(Message):

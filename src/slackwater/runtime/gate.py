@@ -7,6 +7,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import secrets
 from collections.abc import Callable
 from functools import cache
 
@@ -41,6 +42,7 @@ class Gate:
         self.path = f"/proc/{os.getpid()}/fd/{self._file}"
         page.bell = f"/proc/{os.getpid()}/fd/{self.bell}".encode()
         page.limit, page.largest = limit, cap
+        page.mark = _UNLIMITED + secrets.randbits(61)
         page.arena, page.arena_inode = arena, os.fstat(arena).st_ino
         devices = [os.fstat(arena).st_dev, *sorted(memory_devices())][:MOST_DEVICES]
         page.memory_devices[: len(devices)] = devices
@@ -68,6 +70,10 @@ class Gate:
     @property
     def touched(self) -> int:
         return int(self._native.slackwater_held(self._address))
+
+    def end_family(self) -> bool:
+        """Kills all that the process has started, wherever that has gone. True if any was alive."""
+        return bool(self._native.slackwater_end_family(self._address))
 
     def close(self) -> None:
         """Lets go of any process that is spared, such as one that removes shared memory."""

@@ -1,4 +1,4 @@
-"""Notices that the spill disk has stopped answering reads, and ends the waits for it."""
+"""Notices that the spill disk has stopped answering reads or writes, and ends the waits for it."""
 
 from __future__ import annotations
 
@@ -15,18 +15,18 @@ class Hangs:
     """Time is counted in ticks, so that of a worker which stood still is not held against it."""
 
     def __init__(self) -> None:
-        self._reads: set[object] = set()
-        self._quiet = 0.0  # seconds with reads under way, and none ending
+        self._calls: set[object] = set()
+        self._quiet = 0.0  # seconds with calls under way, and none ending
         self._waits: set[asyncio.Timeout] = set()
 
     @contextlib.contextmanager
-    def reading(self) -> Iterator[None]:
-        """On the thread that reads."""
-        self._reads.add(read := object())
+    def watching(self) -> Iterator[None]:
+        """On the thread that calls the disk."""
+        self._calls.add(call := object())
         try:
             yield
         finally:
-            self._reads.remove(read)
+            self._calls.remove(call)
             self._quiet = 0.0
 
     @contextlib.asynccontextmanager
@@ -41,7 +41,7 @@ class Hangs:
 
     def tick(self, seconds: float) -> bool:
         """Whether it is hung."""
-        self._quiet = self._quiet + seconds if self._reads else 0.0
+        self._quiet = self._quiet + seconds if self._calls else 0.0
         is_hung = self._quiet > UNREADABLE_SECONDS
         while is_hung and self._waits:
             self._waits.pop().reschedule(0)

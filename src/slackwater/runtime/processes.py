@@ -44,6 +44,7 @@ T = TypeVar("T")
 RETRY_SECONDS = 0.5  # after a process could not be started
 UNWIND_SECONDS = 2.0  # for a task, so that its process can tear plugins down
 CLEAN_UP_SECONDS = 0.3  # for what a dead task process leaves in its group
+ENDING_SECONDS = 2.0  # for what has been killed to give up its memory
 _PROGRAM = (sys.executable, "-m", "slackwater.task")
 _FROM_SLOT: Decoder[FromSlot] = Decoder(FromSlot)
 _CREDENTIALS = struct.Struct("iII")  # SO_PEERCRED: process, user, group
@@ -223,7 +224,7 @@ class TaskProcess:
         self.pid = 0
         code = started.wait()
         self._hear_gate()  # a process that was spared can have the room of those that have ended
-        await _end_group(started.pid)
+        await _end_family(started.pid, self.gate)
         loop.remove_reader(self.gate.bell)
         await pumping
         return code
@@ -285,7 +286,7 @@ def _signal(target: int, number: int) -> bool:
     return True
 
 
-async def _end_group(group: int) -> None:
+async def _end_family(group: int, gate: Gate) -> None:
     deadline = time.monotonic() + CLEAN_UP_SECONDS
     while _signal(-group, 0) and time.monotonic() < deadline:
         await asyncio.sleep(0.01)
@@ -293,3 +294,6 @@ async def _end_group(group: int) -> None:
             while os.waitpid(-group, os.WNOHANG)[0]:
                 pass
     _signal(-group, signal.SIGKILL)
+    deadline = time.monotonic() + ENDING_SECONDS
+    while gate.end_family() and time.monotonic() < deadline:
+        await asyncio.sleep(0.01)

@@ -203,7 +203,7 @@ class Sections:
         """If a read fails, the checksum will tell."""
 
         def read() -> None:
-            with self._spill.hangs.reading():
+            with self._spill.hangs.watching():
                 read_ranges(self._spill.descriptor, reads)
 
         work = self._filling[id(buffer)] = self._readers.submit(read)

@@ -244,6 +244,8 @@ class SlotDriver:
             self._arena.separate(*ends)  # from the space that the result did not need
         self._report(events.SlotSaid(index, message))
         self._step()
+        if isinstance(message, Raised) and message.failure.exception:
+            self._measure()  # its process pays for what this took only until its next order
 
     def _slot_died(self, index: int, code: int) -> None:
         if not self._has_worked and code >= 0:

@@ -17,6 +17,7 @@ import threading
 import time
 from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import cached_property
 from itertools import chain, count
 from pathlib import Path
 
@@ -127,7 +128,7 @@ class SpillFile:
         except OSError as error:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None
         self.rate = Rate()
-        self.hangs = Hangs()
+        self.hangs, self.write_hangs = Hangs(), Hangs()
         self._patience = settings.drain_timeout
         self._arena = arena
         self._packs = self._has_packed = "spill" in settings.compressed
@@ -150,6 +151,11 @@ class SpillFile:
     def free_space(self) -> int:
         space = os.fstatvfs(self.descriptor)
         return space.f_bavail * space.f_frsize
+
+    @cached_property
+    def disk_size(self) -> int:
+        space = os.fstatvfs(self.descriptor)
+        return space.f_blocks * space.f_frsize
 
     def find_leftovers(self) -> tuple[list[Copy], int]:
         """What an earlier worker left here, newest first, and the size of the file."""
@@ -254,7 +260,8 @@ class SpillFile:
         self._writing += 1
         try:
             while done < len(data):
-                written = os.pwrite(self.descriptor, data[done:][:PIECE_BYTES], position + done)
+                with self.write_hangs.watching():
+                    written = os.pwrite(self.descriptor, data[done:][:PIECE_BYTES], position + done)
                 if written < PAGE:
                     return DISK_FULL
                 done += written & -PAGE
@@ -342,7 +349,7 @@ class SpillFile:
         lead, began = position % PAGE, time.monotonic()
         self._reading += 1
         try:
-            with self.hangs.reading():
+            with self.hangs.watching():
                 pages = target[: whole_pages(lead + size)]
                 read = os.preadv(self.descriptor, [pages], position - lead)
             self._time_read(read, (time.monotonic() - began) / (self._reading + self._writing))

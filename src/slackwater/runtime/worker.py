@@ -231,12 +231,15 @@ class Worker:
             await asyncio.sleep(pause := max(calm, TICK_SECONDS))
             spill, peers = self._spill, self._peers
             rates = spill.rate.value, peers.rate
-            self._report(events.Rates(*rates, spill.free_space, peers.sent, peers.reading))
+            free, size = spill.free_space, spill.disk_size
+            self._report(events.Rates(*rates, free, peers.sent, peers.reading, size))
             self._gathering.senders.tick()
             self._slots.tick()
             spill.catalogue.flush()
             if spill.hangs.tick(pause):
-                self._report(events.Signal.DISK_HUNG)
+                self._report(events.Signal.READS_HUNG)
+            if spill.write_hangs.tick(pause):
+                self._report(events.Signal.WRITES_HUNG)
             self._act_on(events.Signal.TICK)
             if (channel := self._channel) is not None:
                 # Any byte counts, since on a busy link one frame may take long.

@@ -8,6 +8,7 @@ GATE_VARIABLE = "SLACKWATER_GATE"  # the page's path, for children
 MOST_MEMBERS = 1000
 MOST_DEVICES = 256
 MOST_PAID_FOR = 64
+MOST_WRITTEN = 4
 
 
 def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -24,14 +25,20 @@ class SizedFile(ctypes.Structure):
     _fields_ = _cells("device inode size")
 
 
+class Written(ctypes.Structure):
+    _fields_ = (*_cells("device used_before closed"), ("path", ctypes.c_char * 256))
+
+
 class Page(ctypes.Structure):
     _fields_ = (
         *_cells("limit denied largest refused free_heap untidy peak waited stage in_task"),
         *_cells("lease fenced"),
-        *_cells("shared correction surveyed in_maps foreign surge stopped outgrew dozing closed"),
-        *_cells("root first_files own_files arena arena_inode"),
+        *_cells("shared correction surveyed in_maps foreign surge burst"),
+        *_cells("stopped outgrew dozing closed"),
+        *_cells("root mark first_files own_files arena arena_inode"),
         ("memory_devices", ctypes.c_int64 * MOST_DEVICES),
         ("paid_for", SizedFile * MOST_PAID_FOR),
+        ("written", Written * MOST_WRITTEN),
         *_cells("count"),
         ("answers", ctypes.c_int32),
         ("trims", ctypes.c_int32),

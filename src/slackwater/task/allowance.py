@@ -51,6 +51,10 @@ class Allowance:
         """False if the worker may have taken back the space that it set aside for the result."""
         return bool(_gate.slackwater_begin_storing())
 
+    def lend_worker(self, size: int) -> None:
+        """Waits for room that the worker will need for a message. It is kept until this gets 0."""
+        _gate.slackwater_lend_worker(ctypes.c_int64(size))
+
     def rest(self, *, task_has_ended: bool) -> None:
         """Must come before each message that lets the worker lower the limit."""
         _gate.slackwater_rest(task_has_ended)

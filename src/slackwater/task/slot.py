@@ -10,7 +10,7 @@ from functools import partial
 from typing import NoReturn
 
 from slackwater import program
-from slackwater.config.limits import MAX_FILE_BYTES
+from slackwater.config.limits import KIB, MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.libraries import Import
 from slackwater.protocol.live import Stale
@@ -27,6 +27,7 @@ from slackwater.protocol.slots import (
     Shrink,
 )
 from slackwater.serialization import pack_exception
+from slackwater.system.kinship import has_many_zombies
 from slackwater.system.linux import trim_heap
 from slackwater.task import forking, owners, staying, worker
 from slackwater.task.allowance import Allowance
@@ -43,6 +44,8 @@ from slackwater.task.stopping import Stopper, leave_stopping_to_the_worker
 from slackwater.task.witness import Witness
 
 FREEZE_AFTER_IMPORT_SECONDS = 0.02
+LARGE_EXCEPTION = 64 * KIB  # a smaller one fits the worker's slack
+COPIES_IN_WORKER = 4  # as it is read, decoded, encoded and sent
 
 
 class Slot:
@@ -68,6 +71,7 @@ class Slot:
         gc.freeze()
         while True:
             order = self._link.receive()
+            self._allowance.lend_worker(0)
             if isinstance(order, Execute):
                 self._execute(order)
             elif isinstance(order, Shrink):
@@ -148,6 +152,8 @@ class Slot:
         may_end = not (order.sets_up or staying.kept)
         if order.context and may_end and self._setup.code.would_leak(order.context.code):
             self._give_up()
+        if may_end and has_many_zombies():  # they go with this process
+            self._give_up()
         allowance.begin_task()
         self._stopper.stopped = False
         self._console.begin_task()
@@ -184,6 +190,8 @@ class Slot:
             link.send(self._setup.finish(partial(self._repeatable, order)))
         if self._stopper.stopped:  # whatever it made of the exception is not its result
             outcome = Raised(Failure(Cause.CANCELLED, "was cancelled"))
+        if isinstance(outcome, Raised) and len(outcome.failure.exception) > LARGE_EXCEPTION:
+            allowance.lend_worker(COPIES_IN_WORKER * len(outcome.failure.exception))
         seconds = program.laps.stop()
         if notable := timed(*program.laps.slowest, imports.seconds):
             link.send(notable)

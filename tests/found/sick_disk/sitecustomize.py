@@ -1,7 +1,8 @@
 """Stands in for a spill disk that is full, or whose reads fail or hang.
 
 It acts in each process with this folder on its path. The file that SICK_DISK names says how: it is
-empty, "fail", "hang" or "full", which only refuses to set room aside, or "unwritable".
+empty, "fail", "hang" or "full", which only refuses to set room aside, or "unwritable",
+or "stuck", which hangs its writes.
 """
 
 import errno
@@ -29,6 +30,8 @@ def _posix_fallocate(*arguments, real=os.posix_fallocate):
 
 def _pwrite(descriptor, *more, real=os.pwrite):
     is_in_spill_folder = "/spill-" in os.readlink(f"/proc/self/fd/{descriptor}")
+    while is_in_spill_folder and Path(os.environ["SICK_DISK"]).read_text() == "stuck":
+        time.sleep(0.05)
     if is_in_spill_folder and Path(os.environ["SICK_DISK"]).read_text() == "unwritable":
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
     return real(descriptor, *more)

@@ -54,6 +54,7 @@ class Exchanges:
         self._open: dict[int, _Open] = {}
         self._to_measure_again: dict[int, _Open] = {}
         self._rounds = count(1)
+        self._away: dict[str, tuple[float, int]] = {}  # when each worker left, and its most room
 
     def start(self, task: Task) -> None:
         self._open[task.key] = exchange = _Open(task)
@@ -101,6 +102,7 @@ class Exchanges:
         return True
 
     def left(self, worker: Worker) -> None:
+        self._away[worker.name] = self._cluster.now, _most_room(worker)
         for key, exchange in self._open.items():
             exchange.told.pop(worker, None)
             exchange.directory = None
@@ -111,11 +113,17 @@ class Exchanges:
         again, self._to_measure_again = self._to_measure_again, {}
         for exchange in again.values():
             self._measure(exchange)
+        if self._away:
+            lately = self._cluster.now - self._cluster.settings.full_timeout
+            self._away = {name: each for name, each in self._away.items() if each[0] > lately}
         if self._cluster.stored > FILLED * self._cluster.capacity > 0:
             self._fail_if_too_large()
 
     def _fail_if_too_large(self) -> None:
-        """Looks at the exchange that some worker's latest result is a block of."""
+        """Looks at the exchange that some worker's latest result is a block of.
+
+        Room that may come back counts: that of workers which have just left, and of full disks.
+        """
         cluster = self._cluster
         latest = (next(reversed(w.held.values())) for w in cluster.workers.values() if w.held)
         users = (each.dependents[0] for each in latest if each.dependents)
@@ -124,12 +132,14 @@ class Exchanges:
         made = [block.size for block in task.deps if block.ready]
         teams = task.options.team[1] if task.options and task.options.team else 1
         size = teams * sum(made)
+        capacity = sum(map(_most_room, cluster.workers.values()))
+        capacity += sum(each[1] for name, each in self._away.items() if name not in cluster.workers)
         # Partitions are uneven, so only a wide margin is believed. The rest fail once disks fill.
-        if size > FILLED * cluster.capacity and len(made) < FILLED / MARGIN * len(task.deps):
+        if size > FILLED * capacity and len(made) < FILLED / MARGIN * len(task.deps):
             text = (
                 f"is an exchange of about {size * len(task.deps) // len(made) // MIB:,} MiB, and "
             )
-            text += f"the workers' memory and disks hold {cluster.capacity // MIB:,} MiB"
+            text += f"the workers' memory and disks hold {capacity // MIB:,} MiB"
             self._failures.fail(task, Failure(Cause.NO_ROOM, text))
 
     def _measure(self, exchange: _Open) -> None:
@@ -153,6 +163,11 @@ class Exchanges:
             self._failures.fail(task, Failure(Cause.MEMORY, text))
         else:
             self._generations.finish_exchange(task, sizes)
+
+
+def _most_room(worker: Worker) -> int:
+    health = worker.health
+    return health.room + max(health.on_disk + health.disk_room, health.disk_size)
 
 
 def with_skew_named(task: Task, failure: Failure) -> Failure:

@@ -32,7 +32,8 @@ class Signal(Enum):
     DISCONNECTED = auto()  # the link to the scheduler has broken
     TERMINATED = auto()  # SIGTERM: hand over the results, and then exit
     TICK = auto()  # about ten times a second
-    DISK_HUNG = auto()  # at each tick, while reads have been waiting for too long
+    READS_HUNG = auto()  # at each tick, while reads of the disk have been waiting for too long
+    WRITES_HUNG = auto()
     HEARTBEAT = auto()  # report health now, for a driver whose ticks are rarer than heartbeats
 
 
@@ -44,6 +45,7 @@ class Rates(Struct, gc=False):
     disk_free: int
     sent: int = 0  # bytes so far, to other machines
     reading: float = 0.0  # as in Health
+    disk_size: int = 0
 
 
 class Measured(Struct, gc=False):

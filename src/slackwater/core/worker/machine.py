@@ -163,9 +163,14 @@ class WorkerMachine:
                 store.read_back += event.size
             case events.Signal.TICK:
                 self._tick()
-            case events.Signal.DISK_HUNG:
+            case events.Signal.READS_HUNG:
                 self._rereading.hung()
                 self._pausing.disk_hung()
+            case events.Signal.WRITES_HUNG:
+                self._pausing.disk_hung()
+                for task in [s.task for s in self.slots.all if s.task and s.waiting_since]:
+                    if not (task.run.once or task.run.sets_up):  # another worker has the room
+                        self._tasks.end(task)
             case events.Signal.HEARTBEAT:
                 self._report_health()
             case events.Measured():
@@ -175,6 +180,7 @@ class WorkerMachine:
                 self.health.disk_rate, self.health.network_rate = event.disk, event.network
                 self.health.sent, self.health.reading = event.sent, event.reading
                 self.store.disk.free_space = event.disk_free
+                self.health.disk_size = min(event.disk_size, self.store.disk.limit)
             case ForgetFile():
                 self.slots.forget_file(event.version)
             case events.Installed():

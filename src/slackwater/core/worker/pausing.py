@@ -88,7 +88,7 @@ class Pausing:
         self._set(reason, stalled=True, out_of_room=True)
 
     def disk_hung(self) -> None:
-        """Stalls, since the memory that reads have taken may never be free again."""
+        """Stalls, since the memory that reads and writes have taken may never be free again."""
         self._hung_until = self._store.now + HUNG_SECONDS
         if self.health.paused != HUNG_DISK:
             self._set(HUNG_DISK, stalled=True)

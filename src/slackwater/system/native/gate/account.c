@@ -44,6 +44,7 @@ static int64_t lent;      /* what it had when it last forked, */
 static int64_t replaced;  /* and how much of that it has since left to its forks */
 static int64_t doubt, faults, surveyed_faults, surveyed_at, survey_took, forked_at;
 static int64_t held_for_forks; /* shared memory that only this process is charged for */
+static int64_t for_worker;
 static int huge_pages_off;
 
 int64_t now_us(void) {
@@ -139,9 +140,15 @@ static void measure(int64_t allocated) {
     issued = credit = LEAST_CREDIT;
 }
 
+/* Threads that start to fill at one moment are seen too late, so their room is reserved. A task
+ * that would not fit with it goes without. */
+int64_t room_for_burst(struct page *tree, int denied) {
+    return tree->in_task && !denied ? tree->burst : 0;
+}
+
 /* The total without shared memory. */
 EXPORT int64_t slackwater_private(struct page *tree, int denied) {
-    int64_t sum = tree->foreign + tree->surge;
+    int64_t sum = tree->foreign + tree->surge + room_for_burst(tree, denied);
     for (struct member *each = tree->members; each < tree->members + tree->count; each++) {
         if (!each->pid) continue;
         int64_t figure = denied ? each->least : each->wanted, touched = each->touched;
@@ -165,7 +172,7 @@ static int is_sampled(void) { return pending > page->largest / 32; }
 
 static void publish(int64_t next) {
     int64_t sure = resident + held_for_forks - inherited + replaced + issued + surge;
-    sure += next + copying;
+    sure += next + copying + for_worker;
     int64_t unsure = MAX(pending - next, 0);
     me->turn |= 1;
     me->resident = resident;
@@ -226,7 +233,8 @@ static int has_room(int64_t allocated, int64_t next) {
     }
     int64_t used = total();
     if (used > page->limit) return 0;
-    if (!page->untidy) page->peak = MAX(page->peak, used - page->free_heap - surge - page->surge);
+    int64_t ahead = surge + page->surge + room_for_burst(page, page->denied);
+    if (!page->untidy) page->peak = MAX(page->peak, used - page->free_heap - ahead);
     /* A tick or a fork must not undo a rest: an idle process would stay charged for its credit. */
     if (next || page->in_task) issued = MIN(LEAST_CREDIT + (page->limit - used) / 4, MOST_CREDIT);
     publish(next); /* before the check, as the worker lowers the limit before it reads */
@@ -285,7 +293,7 @@ EXPORT void slackwater_rest(int task_has_ended) {
     /* Outside a task it has shrunk or forked, and has the time to check even a small doubt. */
     int has_time = !page->in_task && written_off > MIB + resident / 64;
     if (has_time || (doubt > 2 * MOST_CREDIT && is_survey_due())) survey();
-    if (task_has_ended) pending = page->in_task = page->fenced = 0;
+    if (task_has_ended) pending = page->in_task = page->fenced = 0, forget_closed_files();
     surge = page->surge = 0;
     if (join()) publish(0);
     pthread_mutex_unlock(&lock);
@@ -302,8 +310,14 @@ EXPORT int64_t slackwater_pending(void) { return page->denied ? 0 : pending; }
 
 EXPORT void slackwater_hold(int64_t size) { held_for_forks += size; }
 
+/* Waits for room that the worker will use on this process's behalf. It counts until it is set to 0. */
+EXPORT void slackwater_lend_worker(int64_t size) {
+    for_worker = size;
+    if (size) settle(0, 0);
+}
+
 static void begin(void) {
-    credit = issued = arriving = copying = held_for_forks = 0;
+    credit = issued = arriving = copying = held_for_forks = for_worker = 0;
     inherited = written_off = lent = replaced = doubt = faults = surveyed_faults = 0;
     measure(0);
     pending = surge = 0;
@@ -353,7 +367,7 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
     if (old) munmap(old, sizeof *page);
     else begin(), start_ticking(), pthread_atfork(before_fork, NULL, after_fork);
     start_obeying();
-    if (as_root) start_trimmer(), measure(0), pending = 0;
+    if (as_root) mark_family(page), start_trimmer(), measure(0), pending = 0;
     inside = 0;
     for (int i = 0; as_root && i < 63; i++) page->first_files |= (int64_t)(fcntl(i, F_GETFD) >= 0) << i;
     if (as_root && join()) publish(0), page->root = getpid();

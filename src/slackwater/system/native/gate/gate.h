@@ -8,11 +8,13 @@
  *   wrappers.c  libc's ways to take memory
  *   heap.c      counts freed heap that is kept warm, and gives it back on request
  *   threads.c   a timer for the ways that make no call, and the names of threads
+ *   files.c     counts closed files that are in memory
  *   lease.c     holds a task still while its worker's lease has lapsed
  *
- * All that can miss memory, or be switched off by the task. Two parts run outside the task, and
+ * All that can miss memory, or be switched off by the task. Three parts run outside the task, and
  * catch the rest:
  *
+ *   family.c    finds a tree's processes, and ends them
  *   survey.c    measures a tree through /proc, for the worker and the guard
  *   guard.c     a process of its own, which stops a tree that passes its limit
  */
@@ -34,6 +36,9 @@
 #define MOST_MEMBERS 1000
 #define MOST_DEVICES 256
 #define MOST_PAID_FOR 64
+#define MOST_WRITTEN 4
+#define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
+#define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
 
 /* libc's own function, or that of an allocator that was preloaded after this library. */
 #define NEXT(name) ({ \
@@ -60,6 +65,7 @@ struct member {
 
 struct file { int64_t device, inode; };
 struct sized_file { struct file file; int64_t size; };
+struct written { cell device, used_before, closed; char path[256]; }; /* see files.c */
 
 struct page {
     cell limit;
@@ -80,23 +86,28 @@ struct page {
     cell in_maps;    /* whether it found any in a map, */
     cell foreign;    /* and the memory of processes that are not members */
     cell surge;      /* set by the guard: what the tree may gain unannounced by its next look */
+    cell burst;      /* what the root's threads could fill at once, beyond the slack */
     cell stopped;    /* the guard has stopped the tree */
     cell outgrew;    /* what the tree held when the guard killed it */
     cell dozing;     /* the guard must be woken when a task begins */
     cell closed;     /* the worker has done with this page */
     cell root;       /* the task process */
+    cell mark;       /* see family.c */
     cell first_files; /* a bit for each descriptor that it began with */
     cell own_files;   /* how many it had at a look that found only those and our own */
     cell arena, arena_inode;           /* the first is the worker's descriptor */
     cell memory_devices[MOST_DEVICES]; /* memfd's, the other file systems in memory, zeros */
     struct sized_file paid_for[MOST_PAID_FOR]; /* by others: the worker's two logs, and its parent's */
+    struct written written[MOST_WRITTEN];
     cell count;                       /* of members ever in use */
     _Atomic int32_t answers, trims;   /* futexes */
     char bell[64];                    /* the path of a pipe that the worker reads */
     struct member members[MOST_MEMBERS];
 };
 
-struct family { int count, threads, pids[MOST_MEMBERS], parents[MOST_MEMBERS]; }; /* parents first */
+struct relative { int pid, parent; };
+struct relatives { struct relative *all; int count, room; };
+struct family { struct relatives living, ended; int threads; }; /* parents first */
 struct sizes { int64_t anonymous, present, mapped; }; /* `mapped` leaves out private, writable maps */
 struct holding { int64_t held, unannounced; }; /* the second counts only in how it changes */
 
@@ -115,6 +126,7 @@ void settle(int64_t allocated, int64_t coming);
 void on_tick(int number);
 int64_t now_us(void);
 EXPORT int64_t slackwater_total(struct page *tree, int denied);
+int64_t room_for_burst(struct page *tree, int denied);
 void ring_bell(struct page *tree);
 int read_numbers(const char *path, int64_t *numbers, int count);
 int is_in_heap(void *block);
@@ -131,7 +143,15 @@ void remove_alarm(void);
 
 int is_memory_device(struct page *tree, int64_t device);
 struct sizes sizes_of(int pid);
+int is_zombie(int pid);
+void add_relative(struct relatives *list, struct relative relative);
 void list_family(int root, struct family *family);
+void forget_family(struct family *family);
+void mark_family(struct page *tree);
+EXPORT int slackwater_end_family(struct page *tree);
+int64_t paid_for(struct page *tree, struct file file);
+int64_t closed_files(struct page *tree, int64_t in_use);
+void forget_closed_files(void);
 int64_t survey_processes(struct page *tree, struct family *family);
 int64_t survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly);
 struct holding holding_of(struct page *tree);

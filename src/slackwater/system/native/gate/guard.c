@@ -5,7 +5,8 @@
  * announce. The worker sees that as any other wait for memory. No signal but SIGKILL ends a system
  * call, so a tree that grows although it is stopped is killed if the node would pass its cap.
  *
- * It also stops a tree for as long as its worker's lease has lapsed: see lease.c.
+ * It also stops a tree for as long as its worker's lease has lapsed (see lease.c), and ends every
+ * tree once the worker has gone.
  *
  * The worker starts it by preloading this library into an interpreter that never gets to run, and
  * sends it each tree's page on its standard input. See runtime/guard.py and journal/guard.md.
@@ -27,12 +28,11 @@
 #include <sys/stat.h>
 #include <time.h>
 
-#define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
 #define LOOK_MS 4    /* so 8 MiB between two looks, which is the least slack */
 #define MOST_CROWDING 6 /* by which that time is stretched while tasks queue for cores */
 #define MOST_UNSEEN_MS 20 /* of a tree's processor time, however much room it has */
 #define CLOSE_MS 1   /* while a tree grows unannounced, or has more threads than the slack covers */
-#define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
+#define MOST_ENDINGS 100 /* tries, a few milliseconds apart, at a tree that keeps starting more */
 #define DOZE_MS 100  /* while no task runs, and nothing else has for this long */
 #define CALM_US 20000 /* without such growth, after which a tree is no longer watched closely */
 #define THOROUGH_US 200000 /* between searches for children and files that nothing has hinted at */
@@ -45,7 +45,8 @@
 struct tree {
     struct tree *next;
     struct page *page;
-    struct family family, halted;
+    struct family family;
+    struct relatives halted;
     struct holding last;
     int64_t cpu, surveyed_cpu, newest_pid, mapped; /* as they were at the last look, or search */
     int64_t grew_at, searched_at, rang_at;
@@ -66,8 +67,8 @@ static int64_t cpu_time(struct family *family) {
     int64_t sum = 0;
     struct timespec used;
     /* The clock's number is clock_getcpuclockid's answer, without its system call. */
-    for (int i = 0; i < family->count; i++)
-        if (!clock_gettime(~family->pids[i] * 8 + 2, &used))
+    for (int i = 0; i < family->living.count; i++)
+        if (!clock_gettime(~family->living.all[i].pid * 8 + 2, &used))
             sum += used.tv_sec * 1000000000 + used.tv_nsec;
     return sum;
 }
@@ -114,23 +115,24 @@ static void stop_threads(int pid) {
 
 /* Parents stop first and go on last, so that none sees its child stop. */
 static void halt(struct tree *tree, int number) {
-    struct family *halted = &tree->halted;
+    struct relatives *halted = &tree->halted;
     tree->page->stopped = 1;
     stop_threads(tree->page->root); /* at once, as listing their children takes a millisecond */
     list_family(tree->page->root, &tree->family);
-    for (int i = 0; i < tree->family.count; i++) {
-        int pid = tree->family.pids[i], at = 0;
-        while (at < halted->count && halted->pids[at] != pid) at++;
-        if (at == MOST_MEMBERS) return;
-        halted->pids[at] = pid, halted->count = MAX(halted->count, at + 1);
+    for (int i = 0; i < tree->family.living.count; i++) {
+        int pid = tree->family.living.all[i].pid, at = 0;
+        while (at < halted->count && halted->all[at].pid != pid) at++;
+        if (at == halted->count) add_relative(halted, (struct relative){pid});
         kill(pid, number);
     }
 }
 
 /* Some may have left the tree meanwhile, as its root's orphans do. */
 static void resume(struct tree *tree) {
-    if (!tree->halted.count) list_family(tree->page->root, &tree->halted); /* an earlier guard's */
-    while (tree->halted.count) kill(tree->halted.pids[--tree->halted.count], SIGCONT);
+    struct relatives *halted = tree->halted.count ? &tree->halted : &tree->family.living;
+    if (!tree->halted.count) list_family(tree->page->root, &tree->family); /* an earlier guard's */
+    for (int at = halted->count; at--;) kill(halted->all[at].pid, SIGCONT);
+    tree->halted.count = 0;
     tree->page->stopped = 0;
 }
 
@@ -140,9 +142,9 @@ static void survey(struct tree *tree, int64_t now, int is_urgent) {
     int is_due = now > tree->searched_at + THOROUGH_US;
     read_load(now);
     if (is_due || newest_pid != tree->newest_pid) {
-        int count = tree->family.count;
+        int count = tree->family.living.count;
         list_family(page->root, &tree->family);
-        tree->newest_pid = newest_pid, is_urgent |= count != tree->family.count;
+        tree->newest_pid = newest_pid, is_urgent |= count != tree->family.living.count;
     }
     int64_t room = page->limit - slackwater_total(page, page->denied);
     int64_t used = tree->cpu - tree->surveyed_cpu;
@@ -179,7 +181,7 @@ static int look(struct tree *tree, int64_t now) {
     struct page *page = tree->page;
     if (!page->root) return 0;
     int64_t cpu = cpu_time(&tree->family);
-    int is_running = cpu != tree->cpu || !tree->family.count;
+    int is_running = cpu != tree->cpu || !tree->family.living.count;
     int is_growing = now < tree->grew_at + CALM_US;
     tree->cpu = cpu;
     if (must_hold(page)) return hold(tree, now, is_running), is_running;
@@ -208,7 +210,8 @@ static int look(struct tree *tree, int64_t now) {
         tree->last = holding; /* or it adds up */
 
     /* The margin is lent to a process that is asked to give its free heap back. */
-    int is_over = holding.held + (page->untidy ? 0 : page->surge) > page->limit;
+    int64_t ahead = page->surge + room_for_burst(page, page->denied);
+    int is_over = holding.held + (page->untidy ? 0 : ahead) > page->limit;
     if (page->stopped && !is_over) resume(tree);
     else if (is_over && unannounced >= LEAST_GROWTH) {
         int is_unstoppable =
@@ -252,7 +255,7 @@ static void forget(struct tree **link) {
     if (tree->page->stopped) resume(tree);
     munmap(tree->page, sizeof *page);
     *link = tree->next;
-    free(tree);
+    forget_family(&tree->family), free(tree->halted.all), free(tree);
 }
 
 /* Asks to run as soon as it wakes. The first needs Linux 6.12, and the second privileges. */
@@ -294,6 +297,9 @@ __attribute__((constructor)) static void keep_guard(void) {
             link = &tree->next;
         }
     }
+    for (struct tree *tree = trees; tree; tree = tree->next) /* their worker has been killed */
+        for (int tries = MOST_ENDINGS; !tree->page->closed && tries-- && slackwater_end_family(tree->page);)
+            poll(NULL, 0, LOOK_MS);
     while (trees) forget(&trees);
     _exit(0);
 }

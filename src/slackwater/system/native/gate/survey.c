@@ -58,28 +58,6 @@ static struct history history_of(int pid) {
     return (struct history){!(fields[5] & PF_FORKNOEXEC), fields[6]};
 }
 
-void list_family(int root, struct family *family) {
-    char path[320], text[8 * MOST_MEMBERS + 1]; /* a pid has at most 7 digits */
-    family->count = root > 0, family->pids[0] = root, family->parents[0] = family->threads = 0;
-    for (int at = 0, child; at < family->count; at++) {
-        sprintf(path, "/proc/%d/task", family->pids[at]);
-        DIR *threads = opendir(path);
-        for (struct dirent *thread; threads && (thread = readdir(threads));) {
-            if (thread->d_name[0] == '.') continue;
-            family->threads++;
-            strcpy(stpcpy(path, thread->d_name), "/children");
-            int file = openat(dirfd(threads), path, O_RDONLY | O_CLOEXEC), size = 0, more;
-            while ((more = read(file, text + size, sizeof text - 1 - size)) > 0) size += more;
-            close(file);
-            text[size] = 0;
-            for (char *next = text; family->count < MOST_MEMBERS && (child = strtol(next, &next, 10));)
-                family->parents[family->count] = family->pids[at],
-                family->pids[family->count++] = child;
-        }
-        if (threads) closedir(threads);
-    }
-}
-
 static struct member *member_of(struct page *tree, int pid) {
     for (int i = 0; i < tree->count; i++)
         if (tree->members[i].pid == pid) return &tree->members[i];
@@ -119,8 +97,8 @@ static int64_t survey_member(struct page *tree, struct member *member) {
 int64_t survey_processes(struct page *tree, struct family *family) {
     int64_t foreign = 0, mapped = 0;
     for (int i = 0; i < tree->count; i++) mapped += survey_member(tree, &tree->members[i]);
-    for (int i = 1; i < family->count; i++) {
-        int pid = family->pids[i], parent = family->parents[i];
+    for (int i = 1; i < family->living.count; i++) {
+        int pid = family->living.all[i].pid, parent = family->living.all[i].parent;
         if (member_of(tree, pid)) continue;
         struct member *lender = member_of(tree, parent);
         /* A member's fork is about to join, or, after vfork, shows its parent's memory. */
@@ -218,6 +196,12 @@ static struct sized_file next_file(struct extents *found, size_t *taken) {
     return (struct sized_file){file, MAX(pages, mapped)};
 }
 
+int64_t paid_for(struct page *tree, struct file file) {
+    for (int i = 0; i < MOST_PAID_FOR; i++)
+        if (is_same(tree->paid_for[i].file, file)) return tree->paid_for[i].size;
+    return 0;
+}
+
 /* Returns the shared memory that it has found. */
 int64_t survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly) {
     struct extents found = {0};
@@ -226,19 +210,18 @@ int64_t survey_shared(struct page *tree, struct family *family, int in_maps, int
     int has_some = made + tree->correction || tree->paid_for[2].size;
     int64_t skipped = thoroughly || has_some ? 0 : tree->first_files;
     in_maps |= tree->in_maps || made != tree->surveyed;
-    for (int i = 0; i < family->count; i++) {
-        find_open(tree, family->pids[i], i ? 0 : skipped, &found);
-        if (in_maps) find_mapped(tree, family->pids[i], &found);
+    for (int i = 0; i < family->living.count; i++) {
+        find_open(tree, family->living.all[i].pid, i ? 0 : skipped, &found);
+        if (in_maps) find_mapped(tree, family->living.all[i].pid, &found);
     }
     for (size_t taken = 0; taken < found.count;) {
         struct sized_file each = next_file(&found, &taken);
-        for (int i = 0; i < MOST_PAID_FOR; i++)
-            if (is_same(tree->paid_for[i].file, each.file))
-                each.size = MAX(each.size - tree->paid_for[i].size, 0);
+        each.size = MAX(each.size - paid_for(tree, each.file), 0);
         total += each.size;
         any_mapped |= each.size && found.all[taken - 1].start >= 0; /* maps are sorted last */
     }
     free(found.all);
+    total += closed_files(tree, total);
     if (in_maps) tree->in_maps = any_mapped;
     tree->correction = total - made;
     tree->surveyed = made;
@@ -271,7 +254,7 @@ EXPORT int64_t slackwater_held(struct page *tree) { return holding_of(tree).held
 /* The worker's survey. Unless `thoroughly`, the root has just reported, and may be all there is.
  * Returns the tree's shared memory. */
 EXPORT int64_t slackwater_survey(struct page *tree, int thoroughly) {
-    struct family family;
+    struct family family = {0};
     int has_shared = tree->shared != tree->surveyed || tree->shared + tree->correction > 0;
     int has_others = tree->foreign > 0;
     for (int i = 0; i < tree->count; i++)
@@ -279,5 +262,7 @@ EXPORT int64_t slackwater_survey(struct page *tree, int thoroughly) {
     if (!(thoroughly || has_shared || has_others)) return 0;
     list_family(tree->root, &family);
     survey_processes(tree, &family);
-    return thoroughly || has_shared ? survey_shared(tree, &family, 0, 1) : 0;
+    int64_t shared = thoroughly || has_shared ? survey_shared(tree, &family, 0, 1) : 0;
+    forget_family(&family);
+    return shared;
 }

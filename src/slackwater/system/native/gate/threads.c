@@ -8,6 +8,7 @@
 
 #include <link.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
@@ -22,8 +23,17 @@ static const char *const FORKABLE[] = {"libpython", "blas", "libgomp", "libomp",
 static PER_THREAD int timer;
 static pthread_key_t ending;
 
+/* Each that has a core may fill for the guard's shortest look. The slack is 1/64 of the cap. */
+static void count_threads(int change) {
+    cpu_set_t cores;
+    int64_t busy = (threads += change) - IDLE_THREADS;
+    if (!is_root) return;
+    if (busy > 0 && !sched_getaffinity(0, sizeof cores, &cores)) busy = MIN(busy, CPU_COUNT(&cores));
+    page->burst = MAX(MIN(busy * FILL_A_MS, page->largest / 8) - page->largest / 64, 0);
+}
+
 static void end_thread(void *unused) {
-    threads--;
+    count_threads(-1);
     remove_alarm();
     syscall(SYS_timer_delete, timer);
 }
@@ -50,9 +60,10 @@ struct start { void *(*function)(void *), *argument; };
 static void *run_thread(void *given) {
     struct start start = *(struct start *)given;
     free(given);
-    threads++;
+    count_threads(1);
     start_timer();
     if (is_root) add_alarm();
+    if (is_root && page->burst) settle(0, 0);
     pthread_setspecific(ending, &ending);
     return start.function(start.argument);
 }

@@ -1,0 +1,108 @@
+/* Finds the processes that a task process has started, however many, and wherever they have gone.
+ *
+ * While it lives they are its descendants, as it adopts orphans. Afterwards only a mark tells them:
+ * their limit on file locks, which Linux hands down through fork and exec, and does not enforce.
+ */
+#include "gate.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/resource.h>
+
+#define TRACKER ".resource_tracker " /* multiprocessing's, which removes what the dead have left */
+
+void add_relative(struct relatives *list, struct relative relative) {
+    if (list->count == list->room) {
+        struct relative *all = realloc(list->all, (2 * list->room + 16) * sizeof relative);
+        if (!all) return;
+        list->all = all, list->room = 2 * list->room + 16;
+    }
+    list->all[list->count++] = relative;
+}
+
+static int by_pid(const void *one, const void *other) {
+    return ((const struct relative *)one)->pid - ((const struct relative *)other)->pid;
+}
+
+static void add_children(struct family *family, struct relatives *ended, int file, int parent) {
+    char text[4096];
+    struct relative child = {0, parent};
+    for (long size; (size = syscall(SYS_read, file, text, sizeof text)) > 0;)
+        for (char *at = text; at < text + size; at++) {
+            if (*at != ' ') child.pid = 10 * child.pid + *at - '0';
+            if (*at != ' ') continue;
+            int has_ended =
+                ended->count && bsearch(&child, ended->all, ended->count, sizeof child, by_pid);
+            add_relative(has_ended ? &family->ended : &family->living, child);
+            child.pid = 0;
+        }
+}
+
+/* Zombies are listed apart, and looked at only once, so that any number of them slow no survey. */
+void list_family(int root, struct family *family) {
+    char path[320];
+    struct relatives *living = &family->living, ended = family->ended;
+    int kept = 0;
+    family->ended = (struct relatives){0}, living->count = family->threads = 0;
+    if (root > 0) add_relative(living, (struct relative){root, 0});
+    for (int at = 0; at < living->count; at++) {
+        struct relative each = living->all[at];
+        int before = family->threads, count = living->count;
+        sprintf(path, "/proc/%d/task", each.pid);
+        DIR *threads = opendir(path);
+        for (struct dirent *thread; threads && (thread = readdir(threads));) {
+            if (thread->d_name[0] == '.') continue;
+            family->threads++;
+            strcpy(stpcpy(path, thread->d_name), "/children");
+            int file = openat(dirfd(threads), path, O_RDONLY | O_CLOEXEC);
+            add_children(family, &ended, file, each.pid);
+            syscall(SYS_close, file);
+        }
+        if (threads) closedir(threads);
+        if (at && family->threads == before + 1 && count == living->count && is_zombie(each.pid))
+            family->threads--, add_relative(&family->ended, each);
+        else living->all[kept++] = each;
+    }
+    living->count = kept;
+    if (family->ended.count) qsort(family->ended.all, family->ended.count, sizeof *ended.all, by_pid);
+    free(ended.all);
+}
+
+void forget_family(struct family *family) { free(family->living.all), free(family->ended.all); }
+
+static int holds_text(int pid, const char *name, const char *wanted) {
+    char path[48], text[1024];
+    sprintf(path, "/proc/%d/%s", pid, name);
+    int file = open(path, O_RDONLY | O_CLOEXEC);
+    long size = syscall(SYS_read, file, text, sizeof text);
+    syscall(SYS_close, file);
+    return size > 0 && memmem(text, size, wanted, strlen(wanted));
+}
+
+int is_zombie(int pid) { return holds_text(pid, "stat", ") Z "); }
+
+void mark_family(struct page *tree) {
+    struct rlimit limit;
+    getrlimit(RLIMIT_LOCKS, &limit);
+    limit.rlim_cur = tree->mark;
+    setrlimit(RLIMIT_LOCKS, &limit);
+}
+
+/* Kills all that have the tree's mark. Returns how many of them had not yet ended. */
+EXPORT int slackwater_end_family(struct page *tree) {
+    int left = 0;
+    DIR *processes = opendir("/proc");
+    for (struct dirent *entry; processes && (entry = readdir(processes));) {
+        struct rlimit limit;
+        int pid = atoi(entry->d_name);
+        if (!pid || prlimit(pid, RLIMIT_LOCKS, NULL, &limit)) continue;
+        if (limit.rlim_cur != (rlim_t)tree->mark || holds_text(pid, "cmdline", TRACKER)) continue;
+        left += !kill(pid, SIGKILL) && !is_zombie(pid);
+    }
+    if (processes) closedir(processes);
+    return left;
+}

@@ -1,0 +1,95 @@
+/* Counts the files that a task has written to a file system in memory, and has then closed.
+ *
+ * They may be renamed, rewritten or removed, and may be many, so none is followed. A task is
+ * charged for what it has closed there and not removed, but for no more than the file system has
+ * grown.
+ */
+#include "gate.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
+static int64_t used_of(struct statfs *system) {
+    return (system->f_blocks - system->f_bfree) * system->f_bsize;
+}
+
+/* Returns its size, if it counts. */
+static int64_t note_closing(int file) {
+    struct stat status;
+    struct statfs system;
+    if (!page || !page->in_task || inside) return 0;
+    int flags = syscall(SYS_fcntl, file, F_GETFL);
+    if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || syscall(SYS_fstat, file, &status)) return 0;
+    if (!S_ISREG(status.st_mode) || !status.st_nlink || !is_memory_device(page, status.st_dev)) return 0;
+    int64_t size = 512 * status.st_blocks - paid_for(page, (struct file){status.st_dev, status.st_ino});
+    if (size <= 0 || fstatfs(file, &system)) return 0;
+    for (struct written *each = page->written; each < page->written + MOST_WRITTEN; each++) {
+        int64_t device = 0;
+        if (atomic_compare_exchange_strong(&each->device, &device, status.st_dev)) {
+            char link[32];
+            sprintf(link, "/proc/self/fd/%d", file);
+            each->path[MAX(readlink(link, each->path, sizeof each->path - 1), 0)] = 0;
+            each->used_before = used_of(&system) - size;
+        } else if (device != (int64_t)status.st_dev) continue;
+        each->closed += size;
+        page->shared += size;
+        return size;
+    }
+    return 0;
+}
+
+static void charge_closing(int file) {
+    int saved = errno;
+    int64_t size = note_closing(file);
+    if (size && (credit -= size) < 0) settle(0, 0);
+    errno = saved;
+}
+
+EXPORT int close(int file) { return charge_closing(file), NEXT(close)(file); }
+EXPORT int fclose(FILE *stream) { return charge_closing(fileno(stream)), NEXT(fclose)(stream); }
+
+static void note_removal(int folder, const char *path) {
+    struct stat status;
+    if (!page || !page->written[0].device || fstatat(folder, path, &status, AT_SYMLINK_NOFOLLOW)) return;
+    for (struct written *each = page->written; each < page->written + MOST_WRITTEN; each++)
+        if (each->device == (int64_t)status.st_dev && status.st_nlink == 1)
+            each->closed -= MIN(each->closed, 512 * status.st_blocks);
+}
+
+EXPORT int unlink(const char *path) { return note_removal(AT_FDCWD, path), NEXT(unlink)(path); }
+EXPORT int remove(const char *path) { return note_removal(AT_FDCWD, path), NEXT(remove)(path); }
+EXPORT int unlinkat(int folder, const char *path, int flags) {
+    return note_removal(folder, path), NEXT(unlinkat)(folder, path, flags);
+}
+
+/* The nearest folder of its path that is still there stands for the file system. */
+static int64_t growth_of(struct written *written) {
+    char path[sizeof written->path], *slash;
+    struct statfs system;
+    struct stat status;
+    memcpy(path, written->path, sizeof path);
+    while ((slash = memrchr(path, '/', strnlen(path, sizeof path)))) {
+        *slash = 0;
+        if (!stat(path, &status) && (int64_t)status.st_dev == written->device && !statfs(path, &system))
+            return MAX(used_of(&system) - written->used_before, 0);
+    }
+    return 0;
+}
+
+/* `in_use` is what it has open or mapped, which is part of that growth, and is counted already. */
+int64_t closed_files(struct page *tree, int64_t in_use) {
+    int64_t closed = 0, growth = 0;
+    for (struct written *each = tree->written; each < tree->written + MOST_WRITTEN; each++)
+        if (each->closed > 0) closed += each->closed, growth += growth_of(each);
+    return MAX(MIN(closed, growth - in_use), 0);
+}
+
+/* What a task leaves there is its output, and the machine's. */
+void forget_closed_files(void) {
+    for (struct written *each = page->written; each < page->written + MOST_WRITTEN; each++)
+        each->device = each->closed = 0;
+}

@@ -1,0 +1,153 @@
+"""Nothing that a task starts or writes escapes its node's accounts."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from slackwater import TaskMemoryError, wait
+from slackwater.bench.audit import process_tree
+from tests.cluster.rig import MIB, Rig, eventually
+
+
+def running(word):
+    """The processes on this machine that have this in their command."""
+    found = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            found += [int(path.parent.name)] * (word.encode() in path.read_bytes())
+    return found
+
+
+@pytest.fixture
+def program(tmp_path):
+    """One that says when it is up, and then idles."""
+    yield [sys.executable, "-c", "import time; print(flush=True); time.sleep(300)", f"{tmp_path}!"]
+    for pid in running(f"{tmp_path}!"):
+        os.kill(pid, signal.SIGKILL)
+
+
+def test_a_program_in_a_session_of_its_own_ends_with_its_crashed_task(program):
+    def crash():
+        options = {"stdout": subprocess.PIPE, "start_new_session": True, "env": {}}
+        subprocess.Popen(program, **options).stdout.readline()
+        os.kill(os.getpid(), signal.SIGSEGV)
+
+    with Rig(1) as rig:
+        assert "signal 11" in str(rig.client.submit(crash).exception(120))
+        assert not running(program[-1])
+
+
+def test_a_program_ends_with_its_killed_worker(fleet, program):
+    client = fleet.start(1)
+    task = client.submit(subprocess.run, program, start_new_session=True, env={})
+    eventually(lambda: running(program[-1]))
+    fleet.processes["w0"].kill()
+    eventually(lambda: not running(program[-1]), 30)
+    assert not task.done()
+
+
+def test_a_program_is_held_to_the_cap_behind_any_number_of_zombies():
+    def run():
+        os.system("for i in $(seq 1100); do (true &); done")
+        greedy = "import time; kept = [time.sleep(.002) or b'x' * (1 << 20) for _ in range(500)]"
+        return subprocess.run([sys.executable, "-c", greedy], env={}).returncode
+
+    with Rig(1) as rig:
+        assert isinstance(rig.client.submit(run).exception(120), TaskMemoryError)
+        assert rig.client.submit(abs, -1).result(60) == 1
+
+
+def test_zombies_do_not_pile_up():
+    with Rig(1) as rig:
+        tasks = [rig.client.submit(os.system, "true &", pure=False) for _ in range(400)]
+        assert not any(rig.client.gather(tasks))
+        (worker,) = rig.pids.values()
+        eventually(lambda: len(process_tree(worker)) < 150)
+
+
+def writer(folder, keeps):
+    def write():
+        for number in range(60):
+            (path := Path(folder, str(number))).write_bytes(bytes(8 * MIB))
+            path.rename(path.with_suffix(".done")) if keeps else path.unlink()
+
+    return write
+
+
+@pytest.fixture
+def folder(tmp_path):
+    """A tmpfs that no other test fills or empties."""
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "none", tmp_path]).returncode:
+        pytest.skip("it takes root to mount a tmpfs")
+    yield tmp_path
+    subprocess.run(["umount", "-l", tmp_path], check=True)
+
+
+def test_closed_files_in_memory_count_for_as_long_as_they_exist(folder):
+    with Rig(1) as rig:
+        rig.client.submit(writer(folder, keeps=False)).result(120)
+        error = rig.client.submit(writer(folder, keeps=True)).exception(120)
+        assert isinstance(error, TaskMemoryError)
+        assert sum(each.stat().st_size for each in Path(folder).iterdir()) < rig.cap
+        assert rig.client.submit(abs, -1).result(60) == 1
+
+
+def test_large_exceptions_all_arrive_from_a_full_node_that_keeps_its_cap():
+    with Rig(1, slots=2) as rig:
+        (worker,) = rig.pids
+        blocks = rig.fill(worker, 320)
+        tasks = rig.client.map(lambda _: os.urandom(7 * MIB).decode(), range(12))
+        wait(tasks, timeout=120)
+        assert [len(each.exception().object) for each in tasks] == [7 * MIB] * 12
+        rig.check_intact(blocks)
+
+
+def test_room_is_reserved_for_many_threads_before_they_can_fill_it():
+    def grants():
+        import threading
+
+        from slackwater.system.gate_page import GATE_VARIABLE, Page
+
+        def granted():
+            return Page.from_buffer_copy(Path(os.environ[GATE_VARIABLE]).read_bytes()).limit
+
+        time.sleep(2.5)  # in which what it does not use is taken back
+        before, ready, end = granted(), threading.Barrier(33), threading.Event()
+        for _ in range(32):
+            threading.Thread(target=lambda: (ready.wait(), end.wait())).start()
+        ready.wait()
+        time.sleep(2.5)
+        after = granted()
+        end.set()
+        return before, after
+
+    with Rig(1) as rig:
+        before, after = rig.client.submit(grants).result(120)
+        assert after - before > min(2 * len(os.sched_getaffinity(0)) - 8, 20) * MIB
+
+
+@pytest.mark.xfail(strict=True, reason="the younger of two growing tasks is started again")
+@pytest.mark.filterwarnings("ignore:a task was stopped")
+def test_two_tasks_that_fit_only_one_at_a_time_each_run_once(tmp_path):
+    (ledger := tmp_path / "ledger").touch()
+
+    def grow(name):
+        with ledger.open("a") as file:
+            print(name, file=file)
+        kept = [b"x" * MIB for _ in range(90)]
+        (tmp_path / name).touch()
+        deadline = time.monotonic() + 20
+        while len(list(tmp_path.iterdir())) < 3 and time.monotonic() < deadline:
+            time.sleep(0.01)
+        return len(kept + [b"x" * MIB for _ in range(70)])
+
+    with Rig(1, slots=2) as rig:
+        tasks = [rig.client.submit(lambda: grow("a")), rig.client.submit(lambda: 0 + grow("b"))]
+        assert rig.client.gather(tasks) == [160, 160]
+    assert sorted(ledger.read_text().split()) == ["a", "b"]
