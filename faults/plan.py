@@ -82,7 +82,7 @@ MIXED = {
 # These destroy no copy, so even a result that has only one and can't be made again must survive.
 _HARMLESS = ("freeze", "cut-worker", "isolate", "cut-peers", "cut-client", "restart", "stall")
 _WITHOUT_PROXIES = ("kill", "kill", "freeze", "retire", "kill-task", "damage-spill", "restart")
-MISTAKES = ("mistake-state", "mistake-etcd")  # wrong starts, which are then put right
+MISTAKES = ("mistake-state",)  # wrong starts that serve, until they are put right
 FORGETTING = ("restart-stale", "supersede", *MISTAKES)  # may lose acknowledged work
 RESTARTING = ("restart", "damage-state", *FORGETTING)
 TAKEOVERS = {

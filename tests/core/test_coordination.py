@@ -364,6 +364,21 @@ def test_a_holder_puts_its_lease_back_only_into_a_folder_that_lacks_it(was_clear
     assert outcome(bob, 1).done
 
 
+@pytest.mark.xfail(strict=True, reason="workers remember that leases were given, but not which")
+def test_an_old_folder_keeps_the_lock_of_a_holder_that_stays_away():
+    desk = Desk()
+    desk.worker("w")
+    ann = desk.client(1)
+    desk.wait(1)
+    backup = copy.deepcopy(desk.journal)
+    assert acquire(ann, 1).done
+    old = rejoined(desk, backup, remembered(desk, "w"), recovery_wait=10.0)
+    bob = old.client(2)
+    acquire(bob, 1)
+    old.wait(20)
+    assert not getattr(outcome(bob, 1), "done", False)
+
+
 def test_a_few_workers_hear_of_each_change_at_once_and_all_soon_after():
     desk, names = Desk(), [f"w{number}" for number in range(10)]
     desk.client(2).ask("set_user", name="bob", ticket=5)  # all hear of a folder's first change

@@ -7,6 +7,7 @@ import sqlite3
 import pytest
 
 from slackwater import Queue, Variable
+from slackwater.core.state.stored import Shelf
 from tests.deploy.processes import eventually
 from tests.found.operating import Schedulers, joins, run
 
@@ -46,8 +47,10 @@ def test_an_old_folder_waits_for_the_last_leader_after_etcd_is_restored(fleet, s
     token = fleet.command("user", "add", "ann").stdout.split()[-1]
     fleet.freeze("etcd")
     shutil.copytree(fleet.folder / "etcd", fleet.folder / "backup")
-    fleet.kill(lost)
     fleet.thaw("etcd")
+    with fleet.client() as client:
+        assert joins(fleet.processes["b"], client)
+    fleet.kill(lost)
     change(fleet)
     assert fleet.command("user", "revoke", "ann").returncode == 0
     last = "a" if lost == "b" else "b"
@@ -102,26 +105,42 @@ def test_a_new_name_gives_up_on_a_lost_scheduler_which_can_follow_later(fleet, s
     check_changed(fleet)
 
 
-@pytest.mark.parametrize("copy", ["in memory", "at the standby"])
-def test_a_damaged_row_at_the_leader_is_repaired(fleet, schedulers, copy):
+NO_COPY = pytest.mark.xfail(strict=True, reason="tasks are not kept in memory as they were written")
+
+
+@pytest.mark.parametrize(
+    ("shelf", "copy"),
+    [
+        (Shelf.BATCH, "among the latest writes"),
+        (Shelf.BATCH, "at the standby"),
+        (Shelf.DATASET, "only in the state"),
+        pytest.param(Shelf.BATCH, "only in the state", marks=NO_COPY),
+    ],
+)
+def test_a_damaged_row_at_the_leader_is_repaired(fleet, schedulers, shelf, copy):
     leader, standby = "a", "b"
     client = fleet.client()
-    if copy == "at the standby":
-        client.publish_dataset("NEEDLE", name="first")
+    client.publish_dataset(client.submit(abs, -1, key="first"), name="first")
+    if copy == "among the latest writes":
+        fleet.kill("b")
+    else:
         fleet.stop("a")
         leader, standby = "b", "a"
-    else:
-        fleet.kill("b")
-        client.publish_dataset("NEEDLE", name="first")
-    assert client.get_dataset("first") == "NEEDLE"
+    if copy != "at the standby":
+        shutil.rmtree(fleet.folder / standby)
+    assert list(client.list_datasets()) == ["first"]
     with contextlib.closing(sqlite3.connect(fleet.folder / leader / "journal.sqlite")) as database:
-        garbled = "CAST(replace(blob, 'first', 'worst') AS BLOB)"
+        garbled = "CAST(blob || 'x' AS BLOB)"
         with database:
-            found = database.execute(f"UPDATE entries SET blob = {garbled} WHERE shelf = 4")
+            found = database.execute(f"UPDATE entries SET blob = {garbled} WHERE shelf = {shelf}")
         assert found.rowcount == 1
-    assert joins(schedulers.start(standby), client)
-    assert "damaged row" in fleet.log(leader)
+    joining = schedulers.start(standby)
+    eventually(lambda: "damaged" in fleet.log(leader))
+    assert "has been repaired" in fleet.log(leader)
+    assert joins(joining, client)
     client.publish_dataset(2, name="second")
     fleet.kill("a"), fleet.kill("b")
     schedulers.start(leader, "--cluster-name=second")
-    assert [fleet.client().get_dataset(name) for name in ("first", "second")] == ["NEEDLE", 2]
+    fleet.worker("w0")
+    client = fleet.client()
+    assert (client.get_dataset("first").result(60), client.get_dataset("second")) == (1, 2)

@@ -133,7 +133,12 @@ class Leading:
                 return True
         return False
 
-    async def serve(self, channel: Channel, expected: Callable[[], dict[int, int]]) -> None:
+    async def serve(
+        self,
+        channel: Channel,
+        expected: Callable[[], dict[int, int]],
+        blob_of: Callable[[int, int], bytes],
+    ) -> None:
         """`expected` gives the checksum of each literal that must have a file."""
         theirs: dict[int, int] = {}
         while isinstance(hello := await channel.receive(_FROM_STANDBY), Has):
@@ -147,6 +152,9 @@ class Leading:
             log.error("this scheduler lacks acknowledged work that %s has", hello.peer.address)
             self._parted.add(hello.peer.address)
             return channel.send(Parted())
+
+        def remembered(shelf: int, name: int) -> list[bytes]:
+            return [blob_of(shelf, name), *self._latest.blobs(shelf, name)]
 
         def hear(message: FromStandby) -> None:
             match message:
@@ -162,7 +170,7 @@ class Leading:
         self._term.joined(channel, hello.peer.address, Head(*hello.head))
         self._heirs.joined(channel, hello.peer)
         self._journal.write(self._note_heirs(), lambda: None)  # which the snapshot waits for
-        shipping = Shipping(channel, self._journal, self._peer, self._latest, theirs, expected)
+        shipping = Shipping(channel, self._journal, self._peer, remembered, theirs, expected)
         self._standbys[channel] = shipping
         self._dashboards[channel] = hello.dashboard
         self.standby_joined.set()

@@ -181,7 +181,7 @@ class Scheduler:
                 return
             if purpose is Purpose.STANDBY:
                 if self._leading and not channel.ticket:
-                    await self._leading.serve(channel, self._relay.expected)
+                    await self._leading.serve(channel, self._relay.expected, self._machine.blob_of)
                 return
             async with asyncio.timeout(HELLO_SECONDS):
                 (hello,) = await channel.receive(_HELLO)

@@ -60,14 +60,14 @@ class Shipping:
         channel: Channel,
         journal: Journal,
         leader: Peer,
-        latest: LatestRows,
+        remembered: Callable[[int, int], list[bytes]],
         theirs: dict[int, int],
         expected: Callable[[], dict[int, int]],
     ) -> None:
         """`theirs` and `expected` give literals' checksums: the standby's, and the true ones."""
         self._channel = channel
         self._journal = journal
-        self._leader, self._latest = leader, latest
+        self._leader, self._remembered = leader, remembered
         self._literals = journal.literals
         self._theirs = theirs
         self._expected = expected
@@ -154,7 +154,7 @@ class Shipping:
 
     async def _repair(self, row: DamagedRow) -> bool:
         """From memory, or else from the standby's copy. The standby then joins again."""
-        for blob in self._latest.blobs(row.shelf, row.name):
+        for blob in self._remembered(row.shelf, row.name):
             if await self._journal.repair(row, blob):
                 return True
         async with self._fetching:

@@ -23,6 +23,7 @@ from slackwater.core.scheduler.questions import Questions
 from slackwater.core.scheduler.reports import Reports
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact
+from slackwater.core.state.history import encode
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.protocol.base import Cause, Failure, session_of
 from slackwater.protocol.coordination import Process
@@ -137,6 +138,10 @@ class SchedulerMachine:
         """The checksum of each literal that has a file in the state folder, by its key."""
         results = self.cluster.results(self.engine.quota.literals())
         return {result.key: result.checksum for result in results}
+
+    def blob_of(self, shelf: int, name: int) -> bytes:
+        """What a damaged row may have held."""
+        return encode(self.durable.value_of(shelf, name))
 
     def suspects(self) -> dict[Process, list[str]]:
         """The processes that may have ended, each with the workers that can tell."""

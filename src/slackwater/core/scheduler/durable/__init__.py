@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import partial
 from itertools import chain, pairwise
 
@@ -120,6 +120,18 @@ class Durable:
                 self._engine.accounts.read_back(name, value)
             case Shelf.PAST_JOB | Shelf.PAST_DAY:
                 self._cluster.past.apply(shelf, name, value)
+
+    def value_of(self, shelf: int, name: int) -> object:
+        """What a row holds, or None if that is not kept as it was written, as tasks are not."""
+        kept: dict[int, Mapping[int, object]] = {
+            Shelf.SESSION: self.sessions,
+            Shelf.DATASET: dict(self.datasets.values()),
+            Shelf.FILE: self.files.versions,
+            Shelf.FOLDER: {0: self.folder},
+            Shelf.ITEM: self.shared.items,
+            Shelf.RECEIPT: self.shared.receipts.get(session_of(name), {}),
+        }
+        return kept.get(shelf, {}).get(name)
 
     def end_replay(self) -> None:
         """Ends the sessions that only tasks and facts mention: they had left."""
