@@ -23,7 +23,7 @@ def ana(watched):
     with Client(watched, name="ana") as client:
         client.wait_for_workers(2)
         # An earlier test's straggler may have had its worker judged slow.
-        eventually(lambda: not any(each["slow"] for each in client.ask("status")["workers"]))
+        eventually(lambda: not any(w["slow"] or w["slow_task"] for w in client.ask("workers")))
         yield client
 
 

@@ -119,7 +119,9 @@ def test_metrics_parse_and_keep_users_text(port):
 
 def test_example_alerts_use_only_real_metrics(port):
     alerts = (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()
-    served = set(re.findall(r"^slackwater_\w+", get(port, "/metrics")[1], re.MULTILINE))
+    served = set(
+        re.findall(r"^(?:# TYPE )?(slackwater_\w+)", get(port, "/metrics")[1], re.MULTILINE)
+    )
     used = set(re.findall(r"slackwater_\w+", alerts))
     assert used and used <= served
 

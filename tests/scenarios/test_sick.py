@@ -42,7 +42,28 @@ def test_a_worker_whose_task_took_100_times_as_long_gets_no_other_and_is_named()
         said.append(main_cause(reports.report(next(iter(stage.cluster.jobs))))[1])
 
     assert seconds_of(stage, program) < 12.5
-    assert len(said) == 2 and all("w3" in each and "its tasks take 9" in each for each in said)
+    remark, summary = said
+    assert "w3" in remark and "one task there took 9" in remark
+    assert "one task on w3, which took 9" in summary
+
+
+def test_a_worker_is_called_slow_by_its_second_slow_task_and_not_by_one_long_task():
+    def called_slow(stage):
+        return [each.name for each in stage.scheduler.machine.reports.status().workers if each.slow]
+
+    def program(client):
+        seconds = [6.0 if at == 40 else 0.15 for at in range(60)]
+        yield from shapes.finish(client, [client.task("fit", seconds=each) for each in seconds])
+        assert slow_names(stage) and not called_slow(stage)
+        yield from shapes.flat(client, 120, 0.15)
+        said = [text for job in stage.cluster.jobs.values() for text in job.slowed_by.values()]
+        assert len(said) == 1 and said[0].startswith("one task on")
+
+    seconds_of(stage := warmed(3), program)
+    stage = warmed(4)
+    stage.cause.slow_tasks("w3", 100)
+    stage.add_client(lambda client: shapes.flat(client, 1500, 0.1))
+    assert stage.run_until(lambda: called_slow(stage) == ["w3"], within=45.0)
 
 
 def test_a_worker_that_recovers_gets_its_share_back():

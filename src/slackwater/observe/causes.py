@@ -64,7 +64,8 @@ def elapsed_by_cause(report: Report) -> dict[str, float]:
     seconds["narrow"], seconds["restarts"] = seconds["narrow"] - late, seconds["restarts"] + late
     if seconds["restarts"] > seconds["memory"] / 2:  # those waits led up to the restarts
         seconds["restarts"] += seconds.pop("memory")
-    if (slowest := _decisive(report)) and slowest > seconds["narrow"]:
+    # More slots would shorten a job whose other tasks are most of its work.
+    if (slowest := _decisive(report)) > seconds["narrow"] and 2 * slowest >= in_tasks:
         moved = min(slowest - seconds["narrow"], seconds["running"])
         seconds["narrow"], seconds["running"] = (
             seconds["narrow"] + moved,

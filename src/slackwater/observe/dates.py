@@ -42,6 +42,8 @@ def period_asked(
         if not on.lower().endswith("ago"):  # as in "last 7 days"
             return start, None
         return _period(datetime.fromtimestamp(start, zone).date().isoformat(), present)
+    if start is not None and (clock := _CLOCK.search(" ".join(on.lower().split()))):
+        return start, start + (1 if clock[3] else 60 if clock[2] else 3_600)  # all of "10:14"
     if start is not None and end is not None and start > end and _CLOCK.match(until.lower()):
         end = _period(f"today {until}", present)[1]  # which is still to come
     if start is not None and end is not None and start > end:

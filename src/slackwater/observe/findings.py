@@ -133,6 +133,9 @@ def _slow_machines(workers: list[WorkerView]) -> list[str]:
     ]
     if others := list(by_machine)[MOST_REASONS:]:
         lines.append(f"Slow too: {count_text(len(others), 'more machine')}, first {others[0]}.")
+    for worker in [each for each in workers if each.slow_task > 1][:MOST_REASONS]:
+        took = f"one task there took {worker.slow_task:.0f} times as long as those like it"
+        lines.append(f"{worker.name} is given less work for now: {took}.")
     return lines
 
 

@@ -25,6 +25,7 @@ class Sample(msgspec.Struct, gc=False):
     for_memory: float
     for_disk: float
     for_copies: float
+    slots: int  # that the cluster has
 
 
 class History:
@@ -34,8 +35,9 @@ class History:
 
     def record(self, status: Status) -> None:
         if not self._detailed and status.started < status.time:
-            self._detailed.append(_sample(status.started, Totals()))
-        self._detailed.append(_sample(status.time, status.totals))
+            self._detailed.append(_sample(status.started, Totals(), 0))
+        slots = sum(worker.slots for worker in status.workers)
+        self._detailed.append(_sample(status.time, status.totals, slots))
         while status.time - self._detailed[0].time > DETAILED_SECONDS:
             aged = self._detailed.popleft()
             if not self._coarse or aged.time - self._coarse[-1].time >= COARSE_SECONDS:
@@ -46,9 +48,10 @@ class History:
         return list(takewhile(lambda sample: sample.time > time, newest_first))[::-1]
 
 
-def _sample(time: float, totals: Totals) -> Sample:
+def _sample(time: float, totals: Totals, slots: int) -> Sample:
     return Sample(
         *(time, totals.tasks_finished, totals.bytes_copied, totals.bytes_exchanged),
         *(totals.bytes_spilled, totals.bytes_read_back, totals.slot_seconds_running),
         *(totals.slot_seconds_memory, totals.slot_seconds_disk, totals.slot_seconds_copies),
+        slots,
     )

@@ -84,13 +84,15 @@ def errors(job: JobView) -> list[JobError]:
 
 
 def errors_text(job: JobView, first: JobError) -> str:
+    raised = max(job.failed - first.followed, 1)  # that one may be another job's
+    rest = f"{count_text(first.followed, 'task')} could not run, because " * bool(first.followed)
     if not first.others:
-        what = f"{job.failed:,} tasks failed, first" if job.failed > 1 else "A task failed,"
-        return f"{what} {first.task}: {first.text}"
+        what = f"{raised:,} tasks failed, first" if raised > 1 else "a task failed,"
+        return f"{rest}{what if rest else what.capitalize()} {first.task}: {first.text}"
     found = errors(job)
     listed = "; ".join(f"{each.task}: {each.text}" for each in found[:MOST_LISTED_ERRORS])
     more = "; and more" * (len(found) > MOST_LISTED_ERRORS)
-    return f"{job.failed:,} tasks failed, with different errors. {listed}{more}"
+    return f"{rest}{max(raised, len(found)):,} tasks failed, with different errors. {listed}{more}"
 
 
 def failed_text(error: JobError) -> str:

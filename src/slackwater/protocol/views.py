@@ -53,6 +53,9 @@ class WorkerView(Struct):
     unclaimed: int = 0  # bytes that this state folder does not know, kept for a while
     silent: float = 0.0  # seconds since its last heartbeat, if that is overdue
     slow: str = ""  # what is much slower there than on most workers, if anything
+    slow_task: float = (
+        0.0  # times as long as its siblings that one took, if that alone sidelines it
+    )
 
 
 class LostWorker(Struct):
@@ -83,6 +86,7 @@ class JobError(Struct):
     tasks: int = 1  # that failed with it, or because an input did
     similar: int = 0  # further ones, whose error has its class and line but another text
     others: list[JobError] = []
+    followed: int = 0  # in the first: the job's tasks that could not run, since an input failed
 
 
 class TaskTime(Struct):
@@ -137,7 +141,7 @@ class ResultView(Struct):
     size: int
     copies: int
     waiters: int
-    reads: int = 0  # tasks that have taken it or are to, of any job
+    reads: int = 0  # tasks of any job that took it, and no longer wait
 
 
 class Decision(Struct):

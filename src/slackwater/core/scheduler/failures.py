@@ -84,7 +84,7 @@ class Failures:
         """An active task fails with its input. After a restart that is worked out again."""
         if not self._spared(task, failure, own=False):
             self._facts.assume(task.result, Fact.FAILED, failure)
-            self._enter_failed(task, failure)
+            self._enter_failed(task, failure, own=False)
 
     def inherit_cancellation(self, task: Task) -> None:
         failure = next(filter(None, (dep.cancelled for dep in task.deps)), None)
@@ -234,9 +234,9 @@ class Failures:
             return False
         return True
 
-    def _enter_failed(self, task: Task, failure: Failure) -> None:
+    def _enter_failed(self, task: Task, failure: Failure, own: bool = True) -> None:
         self._cluster.strike_all(task.result)
-        self._report(task, failure)
+        self._report(task, failure, own)
         self._states.fail(task)
         for result in task.results:
             self._spread_from(result, failure)
@@ -247,12 +247,12 @@ class Failures:
         if result.dependents:
             self.spreading.append((iter(result.dependents[:]), result, failure))
 
-    def _report(self, task: Task, failure: Failure) -> None:
+    def _report(self, task: Task, failure: Failure, own: bool = True) -> None:
         """What has finished once ends no job until that reaches a new task, or its client."""
         if task.has_finished:
             return
         job = task.group.job
         is_first = not job.outcome
-        note_failure(self._cluster, job, failure)
+        note_failure(self._cluster, job, failure, own)
         if is_first:
             self.report_job(job, failure)

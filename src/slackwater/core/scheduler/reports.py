@@ -271,13 +271,15 @@ class Reports:
             health.unclaimed,
             silent,
             worker.slowness_text,
+            worker.slow.tasks if worker.slow and worker.one_slow_task else 0.0,
         )
 
     @staticmethod
     def _result_view(result: Result) -> views.ResultView:
         user, copies = result.group.session.user, len(result.holders or ())
         waiters = result.waiter_count
-        return views.ResultView(result.name, user, result.size, copies, waiters, result.reads)
+        reads = max(result.reads - waiters, 0)
+        return views.ResultView(result.name, user, result.size, copies, waiters, reads)
 
 
 class _Search:

@@ -108,8 +108,7 @@ class Transitions:
     def wait(self, task: Task, idle_inputs: list[Task]) -> None:
         """An idle task is needed. Those of its inputs that are idle too are added to the list."""
         task.state = _TO[WAITING][task.state]
-        task.group.active += 1
-        task.group.job.active += 1
+        _activate(task)
         task.unchecked = len(task.deps)
         awaited, doomed = None, False
         for dep in task.deps:
@@ -137,8 +136,7 @@ class Transitions:
     def wait_again(self, task: Task) -> None:
         """A task that keeps its inputs starts over, by having them checked."""
         if task.state == DONE:
-            task.group.active += 1
-            task.group.job.active += 1
+            _activate(task)
         self.set_aside(task, WAITING)
         task.unchecked = len(task.deps)
         self.unchecked.append(task)
@@ -309,10 +307,17 @@ class Transitions:
         job.active -= 1
         if task.state >= RESERVING:
             job.runnable -= 1
-        if not job.active:
+        if not (job.active or job.is_redoing):
             job.ended = self._cluster.now
 
     def _wake_crowd(self, waiters: list[Task]) -> Chore:
         for piece in consume(waiters):
             self.crowd.extend(piece)
             yield
+
+
+def _activate(task: Task) -> None:
+    job = task.group.job
+    job.is_redoing = task.made and (job.is_redoing if job.active else job.finished >= job.received)
+    task.group.active += 1
+    job.active += 1

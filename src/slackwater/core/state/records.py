@@ -265,6 +265,7 @@ class Job:
     runnable: int = 0  # reserving, queued or running
     live: int = 0
     ended: float = 0.0
+    is_redoing: bool = False  # it had ended, and only makes results again; that adds no time to it
     outcome: str = ""  # "failed" or "cancelled"
     failed: int = 0  # tasks
     error: JobError | None = None
@@ -373,6 +374,7 @@ class Worker:
     slow: Slowness | None = None  # see `core.state.speeds`, which keeps the next two as well
     pace: float = 1.0  # its latest tasks' time over their siblings',
     pace_lapses: float = 0.0  # and until when that is held against it
+    one_slow_task: bool = False  # is all that its pace rests on, so the task may be to blame
     computing: float = 0.0  # the share of its running tasks that lately wanted a core
     fetched_far: bool = False  # from another machine, so its network rate is that of the link
     seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
@@ -399,8 +401,11 @@ class Worker:
 
     @property
     def slowness_text(self) -> str:
-        is_cpu = self.slow and self.slow.tasks > 1 and self.computing > 0.5
-        return f"its CPU is slow or shared: {self.slow}" if is_cpu else str(self.slow or "")
+        slow = self.slow._replace(tasks=1.0) if self.slow and self.one_slow_task else self.slow
+        if slow is None or max(slow) == 1:
+            return ""
+        is_cpu = slow.tasks > 1 and self.computing > 0.5
+        return f"its CPU is slow or shared: {slow}" if is_cpu else str(slow)
 
     @property
     def stored(self) -> int:

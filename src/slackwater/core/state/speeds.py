@@ -31,7 +31,7 @@ DELIVERING, DELIVERY_SECONDS = 1 / 4, 1.0
 RECENT_SECONDS = 5.0  # before a machine's latest disk rate, in which its others are as good
 NOISE_SECONDS = 0.01  # of any task's time
 LEAST_SIBLINGS = 8  # that have finished, before a task is compared with them
-UNHEARD_OF = 10  # times the longest of its siblings, at which one task is evidence enough
+UNHEARD_OF = 10  # times the longest of its siblings, at which one task keeps others from its worker
 MOST_SURPRISE = 8  # that any other task counts for, so that two stragglers condemn no worker
 LAPSE_SECONDS_A_TIME, MOST_LAPSE_SECONDS = 4.0, 120.0  # the slower a rate, the later it is retried
 REVIEW_SECONDS = 0.5
@@ -189,7 +189,14 @@ class Speeds:
             group.longest = seconds
         if group.report.tasks >= LEAST_SIBLINGS and seconds + group.seconds > 2 * NOISE_SECONDS:
             times = pace = (seconds + NOISE_SECONDS) / (group.seconds + NOISE_SECONDS)
-            if seconds < UNHEARD_OF * (longest + NOISE_SECONDS):
+            is_unheard_of = seconds >= UNHEARD_OF * (longest + NOISE_SECONDS)
+            is_second = worker.one_slow_task and times >= SLOW_TASKS * self._typical
+            was_slow = is_second or worker.pace >= SLOW_TASKS * self._typical
+            worker.one_slow_task = is_unheard_of and not was_slow
+            if worker.one_slow_task and len(named := group.job.slowed_by) < MOST_NAMED:
+                took = f"took {times:.0f} times as long as those like it"
+                named.setdefault(worker.host, f"one task on {worker.name}, which {took}")
+            if not (is_unheard_of or is_second):
                 # A geometric mean, which one ordinary task brings most of the way back.
                 pace = min(worker.pace * min(times / worker.pace, MOST_SURPRISE) ** 0.25, 2 * times)
             worker.pace, worker.pace_lapses = pace, self._cluster.now + 2 * seconds
@@ -243,7 +250,9 @@ class Speeds:
             self._tell_jobs()
 
     def _tell_jobs(self) -> None:
-        slow = {w.host: f"{w.name} on {w.host}: {w.slowness_text}" for w in self.slow}
+        slow = {
+            w.host: f"{w.name} on {w.host}: {w.slowness_text}" for w in self.slow if w.slowness_text
+        }
         for job in (job for job in self._cluster.jobs.values() if job.runnable):
             job.slowed_by = dict(islice((job.slowed_by | slow).items(), MOST_NAMED))
 

@@ -9,9 +9,10 @@ const SHORTEST_GAP = 1.9; // workers report twice a second, so shorter steps wou
 const perSecond = (bytes) => `${size(bytes)}/s`;
 
 // Each series is [field of a sample, label, colour]. The axis reaches at least `least`.
+// Late reports can pile up in one step, so a rate is held to the samples' field `most`.
 const CHARTS = [
   {
-    title: "Slots", format: count, least: 1,
+    title: "Slots", format: count, least: 1, most: "slots",
     series: [
       ["running", "running", "running"], ["for_memory", "for memory", "memory"],
       ["for_disk", "for disk", "disk"], ["for_copies", "for copies", "copies"],
@@ -56,16 +57,17 @@ function thinned(history, start, gap) {
   return kept.reverse();
 }
 
-function rates(samples, field) {
+function rates(samples, field, most) {
   return samples.slice(1).map((sample, index) => {
     const before = samples[index];
     const rate = Math.max(0, sample[field] - before[field]) / (sample.time - before.time);
-    return { from: before.time, to: sample.time, rate };
+    const limit = most ? Math.max(before[most], sample[most]) : Infinity;
+    return { from: before.time, to: sample.time, rate: Math.min(rate, limit) };
   });
 }
 
-function drawPanel({ canvas, legend, series, format, least }, samples, end, span) {
-  const lines = series.map(([field, label, colour]) => ({ label, colour, steps: rates(samples, field) }));
+function drawPanel({ canvas, legend, series, format, least, most }, samples, end, span) {
+  const lines = series.map(([field, label, colour]) => ({ label, colour, steps: rates(samples, field, most) }));
   update(
     legend,
     lines.map(({ label, colour, steps }) =>

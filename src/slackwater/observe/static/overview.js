@@ -81,7 +81,8 @@ function drawJobs(jobs, notes) {
   const button = byId("all-jobs");
   button.hidden = !everyJob && shown.length === jobs.length;
   button.textContent = everyJob ? "Show fewer" : `Show ${jobs.length - shown.length} more`;
-  const lines = (texts, className) => texts.map((text) => element("span", { className }, keyText(text)));
+  const shortened = (text) => text.replace(/^.*?(: |$)/s, keyText); // an error's own text follows its key
+  const lines = (texts, className) => texts.map((text) => element("span", { className }, shortened(text)));
   const said = ({ id }) => [...lines(notes[id].faults, "error"), ...lines(notes[id].remarks, "remark-line")];
   const bar = (job) => [
     element("progress", { className: job.state, max: 1, value: job.done, ariaLabel: "Work done" }),

@@ -110,10 +110,15 @@ function lookForLeader() {
   say(NOT_ANSWERING + offer, true, ...standbys.map(button));
 }
 
+function refuse(text) {
+  say(text, true);
+  main.hidden = true;
+}
+
 async function tryRefresh() {
-  // A frozen scheduler keeps its connections open, and is replaced before they time out.
-  const overdue = standbys.length && setInterval(lookForLeader, 3 * POLL_MS);
-  await refresh().catch((error) => (error instanceof Refusal ? say(error.message, true) : lookForLeader()));
+  // A frozen scheduler keeps its connections open, so they take long to time out.
+  const overdue = setInterval(lookForLeader, 3 * POLL_MS);
+  await refresh().catch((error) => (error instanceof Refusal ? refuse(error.message) : lookForLeader()));
   clearInterval(overdue);
 }
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from slackwater.config.limits import HEARTBEAT_SECONDS
-from slackwater.core.scheduler.accounts.jobs import is_running
+from slackwater.core.scheduler.accounts.jobs import is_timed
 from slackwater.core.scheduler.accounts.timelines import Timelines
 from slackwater.core.state.records import Group, Job
 from slackwater.core.state.stored import StoredAccount
@@ -92,8 +92,8 @@ class Account:
         return StoredAccount(
             job=job.id,
             started=job.started,
-            until=now if is_running(job) else job.ended,
-            running=is_running(job),
+            until=now if is_timed(job) else job.ended,
+            running=is_timed(job),
             received=job.received,
             finished=job.finished,
             outcome=job.outcome,
@@ -136,5 +136,5 @@ class Account:
     def _span(self, began: float, ended: float) -> tuple[float, float]:
         """In seconds since the job started. Its timeline ends when it does."""
         job = self.job
-        last = math.inf if is_running(job) else job.ended
+        last = math.inf if is_timed(job) else job.ended
         return max(min(began, last) - job.started, 0.0), min(ended, last) - job.started

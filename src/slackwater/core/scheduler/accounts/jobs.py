@@ -24,13 +24,19 @@ def is_running(job: Job) -> bool:
     return bool(job.active or (job.live and not job.outcome and job.received < job.declared))
 
 
-def note_failure(cluster: Cluster, job: Job, failure: Failure) -> None:
+def is_timed(job: Job) -> bool:
+    """Whether its time is still growing."""
+    return is_running(job) and not job.is_redoing
+
+
+def note_failure(cluster: Cluster, job: Job, failure: Failure, own: bool = True) -> None:
     if not job.outcome or not (job.error or failure.cause is Cause.CANCELLED):
         cluster.turned[job] = None
     if failure.cause is not Cause.CANCELLED:
         job.failed += 1
         cluster.totals.jobs_failed += job.error is None
         job.error = with_error(job.error, failure)
+        job.error.followed += not own
     if job.number and not job.outcome:
         job.outcome = "cancelled" if failure.cause is Cause.CANCELLED else "failed"
 
@@ -59,7 +65,7 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
     state = "running" if running else "failed" if error else outcome
     return JobView(
         *(job.id, job.name, job.session.user, state, job.started),
-        max((cluster.now if running else job.ended) - job.started, 0.0),
+        max((cluster.now if running and not job.is_redoing else job.ended) - job.started, 0.0),
         total,
         total if state == "finished" else min(job.finished, total),
         job.held,

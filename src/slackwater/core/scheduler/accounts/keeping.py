@@ -55,6 +55,7 @@ class Accounts:
         self._silence = silence
         self._on_silent = Counter[Job]()  # tasks, at the last cycle
         self._seceded = Counter[Job]()  # likewise; these want no slot
+        self._paused_slots = 0  # likewise
         self._accounts: dict[Job, Account] = {}
         self._running: list[Account] = []  # at the last look
         self._unbooked: dict[int, GroupTime] = {}  # all workers' since then, by group
@@ -140,7 +141,9 @@ class Accounts:
         for worker in list(takewhile(lambda each: each.time < long_ago, cluster.lost.values())):
             del cluster.lost[worker.name]
         self._on_silent, self._seceded = Counter(), Counter()
+        self._paused_slots = 0
         for each in cluster.workers.values() if self._running else ():
+            self._paused_slots += each.slots if each.health.paused else 0
             if each.assigned and self._silence(each) > OVERDUE_SECONDS:
                 self._on_silent.update(task.group.job for task in each.assigned.values())
             if each.seceded:
@@ -217,6 +220,10 @@ class Accounts:
         self._running = list(map(self.account, running))
         for account, (job, wanted) in zip(self._running, wants.items(), strict=True):
             held_back = wanted - min(ready[job], slots) + paced.get(job.session, 0)
+            # It may wait for any paused slot, though it is charged only its share of each below.
+            held_back += min(
+                wanted, round(self._paused_slots * (1 - wanted / max(demand, slots, 1)))
+            )
             contested = max(min(wanted, demand - slots), 0)
             streaming = slots - wanted if job.received < job.declared else 0
             silent = self._on_silent.get(job, 0)

@@ -113,7 +113,7 @@ class Outlook:
 def _work(job: Job, cluster: Cluster) -> tuple[float, list[tuple[float, float]]]:
     """Slot-seconds in finished tasks; and for each group, its tasks left and the seconds of each.
 
-    One with no finished task is taken to be like the job's costliest so far, by slot time.
+    None are given while a group that has work left has no finished task to go by.
     """
     costs: dict[Group, float] = {}
     for group in job.groups.values():
@@ -125,12 +125,13 @@ def _work(job: Job, cluster: Cluster) -> tuple[float, list[tuple[float, float]]]
             costs[group] = max(report.seconds / report.runs, with_waits)
     if not (spent := sum(group.report.runs * each for group, each in costs.items())):
         return 0.0, []
-    usual = costs[max(costs, key=lambda group: group.report.runs * costs[group])]
     to_do = [
-        (float(group.active), costs.get(group, usual))
+        (float(group.active), costs.get(group, 0.0))
         for group in job.groups.values()
         if group.active and not ((task := cluster.tasks.get(group.last_key)) and task.exchange)
     ]
+    if not all(each for _, each in to_do):
+        return spent, []
     if (unsent := job.declared - job.received) > 0:
         to_do.append((unsent, spent / sum(group.report.tasks for group in costs)))
     return spent, to_do
