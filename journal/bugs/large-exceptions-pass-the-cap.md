@@ -10,4 +10,4 @@ Status: fixed
   until its next order, by when the worker has measured itself.
 - **Cost:** Results may be spilled to make room for an exception.
 - **Test:**
-  `tests/cluster/test_strays.py::test_large_exceptions_all_arrive_from_a_full_node_that_keeps_its_cap`
+  `tests/cluster/test_strays.py::test_a_large_exception_is_granted_room_for_the_workers_copies_of_it`

@@ -13,6 +13,7 @@ Status: fixed
   aside: it goes off the record, so the cluster carries on, but it stays on disk and is offered
   again once it can be read (`core/worker/rereading.py`). A section that fails its checksum now has
   its whole block checked, which tells the two apart.
+  What can't be made again is awaited for 5 minutes more, and then fails until the copy is back.
 - **Cost:** A sector that is bad for good costs 20 s before its result is made again.
 - **Test:**
   `tests/found/test_read_error_deletes_last_copy.py::test_spilled_results_outlast_a_moment_of_read_errors`,

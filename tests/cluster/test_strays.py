@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -12,6 +13,7 @@ import pytest
 
 from slackwater import TaskMemoryError, wait
 from slackwater.bench.audit import process_tree
+from slackwater.system.gate_page import GATE_VARIABLE, Page
 from tests.cluster.rig import MIB, Rig, eventually
 
 
@@ -45,7 +47,7 @@ def test_a_program_in_a_session_of_its_own_ends_with_its_crashed_task(program):
 
 def test_a_program_ends_with_its_killed_worker(fleet, program):
     client = fleet.start(1)
-    task = client.submit(subprocess.run, program, start_new_session=True, env={})
+    task = client.submit(subprocess.run, program, stdout=subprocess.DEVNULL, env={})
     eventually(lambda: running(program[-1]))
     fleet.processes["w0"].kill()
     eventually(lambda: not running(program[-1]), 30)
@@ -108,28 +110,28 @@ def test_large_exceptions_all_arrive_from_a_full_node_that_keeps_its_cap():
         rig.check_intact(blocks)
 
 
+def test_a_large_exception_is_granted_room_for_the_workers_copies_of_it():
+    with Rig(1) as rig:
+        gate = rig.client.submit(lambda: os.environ[GATE_VARIABLE]).result(60)
+        rig.client.submit(lambda: os.urandom(7 * MIB).decode()).exception(60)
+        root = Page.from_buffer_copy(Path(gate).read_bytes()).members[0]
+        assert root.least - root.resident >= 3 * 7 * MIB
+
+
 def test_room_is_reserved_for_many_threads_before_they_can_fill_it():
-    def grants():
-        import threading
-
-        from slackwater.system.gate_page import GATE_VARIABLE, Page
-
-        def granted():
-            return Page.from_buffer_copy(Path(os.environ[GATE_VARIABLE]).read_bytes()).limit
-
-        time.sleep(2.5)  # in which what it does not use is taken back
-        before, ready, end = granted(), threading.Barrier(33), threading.Event()
+    def spare():
+        ready, end = threading.Barrier(33), threading.Event()
         for _ in range(32):
             threading.Thread(target=lambda: (ready.wait(), end.wait())).start()
         ready.wait()
-        time.sleep(2.5)
-        after = granted()
+        time.sleep(2.5)  # in which a grant that is only unused would be taken back
+        page = Page.from_buffer_copy(Path(os.environ[GATE_VARIABLE]).read_bytes())
         end.set()
-        return before, after
+        return page.limit - page.members[0].touched
 
     with Rig(1) as rig:
-        before, after = rig.client.submit(grants).result(120)
-        assert after - before > min(2 * len(os.sched_getaffinity(0)) - 8, 20) * MIB
+        least = min(2 * len(os.sched_getaffinity(0)) - 8, 20) * MIB
+        assert rig.client.submit(spare).result(120) > least
 
 
 @pytest.mark.xfail(strict=True, reason="the younger of two growing tasks is started again")

@@ -134,10 +134,11 @@ class Spilled(Message):
 
 
 class Damaged(Message):
-    """A copy failed its checksum or could not be read, and is gone."""
+    """A copy failed its checksum or could not be read, and is off the record."""
 
     key: int
     copy: int
+    may_return: bool = False  # it is kept, and will be announced once it can be read
 
 
 class WorkerWelcome(Message):

@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
+from itertools import chain
 
 import xxhash
 
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.tuning import RETURN_SECONDS
+from slackwater.core.scheduler.tuning import HOPELESS_SECONDS, RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
 from slackwater.core.state.stored import Shelf, StoredWorker
@@ -41,6 +42,7 @@ class Absences:
         self.stored: dict[int, StoredWorker] = {}
         self._cluster = cluster
         self._absent: dict[str, Absence] = {}  # by name
+        self._unreadable: dict[str, Absence] = {}  # likewise, but only these copies are away
         self._listened = 0.0
 
     def joined(self, worker: Worker) -> None:
@@ -56,6 +58,11 @@ class Absences:
         has_ended = worker.name in self._cluster.drained
         self._absent[worker.name] = Absence(_stored(worker), copies, self._listened, has_ended)
 
+    def set_aside(self, worker: Worker, result: Result) -> None:
+        """Its disk may give this back. A bad sector never will, so that wait has an end."""
+        absence = self._unreadable.setdefault(worker.name, Absence(_stored(worker), {}, 0.0))
+        absence.copies[result.key], absence.since = result.checksum, self._listened
+
     def restarted(self) -> None:
         """At the end of recovery. A worker that is not back may have any result that is needed."""
         cluster = self._cluster
@@ -69,7 +76,7 @@ class Absences:
         """A worker that may be back with this result. `last` is the previous answer."""
         if last is not None and last.copies and self._absent.get(last.worker.name) is last:
             return last
-        key, absences = result.key, self._absent.values()
+        key, absences = result.key, chain(self._absent.values(), self._unreadable.values())
         return next((each for each in absences if each.copies.get(key) == result.checksum), None)
 
     def larger(self, cap: int, names: list[str]) -> Absence | None:
@@ -100,6 +107,8 @@ class Absences:
 
     def tick(self, listened: float) -> None:
         self._listened += listened
+        lately, earlier = self._listened - HOPELESS_SECONDS, self._unreadable.items()
+        self._unreadable = {name: each for name, each in earlier if each.since > lately}
         if not self._absent:
             return
         cluster, find, left = self._cluster, self._cluster.result, chores.TASKS_AT_ONCE

@@ -133,7 +133,10 @@ class Claims:
         self._postponed = [(w, h) for w, h in self._postponed if w is not worker or h.key != key]
         result = worker.held.get(key)
         if result is not None and result.holders and result.holders[worker] == damaged.copy:
-            self.lose(result, worker, "its copy on disk was damaged")
+            if damaged.may_return:
+                self._failures.absences.set_aside(worker, result)
+            fault = "can't be read" if damaged.may_return else "was damaged"
+            self.lose(result, worker, f"its copy on disk {fault}")
 
     def lose(self, result: Result, worker: Worker, reason: str) -> None:
         """One copy is gone. If it was the last, the result is made again."""

@@ -20,6 +20,7 @@ from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.observing import Sighting
+from slackwater.protocol.pauses import HUNG_DISK
 from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
 
@@ -428,4 +429,5 @@ class Worker:
     def worth_waiting_for(self) -> bool:
         """Open, or paused only until its disk catches up."""
         is_barred = self.retiring or self.shunned or self.is_taken_by_strays
-        return self.alive and not (is_barred or self.health.out_of_room)
+        is_stuck = self.health.out_of_room or self.health.paused == HUNG_DISK
+        return self.alive and not (is_barred or is_stuck)

@@ -118,7 +118,7 @@ class Rereading:
         store = self._store
         self._aside[copy] = store.now, store.now
         copy.pins += 1
-        store.damaged(copy)
+        store.damaged(copy, may_return=True)
 
     def _take_back(self, copy: Copy, is_whole: bool) -> None:
         store, other = self._store, self._store.copies.get(copy.key)

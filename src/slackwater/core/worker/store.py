@@ -168,9 +168,9 @@ class Store(Spilling):
         else:
             self.damaged(copy)
 
-    def damaged(self, copy: Copy) -> None:
+    def damaged(self, copy: Copy, may_return: bool = False) -> None:
         if copy.number:
-            self.outbox.append(link.Damaged(copy.key, copy.number))
+            self.outbox.append(link.Damaged(copy.key, copy.number, may_return))
         self.delete(copy)
 
     def damaged_on_disk(self, copy: Copy) -> None:
