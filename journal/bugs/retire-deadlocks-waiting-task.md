@@ -9,6 +9,7 @@ Status: fixed
   worker to go back to work.
 - **Cause:** `core/replicas/orders.py` (`_is_stuck`) counts any task on the worker as progress, even
   one that only waits, before it asks whether anyone is staying.
-- **Fix:** A task that has seceded counts as progress only while another worker is staying.
+- **Fix:** A task that has seceded counts as progress only while another worker is staying, and
+  no task waits for this one by name.
 - **Cost:** none
 - **Test:** `tests/found/test_retire_deadlocks_waiting_task.py::test_a_retirement_that_cannot_finish_gives_the_worker_back`

@@ -12,7 +12,7 @@ from tests.deploy.processes import eventually
 
 
 def freeze_the_only_holder(fleet):
-    client = fleet.start(2, "--worker-timeout=2")
+    client = fleet.start(2, "--policies=none")
     model = client.submit(os.urandom, 50_000, pure=False, workers=["w0"], allow_other_workers=True)
     expected = model.result(60)
     (holder,) = holders(client, model)
@@ -56,7 +56,7 @@ def fit(folder):
 
 
 def test_a_second_run_never_replaces_the_original_that_was_copied_to_its_worker(fleet):
-    client = fleet.start(1, "--worker-timeout=2")
+    client = fleet.start(1, "--policies=none")
     model = client.submit(fit, str(fleet.folder))
     expected = model.result(60)
     fleet.worker("w1", slots=2, machine=1)

@@ -65,7 +65,7 @@ def test_a_thawed_run_leaves_its_successors_file_alone(fleet, where):
     assert path.read_text() == "whole"
     # The task thaws first, so neither its worker nor the guard can be what holds it.
     for pid in descendants(fleet.processes["w0"].pid):
-        if Path(f"/proc/{pid}/comm").read_text() != "slackwater-guar\n":
+        if proc(pid, "comm") not in ("slackwater-guar\n", ""):
             os.kill(pid, signal.SIGCONT)
     assert client.submit(time.sleep, 0.5).result(60) is None
     fleet.thaw("w0")
@@ -90,22 +90,26 @@ def test_a_held_child_does_not_go_on_when_its_worker_is_killed(fleet):
     _, future, path = start_writer(fleet, "child")
     fleet.cut("w0")
     future.result(60)
-    tree = [Path(f"/proc/{pid}/cmdline") for pid in descendants(fleet.processes["w0"].pid)]
-    (child,) = [each for each in tree if str(path).encode() in each.read_bytes()]
+    tree = descendants(fleet.processes["w0"].pid)
+    children = [pid for pid in tree if str(path) in proc(pid, "cmdline")]
     fleet.processes["w0"].kill()
     try:
-        eventually(lambda: path.read_text() != "whole" or has_ended(child))
+        eventually(lambda: path.read_text() != "whole" or not any(map(is_alive, children)))
         assert path.read_text() == "whole"
     finally:
-        if not has_ended(child):
-            os.kill(int(child.parent.name), signal.SIGKILL)
+        for pid in filter(is_alive, children):
+            os.kill(pid, signal.SIGKILL)
 
 
-def has_ended(command_line):
+def is_alive(pid):
+    return bool(proc(pid, "cmdline"))
+
+
+def proc(pid, name):
     try:
-        return not command_line.read_bytes()
+        return Path(f"/proc/{pid}/{name}").read_text()
     except OSError:
-        return True
+        return ""
 
 
 def count_starts(folder):
@@ -117,8 +121,7 @@ def count_starts(folder):
 
 
 def is_held(fleet):
-    stats = (Path(f"/proc/{pid}/stat") for pid in descendants(fleet.processes["w0"].pid))
-    return any(stat.read_text().rpartition(")")[2].split()[0] == "T" for stat in stats)
+    return any(") T " in proc(pid, "stat") for pid in descendants(fleet.processes["w0"].pid))
 
 
 def test_a_task_that_is_held_while_the_scheduler_is_away_goes_on_and_is_not_repeated(fleet):

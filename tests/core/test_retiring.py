@@ -5,6 +5,7 @@ from core.desk import Desk
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
 from slackwater.protocol import workers
 from slackwater.protocol.base import basis_of
+from slackwater.protocol.clients import Options
 
 
 def test_a_restarted_scheduler_tells_a_drained_worker_from_a_lost_one():
@@ -44,3 +45,16 @@ def test_the_last_worker_to_be_stopped_finishes_its_task_first():
     desk.handle(WorkerSpoke("a", [workers.Done(key, 1, 10_000, 7, basis_of([]), 10.0)]))
     desk.wait(1)
     assert desk.heard("a", workers.Stop)
+
+
+def test_a_retirement_is_given_up_if_a_waiting_tasks_child_can_run_nowhere_else():
+    desk = Desk()
+    desk.worker("a")
+    ann = desk.client(1)
+    desk.handle(WorkerSpoke("a", [workers.Seceded(ann.submit())]))
+    desk.worker("b", process=2)
+    request = ann.pose("retire", workers=["a"])
+    child = ann.submit(options=Options(workers=["a"]))
+    desk.wait(40)
+    assert ann.answer(request).error
+    assert desk.heard("a", workers.Run)[-1].key == child

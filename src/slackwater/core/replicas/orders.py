@@ -28,6 +28,8 @@ class Membership(Protocol):
 
     def reinstate(self, worker: Worker) -> None: ...
 
+    def is_asked_for(self, worker: Worker) -> bool: ...
+
 
 class OrderFailed(Exception):
     pass
@@ -268,8 +270,10 @@ class Orders:
     def _is_stuck(self, worker: Worker) -> bool:
         now = self._cluster.now
         left, since = self._progress.get(worker, (-1, now))
-        # A task that has seceded may wait for others, which run only if some worker is staying.
-        works = worker.assigned or worker.strays or (worker.seceded and self._cluster.staying)
+        # A task that has seceded may wait for others, which must have somewhere else to run.
+        may_end = worker.seceded and self._cluster.staying
+        may_end = may_end and not self._membership.is_asked_for(worker)
+        works = worker.assigned or worker.strays or may_end
         if left != len(worker.held) or works or worker.sending:
             self._progress[worker] = len(worker.held), now
             return False

@@ -10,6 +10,7 @@ from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.placement.constraints import tied_to
 from slackwater.core.scheduler.strays import Strays
 from slackwater.core.scheduler.tuning import (
     MOST_DOUBLINGS,
@@ -232,6 +233,11 @@ class Membership:
             self._expected_back[worker] = now + self._cluster.settings.worker_timeout
         else:
             self.leave(worker, "its connection closed")
+
+    def is_asked_for(self, worker: Worker) -> bool:
+        """Whether some task waits because it may run only on workers such as this one."""
+        find = self._cluster.find_workers
+        return any(worker in find(tied_to(task)) for task in self._placement.parked())
 
     def is_expected_back(self, worker: Worker) -> bool:
         return worker in self._expected_back
