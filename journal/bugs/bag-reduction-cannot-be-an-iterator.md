@@ -1,12 +1,13 @@
 # A bag's reduction whose last step yields can't be fetched
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to clients and graphs
 - **Showed as:** `bag.reduction(list, generator_function).compute()` raises `PicklingError`. 0.3 and
   one machine give the items.
 - **Cause:** Only results whose keys are tuples are drained now, and an `Item`'s key is a string.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Every result of a graph with a bag may be drained, except the delayed calls of other
+  collections.
+- **Cost:** None.
 - **Test:**
   `tests/found/test_bag_reduction_cannot_be_an_iterator.py::test_a_reduction_that_yields_can_be_fetched`

@@ -1,12 +1,12 @@
 # An argument with a released future somewhere inside it is refused
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to clients and graphs
 - **Showed as:** `submit` raises `CancelledError: a future among the inputs has been released`,
   though the task never looks at that future. 0.3 ran it, and a cancelled future is still accepted.
 - **Cause:** `Job._send` borrows the futures inside a literal as it does a task's inputs.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** One that has been released is not borrowed, and raises only if the task asks for it.
+- **Cost:** None.
 - **Test:**
   `tests/found/test_released_future_in_object_is_refused.py::test_an_argument_may_have_a_released_future_in_it`

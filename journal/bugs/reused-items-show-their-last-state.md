@@ -1,6 +1,6 @@
 # Some objects that a bag's generator reuses are seen in their last state only
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to clients and graphs
 - **Showed as:** A generator changes and yields one `StringIO`, NumPy record, callable object or
@@ -10,7 +10,8 @@ Status: open
 - **Cause:** `_look` skips whatever is callable, or has a hash of its own and no `__dict__`.
   `_become` restores only the `__dict__` of an object that has one, and does nothing for one that
   could not be copied.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Only known immutable types are passed over, and only objects that can be changed back in
+  place are replayed. An item with any other that has changed is handed on as a copy of what it was.
+- **Cost:** A task that keeps such items sees each as it was yielded, and not as it ended.
 - **Test:**
   `tests/found/test_reused_items_show_their_last_state.py::test_each_item_is_seen_as_it_was_yielded`

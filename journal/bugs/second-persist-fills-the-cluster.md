@@ -1,6 +1,6 @@
 # Persisting a persisted collection stores all of it again
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to clients and graphs
 - **Showed as:** `x.persist().persist()` doubles the room that an array, frame or bag takes, and a
@@ -8,7 +8,8 @@ Status: open
   fails with `ClusterFull`. 0.3 copied nothing and finished.
 - **Cause:** Each `persist` gives new keys, so every output is another name for a future and gets a
   task that copies it, as [cancel-destroys-the-input](cancel-destroys-the-input.md) says.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** The first other name for a future shares its result, and cancelling that name only
+  releases it. Only repeats are copied.
+- **Cost:** Cancelling such a name does not cancel the tasks that take it.
 - **Test:**
   `tests/found/test_second_persist_fills_the_cluster.py::test_persisting_a_persisted_array_takes_no_more_room`

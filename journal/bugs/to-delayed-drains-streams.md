@@ -1,6 +1,6 @@
 # `Bag.to_delayed()` holds a whole generator in memory, though its one user would stream it
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to clients and graphs
 - **Showed as:** A partition yields 400 MB of blocks to one delayed function, under a cap of 256
@@ -9,7 +9,8 @@ Status: open
 - **Cause:** `_to_delayed` wraps every partition in `copied`, even where it and its user become
   steps of one task and it never leaves its process. The record of changes takes more than the
   items.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** `to_delayed` leaves the graph as it is, and only notes the bag's name. A partition of
+  that name is drained where it leaves its task.
+- **Cost:** None.
 - **Test:**
   `tests/found/test_to_delayed_drains_streams.py::test_a_delayed_partition_streams_into_its_only_user`

@@ -7,7 +7,7 @@ Status: fixed
   rows, with no error.
 - **Cause:** `persist` gave aliases of one task the same future, and `futures_of` lists each future
   once.
-- **Fix:** An output that is another name for a future, or for a task that is also another output,
-  gets a task of its own that passes the value on (`graph/aliases.py`).
+- **Fix:** Outputs that would share a result each get a task that passes the value on
+  (`graph/aliases.py`).
 - **Cost:** A repeated partition is stored once for each repetition.
 - **Test:** `tests/client/test_aliases.py::test_each_repeated_partition_has_its_own_future`

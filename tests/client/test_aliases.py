@@ -37,3 +37,11 @@ def test_cancelling_one_of_two_names_for_a_task_spares_the_other(client):
     first, second = client.get({"x": (abs, -1), "a": "x", "b": "x"}, ["a", "b"], sync=False)
     first.cancel()
     assert second.result(60) == 1
+
+
+def test_cancelling_a_published_alias_spares_its_source(client):
+    source = client.persist(da.arange(100, chunks=25))
+    client.publish_dataset(first_half=client.persist(source[:50]))
+    client.cancel(client.get_dataset("first_half"))
+    client.unpublish_dataset("first_half")
+    assert client.compute(source.sum()).result(60) == 4950

@@ -1,10 +1,8 @@
 """The last step of a bag's reduction is a generator."""
 
 import dask.bag as db
-import pytest
 
 
-@pytest.mark.xfail(strict=True, reason="an Item's iterator is not drained")
 def test_a_reduction_that_yields_can_be_fetched(fleet):
     def joined(parts):
         for part in parts:

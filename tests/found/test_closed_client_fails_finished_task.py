@@ -7,10 +7,8 @@ import pytest
 from slackwater import Client
 from tests.cluster.fleet import TOKEN
 
-KNOWN_BUG = pytest.mark.xfail(strict=True, reason="the closed client is asked to keep the future")
 
-
-@pytest.mark.parametrize("pickles", [False, pytest.param(True, marks=KNOWN_BUG)])
+@pytest.mark.parametrize("pickles", [False, True])
 def test_a_task_may_close_a_client_whose_future_it_has_pickled(fleet, pickles):
     def work(address, token):
         with Client(address, token=token) as own:

@@ -4,10 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-KNOWN_BUG = pytest.mark.xfail(strict=True, reason="it is taken for one of the task's inputs")
 
-
-@pytest.mark.parametrize("releases", [False, pytest.param(True, marks=KNOWN_BUG)])
+@pytest.mark.parametrize("releases", [False, True])
 def test_an_argument_may_have_a_released_future_in_it(fleet, releases):
     client = fleet.start(workers=1)
     state = SimpleNamespace(earlier=client.submit(abs, -4), step=7)

@@ -46,17 +46,14 @@ def lists(_):
         yield row
 
 
-KNOWN_BUG = pytest.mark.xfail(strict=True, reason="its changes are not recorded or not restored")
-
-
 @pytest.mark.parametrize(
     ("items", "look"),
     [
         (lists, lambda each: each[0]),
-        pytest.param(text_buffers, lambda each: int(each.getvalue()), marks=KNOWN_BUG),
-        pytest.param(records, lambda each: int(each["a"]), marks=KNOWN_BUG),
-        pytest.param(models, lambda each: each(), marks=KNOWN_BUG),
-        pytest.param(views, max, marks=KNOWN_BUG),
+        (text_buffers, lambda each: int(each.getvalue())),
+        (records, lambda each: int(each["a"])),
+        (models, lambda each: each()),
+        (views, max),
     ],
     ids=["list", "text buffer", "record", "callable", "view of a dict"],
 )

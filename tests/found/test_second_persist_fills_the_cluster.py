@@ -1,12 +1,10 @@
 """Libraries persist what they are given, whether or not it has been persisted already."""
 
 import dask.array as da
-import pytest
 
 from slackwater import wait
 
 
-@pytest.mark.xfail(strict=True, reason="each persist stores every block again")
 def test_persisting_a_persisted_array_takes_no_more_room(fleet):
     fleet.start(workers=1)
     with fleet.client(set_as_default=True) as client:

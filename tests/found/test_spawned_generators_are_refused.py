@@ -17,7 +17,6 @@ def an_array(generators):
     return da.ones(4, chunks=1).map_blocks(draw, generators, meta=np.array((), float))
 
 
-@pytest.mark.xfail(strict=True, reason="a second reduction is taken for a shared generator")
 @pytest.mark.parametrize("make", [a_bag, an_array])
 def test_a_collection_with_spawned_generators_can_be_reduced_twice(fleet, make):
     fleet.start(workers=1, cap="512MiB")

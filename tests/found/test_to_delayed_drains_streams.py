@@ -2,11 +2,9 @@
 
 import dask.bag as db
 import numpy as np
-import pytest
 from dask import delayed
 
 
-@pytest.mark.xfail(strict=True, reason="to_delayed drains a partition that need not move")
 def test_a_delayed_partition_streams_into_its_only_user(fleet):
     def blocks(_):
         for index in range(100):

@@ -2,12 +2,10 @@
 
 import dask
 import dask.bag as db
-import pytest
 
 from slackwater import get_worker
 
 
-@pytest.mark.xfail(strict=True, reason="to_delayed flattens the layers that have the annotations")
 def test_delayed_partitions_run_where_their_bag_was_told_to(fleet):
     fleet.start(workers=2)
     with fleet.client(set_as_default=True):

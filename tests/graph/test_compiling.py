@@ -101,6 +101,7 @@ def test_aliases_and_unneeded_keys_cost_nothing(machine):
     assert len(machine.tasks) == 1
     assert compile_graph(graph, ["c", "a"], machine.reserve, gather=True).steps == 1
     assert machine.get(graph, ["c", "a"]) == (mix(), mix())
+    assert compile_graph(graph, ["c", "a"], machine.reserve).steps == 2  # a copy for the repeat
 
 
 def test_batches_are_lazy_and_grow(machine):
@@ -148,7 +149,7 @@ def test_handles_are_found_wherever_they_are(machine):
         [1, 2],
         -2,
     )
-    assert compile_graph(graph, ["same"], machine.reserve, gather=True).existing == {"same": one}
+    assert compile_graph(graph, ["same"], machine.reserve).existing == {"same": one}
 
 
 def test_a_handle_inside_an_object_is_refused(machine):

@@ -177,7 +177,10 @@ class Connection(MaybeAsynchronous):
         unsupported.pop("force", None)  # Dask's way to ask for what a cancel always does here
         refuse("cancel", unsupported)
         session = self.session
-        leases = [usable(f, session) for f in futures_of(futures) if not f.cancelled()]
+        found = futures_of(futures)
+        for alias in (each for each in found if each.is_alias):
+            alias.release()
+        leases = [usable(f, session) for f in found if not f.cancelled()]
         text = ": ".join(filter(None, ["the task was cancelled", reason, msg]))
         for piece in pieces([lease.hold.id for lease in leases]):
             session.holds.end(piece, Failure(Cause.CANCELLED, text))

@@ -135,11 +135,14 @@ def revive(description: bytes, client: Connection) -> Any:
 
 def _revive(description: bytes, client: Connection) -> tuple[Any, list[Future[Any]]]:
     file, session = io.BytesIO(description), client.session
-    outputs = pickle.load(file)
+    listed = pickle.load(file)
+    outputs = [(key, id) for key, id, *_ in listed]
     futures: list[Future[Any]] = [
         Future(key, lease, session, client)
         for (key, _), lease in zip(outputs, session.want(outputs), strict=True)
     ]
+    for future, (_, _, *is_alias) in zip(futures, listed, strict=True):
+        future.is_alias = any(is_alias)
     return _Unpickler(file, futures).load(), futures
 
 
@@ -153,7 +156,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def describe(self, value: Any) -> bytes:
         self.dump(value)
-        return pickle.dumps([(f.key, f.id) for f in self.futures]) + self._file.getvalue()
+        return (
+            pickle.dumps([(f.key, f.id, f.is_alias) for f in self.futures]) + self._file.getvalue()
+        )
 
     def reducer_override(self, value: Any) -> Any:
         # Dask reuses a live expression of the same name, which may have another client's

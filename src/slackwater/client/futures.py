@@ -45,6 +45,7 @@ class Future(Handle, StandIn, Remote, Generic[T]):
 
     # Libraries such as Prefect put attributes of their own on futures.
     __slots__ = ("__dict__", "__weakref__", "_lease", "client", "session")
+    is_alias = False  # another name for an earlier future's result, which it can't cancel
 
     def __init__(
         self,
@@ -177,11 +178,16 @@ class Future(Handle, StandIn, Remote, Generic[T]):
     def _outlive_task(self, lease: Lease | None, result: int) -> Reply[None]:
         """The lease keeps it until the scheduler has heard that it is in that task's result."""
         heard: Reply[None] = Reply()
-        self.session.send(Contain(UNNUMBERED, result, [self.id]), reply=heard)
+        if self.session.error is None:
+            self.session.send(Contain(UNNUMBERED, result, [self.id]), reply=heard)
+        else:  # its client has been closed, so there is nothing left to keep
+            heard.set_result(None)
         return heard
 
     def __copy__(self) -> Future[T]:
-        return Future(self.key, self.lease, self.session, self.client)
+        copy: Future[T] = Future(self.key, self.lease, self.session, self.client)
+        copy.is_alias = self.is_alias
+        return copy
 
     def __deepcopy__(self, memo: dict[int, Any]) -> Future[T]:
         return self.__copy__()
@@ -279,7 +285,7 @@ def usable(future: Future[Any], session: Session) -> Lease:
 
 def futures_of(o: Any) -> list[Future[Any]]:
     """The distinct futures in nested lists, tuples, sets, dicts and persisted collections."""
-    return list({future.id: future for future in _walk(o)}.values())
+    return list({(future.id, future.key): future for future in _walk(o)}.values())
 
 
 def _walk(value: Any) -> Iterator[Future[Any]]:

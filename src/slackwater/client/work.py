@@ -5,10 +5,12 @@ from __future__ import annotations
 import time
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import CancelledError
 from concurrent.futures import Future as Reply
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from copy import copy
 from functools import cache, partial
+from itertools import chain
 from typing import Any, Self
 
 from dask.base import get_annotations
@@ -81,8 +83,10 @@ class Job:
     def _send(self, batch: Batch, want: list[int], hold: list[int]) -> None:
         session, first, last = self.session, self._first_id, self.session.last_id
         older = {id for task in batch.tasks for id in task.deps if not first <= id <= last}
-        older.update(*batch.contents.values())
         self._borrowed += map(session.borrow, older)
+        for id in chain.from_iterable(batch.contents.values()):
+            with suppress(CancelledError):  # it has been released, but may never be looked at
+                self._borrowed.append(session.borrow(id))
         self._held.update(hold)
         for task in batch.tasks if session.logs else ():
             task.options = replace(task.options or Options(), logs=session.logs)
@@ -216,6 +220,8 @@ def submit_graph(
         futures = job.want(compiled.batches(), client)
         for key, lease in _existing(compiled, job.session).items():
             futures[key] = Future(key, lease, job.session, client)
+            source = compiled.existing[key]
+            futures[key].is_alias = source.key != key or getattr(source, "is_alias", False)
     return futures
 
 

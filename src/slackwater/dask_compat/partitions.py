@@ -2,48 +2,61 @@
 
 On one machine, the task that takes one sees each item as it is when it is yielded, and whatever
 it keeps goes on changing with the generator. So a generator may reuse one list for every item, or
-yield a list and fill it afterwards. The changes are recorded, and replayed in that task.
+yield a list and fill it afterwards. The changes are recorded, and replayed in that task. An item
+with an object that can't be changed back is handed on as a copy of what it was.
 """
 
 from __future__ import annotations
 
+import datetime
 import operator
+import sys
 from collections import deque
-from collections.abc import Iterator, MutableSequence
+from collections.abc import Iterator
 from copy import deepcopy
+from enum import Enum
 from itertools import chain
-from types import ModuleType
+from numbers import Number
+from pathlib import PurePath
+from types import BuiltinFunctionType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
+from uuid import UUID
 
 import numpy as np
-from dask.core import istask
-from dask.delayed import Delayed
-from dask.highlevelgraph import HighLevelGraph
+from dask.task_spec import Alias
 
 from slackwater.dask_compat.diverting import divert
-from slackwater.dask_compat.exchanges.switch import is_on
-from slackwater.serialization.fields import fields_of, restore
+from slackwater.serialization import deserialize, serialize
 from slackwater.serialization.values import fingerprint
 
+MOST_NAMES = 10_000
 _LAZY = frozenset({"builtins", "itertools", "dask", "toolz", "cytoolz"})  # nothing but iterators
-_FIXED = frozenset({int, float, str, bytes, type(None), ModuleType})
+_FIXED = (
+    *(str, int, float, bytes, type(None), Number, Enum, PurePath, UUID, range),
+    *(datetime.date, datetime.time, datetime.timedelta, np.datetime64, np.bool_),
+    *(type, FunctionType, BuiltinFunctionType, ModuleType),
+)
 _CONTAINERS = (list, dict, set, deque)
 _PICKLING = "__reduce_ex__", "__reduce__", "__getstate__"
+
+# The names of the latest bags that were taken as delayed values, of which nothing else tells.
+delayed_bags: dict[object, None] = {}
 
 
 def install(module: Any) -> None:
     divert(module.Bag.to_delayed, _to_delayed)
 
 
-def _to_delayed(original: Any, *args: Any, **kwargs: Any) -> Any:
-    """Nothing else would tell that these values are partitions."""
-    parts = original(*args, **kwargs)
-    if not (parts and is_on()):
-        return parts
-    tasks, name = dict(parts[0].dask), f"drained-{parts[0].key[0]}"
-    tasks |= {each.key: (copied, tasks[each.key]) for each in parts if istask(tasks[each.key])}
-    graph = HighLevelGraph.from_collections(name, tasks)
-    return [Delayed(each.key, graph, layer=name) for each in parts]
+def _to_delayed(original: Any, bag: Any, *args: Any, **kwargs: Any) -> Any:
+    parts = original(bag, *args, **kwargs)
+    graph = parts[0].dask if parts else {}
+    nodes = (graph[part.key] for part in parts)
+    fused = {node.target[0] for node in nodes if type(node) is Alias and type(node.target) is tuple}
+    for name in (bag.name, *fused):
+        delayed_bags[name] = delayed_bags.pop(name, None)
+    while len(delayed_bags) > MOST_NAMES:
+        delayed_bags.pop(next(iter(delayed_bags)), None)
+    return parts
 
 
 def listed(partition: Any) -> Any:
@@ -61,11 +74,13 @@ def copied(partition: Any) -> Any:
         items.append(item)
         seen.append(_look(item, latest))
     last = {number: state.renewed() for number, state in latest.items()}
-    changes = {
-        at: [(state.owner, state.saved, last[id(state.owner)].saved) for state in differing]
-        for at, states in enumerate(seen)
-        if (differing := [state for state in states if state is not last[id(state.owner)]])
-    }
+    changes = {}
+    for at, states in enumerate(seen):
+        changed = [state for state in states if state is not last[id(state.owner)]]
+        if not all(state.can_be_restored for state in changed):
+            items[at] = _as_it_was(items[at], states)
+        elif changed:
+            changes[at] = [(each.owner, each.saved, last[id(each.owner)].saved) for each in changed]
     return Replay(items, changes) if changes else iter(items)
 
 
@@ -97,34 +112,33 @@ class Replay:
 
 
 class _State:
-    """What one object held at some moment: its members or, if those can't be had, a copy of it."""
+    """What one object held at some moment: its members or, if those can't be had, its pickle."""
 
     __slots__ = ("digest", "owner", "saved")
 
     def __init__(self, owner: Any) -> None:
         self.owner, self.digest = owner, None
-        if (members := _members(owner)) is not None:
-            self.saved: Any = members
-        else:
-            self.digest = fingerprint(owner)
-            self.saved = _Whole(owner, self.digest)
+        self.saved: Any = _members(owner)
+        if self.saved is None and (digest := fingerprint(owner)) is not None:
+            self.digest, self.saved = digest, serialize(owner).tobytes()
+
+    @property
+    def can_be_restored(self) -> bool:
+        if type(self.saved) is tuple or type(self.owner) is bytearray:
+            return True
+        if type(self.owner) is np.ndarray:
+            return bool(self.owner.flags.writeable)
+        pandas = sys.modules.get("pandas")
+        return pandas is not None and isinstance(self.owner, pandas.DataFrame | pandas.Series)
 
     def renewed(self) -> _State:
         """Itself, if the object has not changed."""
-        if type(self.saved) is _Whole:
-            is_same = fingerprint(self.owner) == self.digest
-        else:
+        if type(self.saved) is tuple:
             now = _members(self.owner) or ()
             is_same = len(now) == len(self.saved) and all(map(operator.is_, now, self.saved))
+        else:
+            is_same = self.saved is None or fingerprint(self.owner) == self.digest
         return self if is_same else _State(self.owner)
-
-
-class _Whole:
-    def __init__(self, value: Any, digest: int | None) -> None:
-        try:
-            self.value = None if digest is None else deepcopy(value)
-        except TypeError:  # such as a dict's view, which only shows another object
-            self.value = None
 
 
 def _look(item: Any, latest: dict[int, _State]) -> list[_State]:
@@ -132,13 +146,11 @@ def _look(item: Any, latest: dict[int, _State]) -> list[_State]:
     states, stack, visited = [], [item], set()
     while stack:
         each = stack.pop()
-        if type(each) in _FIXED or id(each) in visited:
+        if isinstance(each, _FIXED) or id(each) in visited:
             continue
         visited.add(id(each))
         if isinstance(each, tuple | frozenset):
             stack += each
-            continue
-        if callable(each) or _is_a_value(each):
             continue
         known = latest.get(id(each))
         state = latest[id(each)] = _State(each) if known is None else known.renewed()
@@ -148,45 +160,48 @@ def _look(item: Any, latest: dict[int, _State]) -> list[_State]:
     return states
 
 
-def _is_a_value(value: Any) -> bool:
-    """Such as a date, which is hashed by what it holds, and so never changes."""
-    hasher: object = type(value).__hash__
-    return hasher not in (None, object.__hash__) and not hasattr(value, "__dict__")
-
-
 def _members(value: Any) -> tuple[Any, ...] | None:
     """Of a container or a plain instance. A mapping's keys and values alternate."""
     if not isinstance(value, _CONTAINERS):
         kind = type(value)
         is_plain = all(getattr(kind, each) is getattr(object, each) for each in _PICKLING)
-        if not (is_plain and hasattr(value, "__dict__")):
+        has_slots = any(vars(base).get("__slots__") for base in kind.__mro__)
+        if has_slots or not ((is_plain or kind is SimpleNamespace) and hasattr(value, "__dict__")):
             return None
         value = vars(value)
     return tuple(chain.from_iterable(value.items()) if isinstance(value, dict) else value)
 
 
+def _as_it_was(item: Any, states: list[_State]) -> Any:
+    """A copy, which shares only those of its pickled objects that have not changed since."""
+    known, changed = {}, []
+    for state in states:
+        if type(state.saved) is not tuple:
+            known[id(state.owner)] = state.owner if state.renewed() is state else _load(state.saved)
+        elif (now := state.renewed()) is not state:
+            changed.append(now)
+            _restore(state.owner, state.saved)
+    copy = deepcopy(item, known)
+    for state in changed:
+        _restore(state.owner, state.saved)
+    return copy
+
+
+def _load(pickled: bytes) -> Any:
+    return deserialize(memoryview(bytearray(pickled)))
+
+
 def _restore(owner: Any, saved: Any) -> None:
-    if type(saved) is _Whole:
-        _become(owner, deepcopy(saved.value))
-        return
-    held: Any = owner if isinstance(owner, _CONTAINERS) else vars(owner)
-    held.clear()
-    if isinstance(held, dict):
-        for key, value in zip(saved[::2], saved[1::2], strict=True):
-            held[key] = value
-    else:
-        (held.update if isinstance(held, set) else held.extend)(saved)
-
-
-def _become(owner: Any, value: Any) -> None:
-    if value is None:
-        return
     if isinstance(owner, np.ndarray):
-        owner[...] = value
-    elif isinstance(owner, MutableSequence):
-        owner[:] = value
-    elif hasattr(owner, "__dict__"):
-        vars(owner).clear()
-        vars(owner).update(vars(value))
+        owner[...] = _load(saved)
+    elif isinstance(owner, bytearray):
+        owner[:] = _load(saved)
     else:
-        restore(owner, fields_of(value))
+        members = saved if type(saved) is tuple else _members(vars(_load(saved))) or ()
+        held: Any = owner if isinstance(owner, _CONTAINERS) else vars(owner)
+        held.clear()
+        if isinstance(held, dict):
+            for key, value in zip(members[::2], members[1::2], strict=True):
+                held[key] = value
+        else:
+            (held.update if isinstance(held, set) else held.extend)(members)

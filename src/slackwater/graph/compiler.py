@@ -74,7 +74,7 @@ def compile_graph(
         namesake = keys[0] if keys else "empty"
         is_collection = not isinstance(graph, Mapping)
         is_layered = is_collection and any(True for _ in layered_parts(graph))
-        is_bag = is_collection and bags.has_bag(graph)
+        is_partition = bags.partitions_of(graph)
         if is_collection:
             namesake = first_output(graph) or namesake
             chunks = chunk_bytes(graph)
@@ -102,7 +102,7 @@ def compile_graph(
             layout,
             sizes,
             is_layered,
-            is_bag,
+            is_partition,
             survey,
             room,
         )
@@ -123,13 +123,13 @@ class Compiled:
         exchanges: Layout,
         sizes: Sizes | None,
         is_layered: bool,
-        is_bag: bool,
+        is_partition: bags.IsPartition | None,
         survey: Survey,
         room: deals.Room,
     ) -> None:
         self.steps = int(topology.live.sum())
         self.name, self.gathering = name, gathering
-        self._is_bag = is_bag
+        self._is_partition = is_partition
         self.existing: dict[Hashable, Handle] = {}
         if self.steps > MAX_SESSION_TASKS:
             raise GraphError(
@@ -271,10 +271,10 @@ class Compiled:
         for number in members:
             name, self._next_reference = name_of(keys[number]), self._starts[number]
             try:
-                expression = encoder.node(nodes[number], scope)
+                expression = encoder.step(keys[number], nodes[number], scope)
             except Exception as error:
                 raise unpicklable(name, error) from error
-            if self._is_bag and number == members[-1] and type(keys[number]) is tuple:
+            if self._is_partition and number == members[-1] and self._is_partition(keys[number]):
                 keep = bags.listed if place in self._outputs else bags.copied
                 expression = CALL, (), encoder.value(keep, scope), expression
             steps.append((name, tuple(used), expression))

@@ -241,6 +241,10 @@ class Encoder:
         literal = Literal(data.size, data.checksum())
         self.batch.tasks.append(TaskSpec(key, name, index, [], payload, uses, steps, None, literal))
 
+    def step(self, key: Hashable, node: Any, scope: Scope) -> Expression:
+        self._naming.step = key
+        return self.node(node, scope)
+
     def node(self, node: Any, scope: Scope) -> Expression:
         """Encodes a node of a Dask graph, or one of its arguments."""
         kind = type(node)

@@ -23,12 +23,13 @@ _sent: dict[int, tuple[Any, int, Any]] = {}
 class Naming:
     """Within it, one generator has one name in all its pickles, and an equal one has another.
 
-    A collection may be computed any number of times, and fusing renames its tasks. So where a
-    graph's task is given its generator again, that gets a name for this submission only.
+    A collection may be computed any number of times, and fusing renames its tasks. So a
+    generator that comes again gets a name for this graph only, unless a new delayed call takes it.
     """
 
     def __init__(self) -> None:
         self.task: Any = None  # of a graph: the one whose arguments are being pickled
+        self.step: Any = None  # the graph's key for that task, or for the one that it is part of
         self._salt = _new_name()
         self._names: dict[int, int] = {}  # by each generator's own
 
@@ -42,11 +43,12 @@ class Naming:
         task = self.task
         if task is not None and getattr(task.func, "__module__", "") == "dask.array.random":
             return 0  # Dask gives each block its own, and may copy its task under another key
-        known, key = _sent.pop(id(generator), None), task and task.key
+        known, key = _sent.pop(id(generator), None), task and self.step
         _, name, first = _sent[id(generator)] = known or (generator, _new_name(), key)
         if len(_sent) > MOST_REMEMBERED:
             _sent.pop(next(iter(_sent)), None)
-        is_again = known and task is not None and key == first
+        is_new_call = type(key) is type(first) is str and key != first
+        is_again = known and task is not None and not is_new_call
         return self._names.setdefault(name, name ^ self._salt if is_again else name)
 
 
