@@ -2,14 +2,15 @@
 
 One entry for each key decision: the problem, the options with their numbers, and what failed. An
 entry tells how things stood when it was written, and the last column says what has replaced it
-since. [The docs](../README.md#documentation) describe today's product.
+since. [The docs](../README.md#documentation) describe today's product, and
+[bugs](bugs/README.md) has an entry for each bug.
 
 ## The client and its graphs
 
 | Entry | Subject | Since replaced |
 |---|---|---|
 | [fusion-and-ordering](fusion-and-ordering.md) | Turning millions of tasks into batches, in an order that keeps few results alive | Taking turns at a `SerializableLock` through the graph, by [live-objects](live-objects.md) |
-| [tiles](tiles.md) | Scheduling many small tasks as one, and why that was removed | |
+| [tiles](tiles.md) | Scheduling many small tasks as one, and why that was removed | Tiles are gone |
 | [parts](parts.md) | Keeping each band of an array on a few workers | |
 | [cost-of-collections](cost-of-collections.md) | Expanding arrays from templates, and building delayed calls | |
 | [cost-of-a-future](cost-of-a-future.md) | What `submit` and `map` cost the client | |

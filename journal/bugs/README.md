@@ -1,0 +1,234 @@
+# Bugs
+
+One entry for each bug: who found it, how it showed, its cause, its fix and its test.
+
+## Open
+
+Worst first.
+
+- [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
+- [An old state folder gives out the lock of a holder that stays away](old-folder-frees-absent-holders-lock.md)
+- [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
+- [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
+- [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
+- [A stored set may iterate in another order than on one machine](stored-set-changes-order.md)
+- [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
+- [A skewed merge that can't be sliced exactly must fit whole](skewed-merge-of-indexes-does-not-fit.md)
+- [`to_json` and `partition_on` fail on a skewed partition](skewed-partition-is-copied-by-writers.md)
+- [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
+- [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
+
+## Fixed
+
+- [A result was given up after 30 s though its holder came back](absent-result-is-given-up.md)
+- [An adaptive cluster never grew for ranks](adapt-never-starts-ranks.md)
+- [`adapt` stopped growing while it retired a worker whose task had seceded](adapt-stops-growing.md)
+- [One task's alarm failed another user's task](alarm-fails-another-users-task.md)
+- [An Arrow table that one task destroyed crashed the next](arrow-self-destruct-crashes-next-task.md)
+- [A heavy key that repeats Arrow's own text was not sliced](arrow-text-is-not-sliced.md)
+- [An output with over 2 GiB of Arrow text could not be joined](arrow-text-overflows-its-offsets.md)
+- [A child that outlived its task read other users' results](background-child-sees-other-results.md)
+- [A `StringIO` came back empty from any graph that had a bag](bag-graph-empties-buffers.md)
+- [A bag's items were copied at the moment when they were yielded](bag-items-are-deep-copied.md)
+- [A bag's reduction whose last step yields can't be fetched](bag-reduction-cannot-be-an-iterator.md)
+- [Partitions from `Bag.to_delayed()` could not leave their process](bag-to-delayed-is-not-listed.md)
+- [`get(batch=3)` hung on a queue of two](batch-above-maxsize-hangs.md)
+- [A stopping worker gives up its results at the first failed write](brief-disk-fault-abandons-save.md)
+- [A moment's loss of capacity fails an exchange at once](brief-shortage-fails-exchange.md)
+- [`scatter(broadcast=True)` and `replicate` sent a whole copy to every worker from one source](broadcast-enters-each-machine-many-times.md)
+- [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
+- [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
+- [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
+- [`slackwater cancel` misses the part of a graph that has not arrived](cancel-misses-rest-of-graph.md)
+- [A run on a returned worker could not be cancelled](cancel-misses-returned-workers-run.md)
+- [Cancelling did not stop the inner tasks of a job that had failed](cancel-of-failed-job-stops-nothing.md)
+- [Cancelling one output interrupted another that was only released](cancel-of-one-output-stops-released-ones.md)
+- [`slackwater cancel` spared tasks whose futures had been dropped](cancel-stops-nothing.md)
+- [`async for` over `as_completed` loses a result when a step is cancelled](cancelled-anext-drops-result.md)
+- [A change to the value of an Enum's member outlasts its task](changed-enum-value-outlasts-its-task.md)
+- [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
+- [`shared --clear` empties another queue than the one named](clear-empties-another-queue.md)
+- [A task fails after it has returned, if it pickled a future and closed that future's client](closed-client-fails-finished-task.md)
+- [Closed files on a tmpfs did not count against the cap](closed-tmpfs-files-escape-the-cap.md)
+- [A client waited ten minutes for a `LocalCluster` that had been closed](cluster-closed-first.md)
+- [`scatter` and `replicate` ignored the kept quota](copies-ignore-kept-quota.md)
+- [A copy that had to be made kept a worker's tasks from ever starting](copy-spills-queued-inputs.md)
+- [A costly result did not get its second copy back](costly-result-stays-on-one-machine.md)
+- [A crashed task left a program that had a session of its own](crashed-task-leaves-its-program.md)
+- [A scheduler that lost its network ended every session](cut-off-scheduler-drops-all-clients.md)
+- [A cut-off worker's stale task truncated a finished file](cut-off-writer-truncates-csv.md)
+- [Cancelling one future cancelled an output that did not take it](cut-tile-fails-with-others-input.md)
+- [A restart failed a cut tile for an input that it no longer took](cut-tile-orphaned-by-restart.md)
+- [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
+- [A worker that could open no connection hung every shuffle](deaf-worker-hangs-shuffle.md)
+- [The default cap left no room under the cgroup's limit](default-cap-equals-cgroup-limit.md)
+- [A scheduler acknowledged writes into a state folder that had been removed](deleted-folder-still-acknowledges.md)
+- [A deposed leader read its settings again, and could lead alone](deposed-leader-rereads-settings.md)
+- [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
+- [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
+- [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
+- [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
+- [A lock did not pass on when the task that held it ended in a tile](ended-member-keeps-lock.md)
+- [A lock that a task's thread had taken outlived the task](ended-task-keeps-threads-lock.md)
+- [Equal names were two locks](equal-names-are-two-locks.md)
+- [After etcd's data was lost, the standby was refused as another cluster's](etcd-lost-ends-standby.md)
+- [After etcd was restored, an old folder could lead](etcd-restore-old-folder-leads.md)
+- [An `ExceptionGroup` with a member that pickles badly lost all its members](exception-group.md)
+- [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
+- [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
+- [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
+- [Only the holder that left last was waited for](frozen-second-holder-not-awaited.md)
+- [A worker that was frozen for 10 s lost all its tiles' results](frozen-workers-bundles-discarded.md)
+- [No alert fired with most workers frozen](frozen-workers-never-alert.md)
+- [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
+- [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
+- [`Future(key)` and a failed `retire` gave misleading errors](future-from-a-key.md)
+- [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
+- [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
+- [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
+- [A spill disk that stops answering hangs every worker that reads from it](hung-disk-hangs-readers.md)
+- [A plugin that hung stopped every task, and could not be withdrawn](hung-plugin-stops-every-task.md)
+- [An idle worker that has imported libraries refuses a retiring worker's result](idle-process-blocks-handover.md)
+- [Set-up that ignored SIGCHLD hung its worker](ignoring-sigchld-hangs-worker.md)
+- [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
+- [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
+- [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
+- [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
+- [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
+- [Large exceptions took a full node past its cap](large-exceptions-pass-the-cap.md)
+- [Two large partitions among 600 did not fit a task that they fit among 500](large-members-do-not-fit-their-user.md)
+- [A pause or restart of the largest worker fails the tasks that only it can hold](larger-worker-away-fails-task.md)
+- [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
+- [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
+- [A worker's local directory did not exist](local-directory-does-not-exist.md)
+- [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
+- [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
+- [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
+- [After a broadcast, one lost node kept the idle scheduler busy](lost-node-after-broadcast-slows-scheduler.md)
+- [What `client.run` did was lost silently with the base and the template](lost-run-goes-unnoticed.md)
+- [A lock was given to a waiter whose machine was lost](lost-waiter-is-given-the-lock.md)
+- [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
+- [A rechunk of masked arrays was taken to differ when it was made again](masked-rechunk-diverges.md)
+- [A tile's members failed together after two crashes](members-lose-their-checksums.md)
+- [An unoptimised graph lost the step after a merge](merge-then-mean-loses-its-key.md)
+- [A worker whose preload failed ran tasks without it](misspelt-preload-is-accepted.md)
+- [A failed name look-up ended a worker as it reconnected](name-lookup-ends-worker.md)
+- [A dead holder kept its lock if its worker went by a host name](named-host-keeps-dead-holders-lock.md)
+- [An object deep within a result deletes its files too early](nested-object-deletes-its-folder.md)
+- [A new token stranded the old one's locks](new-token-strands-a-lock.md)
+- [`nodes` as a container's first process collects zombies](nodes-as-init-keeps-zombies.md)
+- [`nodes` lost its spill folders when the host's name changed](nodes-in-new-container-strands-spill.md)
+- [Killing `nodes`, or Ctrl-C, deleted all that its workers had spilled](nodes-kill-wipes-spill.md)
+- [A refused start of `nodes` deleted its other workers' spill files](nodes-mistake-wipes-spill.md)
+- [A frame with an `Int64` column was taken to differ when it was made again](nullable-frame-diverges.md)
+- [With numexpr installed, a frame's arithmetic differed from one machine's](numexpr-changes-arithmetic.md)
+- [An old state folder silently unregistered a plugin that had changed since](old-folder-drops-plugin-silently.md)
+- [An old state folder gave out a lock that was held](old-folder-lock-held-twice.md)
+- [An idle old folder gave old values until its worker came back](old-folder-serves-old-value.md)
+- [One long task had a healthy worker called slow](one-long-task-is-a-slow-worker.md)
+- [Opening tiles deleted irreplaceable results on live workers](opened-tiles-lose-last-copies.md)
+- [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
+- [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
+- [One user's `replicate` filled another's quota](others-copies-fill-my-quota.md)
+- [Another user's task destroyed a result that stayed in its process](others-task-destroys-unpicklable-result.md)
+- [A user with her own token could not start a `LocalCluster`](own-token-breaks-local-cluster.md)
+- [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
+- [A persisted collection that was passed to a task was freed before the task had run](passed-collection-is-freed-early.md)
+- [The systemd recipe never restarted a scheduler that had found its disk full or its port taken](passing-faults-stop-the-scheduler-for-good.md)
+- [A plugin that exited failed every user's tasks](plugin-exit-fails-everyones-tasks.md)
+- [A power cut could lose a state folder whose parents were new](power-cut-loses-new-folder.md)
+- [A preload script was skipped if its name was taken](preload-script-never-runs.md)
+- [One malformed upload could replace anyone's literal, or stop the scheduler](put-replaces-anyones-literal.md)
+- [After a change of Python, stored functions crashed the processes that ran them](python-upgrade-runs-old-bytecode.md)
+- [Tasks began after their input had been cancelled](queued-tile-ignores-cancel.md)
+- [A user's quota fails the recomputation of her published results, for good](quota-fails-lost-dataset.md)
+- [`--kept-quota 0` meant `auto`, and `1e30` gave a traceback](quota-of-zero-means-auto.md)
+- [A tile's raising member released the futures that earlier members had returned](raising-member-frees-others-futures.md)
+- [Work that a leader's folder acknowledged without etcd was overwritten](ran-alone-then-overwritten.md)
+- [`da.random.default_rng().choice` was refused when Dask copied its task](random-choice-is-refused.md)
+- [A passing read error on the spill disk deletes last copies](read-error-deletes-last-copy.md)
+- [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
+- [`to_zarr` with a relative path leaves an array of zeros](relative-zarr-path-reads-zeros.md)
+- [An argument with a released future somewhere inside it is refused](released-future-in-object-is-refused.md)
+- [Waits for a released future never ended](released-while-awaited.md)
+- [A merge whose small side repeats a heavy key was not sliced](repeated-key-is-not-sliced.md)
+- [`client.restart()` cancelled a published result and another user's task](restart-cancels-published-and-others-work.md)
+- [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
+- [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
+- [A backup that was copied over a crashed folder was silently undone](restore-over-crash-is-undone.md)
+- [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
+- [A result's folder was deleted while tasks still needed it](result-owns-a-folder.md)
+- [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
+- [Remaking a retried tile after a restart ended the scheduler](retried-cut-tile-crashes-scheduler.md)
+- [Futures that a task had returned were lost when its result moved](returned-future-lost-when-moved.md)
+- [A published list of futures did not outlive the worker that made it](returned-futures-die-with-worker.md)
+- [Tasks queued behind a run that the scheduler had forgotten](returned-worker-swallows-tasks.md)
+- [Some objects that a bag's generator reuses are seen in their last state only](reused-items-show-their-last-state.md)
+- [A revoked user's dashboard link went on working](revoked-user-keeps-dashboard.md)
+- [A revoked user's fired tasks ran on, and fired more](revoked-users-fired-work-goes-on.md)
+- [After a start on a wrong folder, the right one was taken for an old copy](right-folder-is-called-old.md)
+- [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
+- [Workers never read a scheduler file again](scheduler-file-is-read-once.md)
+- [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
+- [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
+- [scikit-learn estimators that share a generator among jobs were refused](seeded-estimators-are-refused.md)
+- [A `SerializableLock` from a plugin, or made in a task, locked only one process](serializable-lock-stays-local.md)
+- [Tasks shared one position in a file that set-up had opened](set-up-file-is-read-at-one-offset.md)
+- [Tasks inherited a lock that a thread of set-up held](set-up-thread-leaves-lock-held.md)
+- [A worker opened another's file in a shared spill folder](shared-spill-folder-strands-results.md)
+- [A text cell of a shared frame could not be set](shared-text-column-cannot-be-set.md)
+- [A worker that is stopped exits at `drain_timeout` with results unwritten](short-drain-saves-nothing.md)
+- [A short outage of etcd failed `put` and `set`](short-etcd-outage-fails-puts.md)
+- [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
+- [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
+- [Many threads that began to fill at once passed a small cap](simultaneous-threads-pass-the-cap.md)
+- [A skewed join against a table's index was not sliced](skewed-join-does-not-fit.md)
+- [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
+- [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
+- [A sliding window was stored with every window written out](sliding-window-is-stored-whole.md)
+- [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
+- [A restart with a lower `spill_limit` deletes saved results](smaller-spill-limit-deletes-results.md)
+- [A default socket timeout killed later tasks](socket-timeout-kills-later-tasks.md)
+- [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
+- [A returning run overwrote a file from an older generation](stale-run-overwrites-redone-file.md)
+- [A folder with only a history of jobs was overwritten by a standby](standby-erases-others-history.md)
+- [A standby on another Python was in step, and ended every worker when it took over](standby-of-other-python-ends-workers.md)
+- [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
+- [A task's `StopIteration` ended a loop over `as_completed` silently](stop-iteration.md)
+- [A stopped task cancelled the children that it had fired or published](stopped-task-cancels-fired-children.md)
+- [`da.store(lock=True)` lost values through two handles of one Zarr array](store-lock-dropped.md)
+- [In a spill storm a hot result was dropped to one machine](storm-drops-hot-result-to-one-machine.md)
+- [Sums over a stored view differed from one machine's in their last bits](strided-sums-differ.md)
+- [A stuck task held back the finished tasks of its tile, and could not be cancelled](stuck-member-holds-finished-ones.md)
+- [A standby that could not print died as it took over](takeover-dies-on-full-log.md)
+- [`Client(address)` in a task was an operator](task-client-is-operator.md)
+- [A task's `sys.exit` ended the user's program](task-exits.md)
+- [A task that rewrapped stdout sent later logs into users' files](task-rewraps-stdout.md)
+- [A plugin's teardown did not run when its worker ended](teardown-never-runs.md)
+- [A thawed worker's stale task overwrote a finished file](thawed-writer-corrupts-parquet.md)
+- [A thawed worker's stale task inserted its rows after `to_sql` had returned](thawed-writer-repeats-sql-rows.md)
+- [Threads that submitted one key at once each ran it](threads-run-one-key-twice.md)
+- [A put that had timed out was sent when the scheduler came back](timed-out-put-is-delivered.md)
+- [A `set` that had timed out overwrote a newer value](timed-out-set-overwrites-newer.md)
+- [A timed wait began again after a restart](timed-wait-raises-after-restart.md)
+- [`Bag.to_delayed()` holds a whole generator in memory, though its one user would stream it](to-delayed-drains-streams.md)
+- [`Bag.to_delayed(optimize_graph=False)` drops the bag's annotations](to-delayed-loses-annotations.md)
+- [A leader that had been given up led again, beside its successor](two-leaders-after-new-name.md)
+- [On an old folder, an unchanged variable or queue was refused as out of date](unchanged-item-is-called-old.md)
+- [Results that a wrong state folder did not know were deleted after an hour](unclaimed-results-expire.md)
+- [Undoing a put deleted another client's value](undone-put-deletes-other-value.md)
+- [The last acknowledged write could be lost if etcd and the leader's disk both went back](unnoted-write-is-lost.md)
+- [A result that stayed in its process saw later tasks' changes to its input](unpicklable-result-sees-later-changes.md)
+- [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
+- [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
+- [Rows that 0.2 had cut for a shuffle lost their index](upgrade-garbles-multiindex.md)
+- [A shuffled dataset from 0.2 could not be made again](upgrade-shuffled-dataset-lost.md)
+- [An upload that a full disk cut short was imported](upload-cut-short-by-full-disk.md)
+- [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
+- [A plain user could empty another's queue](user-clears-others-queue.md)
+- [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
+- [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
+- [An empty state folder told users that their tokens were revoked](wrong-folder-closes-users-clients.md)
+- [A few seconds on the wrong state folder ended every worker](wrong-folder-stops-workers.md)
+- [XGBoost trained on only one of each repeated partition](xgboost-drops-repeated-partitions.md)
+- [A thousand zombies hid a program from the guard](zombies-blind-the-guard.md)
