@@ -1,0 +1,88 @@
+"""What holding a task still, while its worker's lease has lapsed, does to a healthy task."""
+
+import sqlite3
+import time
+
+import pytest
+
+from tests.deploy.processes import eventually
+
+OUTAGE_SECONDS = 8  # the length of the fault: over twice a lease
+
+
+@pytest.mark.xfail(strict=False, reason="a held task's own timeouts run on, and fail it")
+def test_a_scheduler_restart_does_not_run_out_a_tasks_timeout(fleet):
+    begun = fleet.folder / "begun"
+
+    def convert():
+        import subprocess
+
+        work = f"touch {begun}; for _ in $(seq 50); do sleep 0.1; done"
+        return subprocess.run(["sh", "-c", work], timeout=OUTAGE_SECONDS + 1).returncode
+
+    result = fleet.start(workers=1).submit(convert)
+    eventually(begun.exists)
+    fleet.kill("scheduler")
+    time.sleep(OUTAGE_SECONDS + 2)
+    fleet.restart("scheduler")
+    assert result.result(60) == 0
+
+
+@pytest.mark.xfail(strict=False, reason="holding a task cuts its system calls short")
+def test_a_stalled_scheduler_does_not_interrupt_a_tasks_system_call(fleet):
+    begun = fleet.folder / "begun"
+
+    def native_wait():
+        import ctypes
+
+        poll = ctypes.CDLL(None).poll
+        begun.touch()
+        return poll(None, 0, 1000 * (OUTAGE_SECONDS + 1))
+
+    result = fleet.start(workers=1).submit(native_wait)
+    eventually(begun.exists)
+    fleet.freeze("scheduler")
+    time.sleep(OUTAGE_SECONDS)
+    fleet.thaw("scheduler")
+    assert result.result(60) == 0
+
+
+@pytest.mark.xfail(strict=False, reason="a held run keeps its locks, and its second run fails")
+def test_a_cut_off_run_does_not_keep_its_database_locked(fleet):
+    begun, path = fleet.folder / "begun", fleet.folder / "database"
+
+    def load():
+        database = sqlite3.connect(path, timeout=10)
+        with database:
+            database.execute("create table if not exists rows (key primary key)")
+            for key in range(50):
+                database.execute("insert or replace into rows values (?)", (key,))
+                begun.touch()
+                time.sleep(0.1)
+        database.close()
+        return "loaded"
+
+    fleet.scheduler()
+    fleet.worker("w0", wired=True)
+    result = fleet.client().submit(load)
+    eventually(begun.exists)
+    fleet.cut("w0")
+    fleet.worker("w1", machine=1)
+    assert result.result(60) == "loaded"
+
+
+@pytest.mark.xfail(strict=False, reason="with no scheduler, a stopped worker finishes no task")
+def test_a_stopped_worker_finishes_its_task_although_the_scheduler_stops_too(fleet):
+    log = fleet.folder / "log"
+
+    def write():
+        log.write_text("begun")
+        for _ in range(50):
+            time.sleep(0.1)
+        log.write_text("finished")
+
+    result = fleet.start(workers=1, flags=["--drain-timeout=10"]).submit(write)
+    eventually(log.exists)
+    fleet.stop("scheduler")
+    fleet.stop("w0")
+    assert log.read_text() == "finished", result
