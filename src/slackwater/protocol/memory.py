@@ -39,6 +39,7 @@ class NeedMemory(Message):
     least: int  # in all, if such blocks are only watched
     stage: Stage = Stage.RUNNING
     free_heap: int = 0
+    burst: int = 0  # that its threads could fill unseen; part of `wanted` until it is denied
 
 
 class Allow(Message):

@@ -112,7 +112,7 @@ class Gate:
         shared = self._native.slackwater_survey(self._address, False)
         wanted = shared + self._native.slackwater_private(self._address, page.denied)
         least = shared + self._native.slackwater_private(self._address, True)
-        need = NeedMemory(wanted, least, Stage(page.stage), page.free_heap)
+        need = NeedMemory(wanted, least, Stage(page.stage), page.free_heap, page.burst)
         if need.wanted <= page.limit:
             self.allow(page.limit, page.denied)
         return need

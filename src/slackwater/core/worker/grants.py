@@ -140,7 +140,11 @@ class Grants:
         ledger = self._ledger
         if self._must_yield(slot, need):
             return When.AFTER_TASKS
-        if self._grant(slot, need, self._extra(slot, need) if len(line) == 1 else 0):
+        lacks_reserve = slot.denied and need.burst > 0
+        if lacks_reserve and self._clears_room_for_burst(slot, need):
+            return When.SOON
+        extra = self._extra(slot, need) if len(line) == 1 and not lacks_reserve else 0
+        if self._grant(slot, need, extra):
             return When.NOW
         if slot.denied and need.stage is not Stage.STORING and slot.output is not None:
             self._slots.drop_output(slot)  # a process that was denied asks for that space afresh
@@ -158,6 +162,14 @@ class Grants:
                 self._slots.end(slot)
                 return When.NOW
         return when
+
+    def _clears_room_for_burst(self, slot: Process, need: NeedMemory) -> bool:
+        """A task that is too large to be granted that room still has results moved out of it."""
+        room = max(need.wanted - slot.allowance, 0) + need.burst
+        if (short := room - self._ledger.available) > 0:
+            self._store.evict(short)
+        self._ledger.settle(spare=room)
+        return short > 0 and self._store.leaving > 0
 
     def _must_yield(self, slot: Process, need: NeedMemory) -> bool:
         """Whether to wait for an older task, because not all that are growing could go on.

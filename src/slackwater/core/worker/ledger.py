@@ -68,9 +68,9 @@ class Ledger:
         self.settle()
         return offset
 
-    def settle(self) -> None:
-        """Gives back as many warm pages as stand in the way of what has been reserved."""
-        if (short := -self.untouched) > 0:
+    def settle(self, spare: int = 0) -> None:
+        """Gives back as many warm pages as stand in the way of what is reserved, and `spare`."""
+        if (short := spare - self.untouched) > 0:
             self._cool(short)
 
     def _cool(self, size: int) -> None:

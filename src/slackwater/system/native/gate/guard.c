@@ -209,9 +209,9 @@ static int look(struct tree *tree, int64_t now) {
     if (unannounced <= 0 || unannounced >= LEAST_GROWTH || is_waiting != has_waited)
         tree->last = holding; /* or it adds up */
 
-    /* The margin is lent to a process that is asked to give its free heap back. */
-    int64_t ahead = page->surge + room_for_burst(page, page->denied);
-    int is_over = holding.held + (page->untidy ? 0 : ahead) > page->limit;
+    /* The margin is lent to a process that is asked to give its free heap back, but not the burst's. */
+    int64_t ahead = (page->untidy ? 0 : page->surge) + room_for_burst(page, page->denied);
+    int is_over = holding.held + ahead > page->limit;
     if (page->stopped && !is_over) resume(tree);
     else if (is_over && unannounced >= LEAST_GROWTH) {
         int is_unstoppable =
