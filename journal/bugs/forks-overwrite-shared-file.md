@@ -1,0 +1,10 @@
+# Task processes overwrite each other's rows in a file that set-up opened
+
+Status: open
+
+- **Found by:** an independent test of the fixes to tasks and set-up
+- **Showed as:** `client.run` opens a file with `w+`, the mode of `tempfile`'s files, and tasks write rows to it. Rows vanish with no error or warning: 10 of 20 with two slots. 0.3 kept all.
+- **Cause:** `part_offsets` in task/descriptors.py gives each fork its own position in files that are also written.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_forks_overwrite_shared_file.py`
