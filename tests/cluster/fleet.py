@@ -21,7 +21,7 @@ from pathlib import Path
 
 from slackwater import Client
 from tests.cluster.wire import Wire
-from tests.deploy.processes import descendants, eventually, free_port
+from tests.deploy.processes import descendants, eventually, free_port, signal_all
 
 TOKEN = "the token of a fleet under test"
 TESTS = Path(__file__).parents[1]
@@ -127,7 +127,7 @@ class Fleet:
         """Signals the node's whole tree of processes, and returns their ids."""
         process = self.processes[name]
         tree = [process.pid, *descendants(process.pid)] if process.poll() is None else []
-        _signal(tree, number)
+        signal_all(tree, number)
         return tree
 
     def kill(self, name):
@@ -149,19 +149,13 @@ class Fleet:
         self._frozen[name] = self.signal(name, signal.SIGSTOP)
 
     def thaw(self, name):
-        _signal(self._frozen.pop(name, ()), signal.SIGCONT)
+        signal_all(self._frozen.pop(name, ()), signal.SIGCONT)
 
     def cut(self, name, *ways):
         self.wires[name].cut(*ways)
 
     def mend(self, name):
         self.wires[name].mend()
-
-
-def _signal(pids, number):
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, number)
 
 
 def worker_names(client):

@@ -13,7 +13,7 @@ import pytest
 
 from slackwater import get_worker
 from tests.cluster.fleet import given_up, worker_names
-from tests.deploy.processes import descendants, eventually
+from tests.deploy.processes import descendants, eventually, proc, signal_all
 
 APPENDING = "import os, sys\nfile = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND | os.O_CREAT)\n"
 APPENDING += "while True: os.write(file, b'.'); os.sched_yield(); __import__('time').sleep(0.001)"
@@ -64,9 +64,8 @@ def test_a_thawed_run_leaves_its_successors_file_alone(fleet, where):
     future.result(60)
     assert path.read_text() == "whole"
     # The task thaws first, so neither its worker nor the guard can be what holds it.
-    for pid in descendants(fleet.processes["w0"].pid):
-        if proc(pid, "comm") not in ("slackwater-guar\n", ""):
-            os.kill(pid, signal.SIGCONT)
+    tree = descendants(fleet.processes["w0"].pid)
+    signal_all([pid for pid in tree if proc(pid, "comm") != "slackwater-guar\n"], signal.SIGCONT)
     assert client.submit(time.sleep, 0.5).result(60) is None
     fleet.thaw("w0")
     await_free_slot(client)
@@ -97,19 +96,11 @@ def test_a_held_child_does_not_go_on_when_its_worker_is_killed(fleet):
         eventually(lambda: path.read_text() != "whole" or not any(map(is_alive, children)))
         assert path.read_text() == "whole"
     finally:
-        for pid in filter(is_alive, children):
-            os.kill(pid, signal.SIGKILL)
+        signal_all(filter(is_alive, children), signal.SIGKILL)
 
 
 def is_alive(pid):
     return bool(proc(pid, "cmdline"))
-
-
-def proc(pid, name):
-    try:
-        return Path(f"/proc/{pid}/{name}").read_text()
-    except OSError:
-        return ""
 
 
 def count_starts(folder):

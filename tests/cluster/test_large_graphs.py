@@ -74,6 +74,8 @@ def part_of(model, n, folder):
 def parts_of_a_random_model(fleet):
     """They are made and kept, and the model is gone. Also returns each sum's parts on w0."""
     client, folder = fleet.start(workers=3, cap=ROOMY), str(fleet.folder)
+    for name in worker_names(client):  # or one that is slow to start would get no part
+        client.submit(np.zeros, 1, workers=[name], pure=False).result(60)
     late = client.submit(int, resources={"LATE": 1})
     model = client.submit(os.urandom, 4_000, pure=False)
     sums = start_sums(client, lambda n: (part_of, model, n, folder), join, lambda _: late)

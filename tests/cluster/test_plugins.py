@@ -18,7 +18,7 @@ import pytest
 from slackwater import Client, WorkerPlugin, get_worker, wait
 from tests.cluster.rig import MIB, Rig, eventually
 from tests.cluster.test_setup import in_both_slots, run
-from tests.deploy.processes import descendants
+from tests.deploy.processes import descendants, proc, signal_all
 
 
 @pytest.fixture
@@ -221,9 +221,8 @@ def test_tasks_do_not_run_without_a_call_that_was_lost(fleet):
     assert call(client, os.getenv, "RATE") == "1.25"
     worker = fleet.processes["w0"]
     worker.send_signal(signal.SIGSTOP)
-    for pid in descendants(worker.pid):
-        if b"slackwater.task" in Path(f"/proc/{pid}/cmdline").read_bytes():
-            os.kill(pid, signal.SIGKILL)
+    tree = descendants(worker.pid)
+    signal_all([pid for pid in tree if "slackwater.task" in proc(pid, "cmdline")], signal.SIGKILL)
     worker.send_signal(signal.SIGCONT)
     with pytest.raises(RuntimeError, match=r"Call client\.run again"):
         call(client, os.getenv, "RATE")

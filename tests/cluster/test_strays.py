@@ -1,6 +1,5 @@
 """Nothing that a task starts or writes escapes its node's accounts."""
 
-import contextlib
 import os
 import signal
 import subprocess
@@ -15,23 +14,20 @@ from slackwater import TaskMemoryError, wait
 from slackwater.bench.audit import process_tree
 from slackwater.system.gate_page import GATE_VARIABLE, Page
 from tests.cluster.rig import MIB, Rig, eventually
+from tests.deploy.processes import proc, signal_all
 
 
 def running(word):
     """The processes on this machine that have this in their command."""
-    found = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
-        with contextlib.suppress(OSError):
-            found += [int(path.parent.name)] * (word.encode() in path.read_bytes())
-    return found
+    pids = map(int, filter(str.isdigit, os.listdir("/proc")))
+    return [pid for pid in pids if word in proc(pid, "cmdline")]
 
 
 @pytest.fixture
 def program(tmp_path):
     """One that says when it is up, and then idles."""
     yield [sys.executable, "-c", "import time; print(flush=True); time.sleep(300)", f"{tmp_path}!"]
-    for pid in running(f"{tmp_path}!"):
-        os.kill(pid, signal.SIGKILL)
+    signal_all(running(f"{tmp_path}!"), signal.SIGKILL)
 
 
 def test_a_program_in_a_session_of_its_own_ends_with_its_crashed_task(program):

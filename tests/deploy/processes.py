@@ -1,6 +1,7 @@
 """Small tools for tests that start real processes."""
 
 import contextlib
+import os
 import random
 import socket
 import time
@@ -37,6 +38,21 @@ def descendants(pid):
             for child in map(int, children.read_text().split()):
                 found += [child, *descendants(child)]
     return found
+
+
+def signal_all(pids, number):
+    """Any of them may have ended since it was listed."""
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def proc(pid, name):
+    """One of a process's files in /proc, or nothing if it has gone."""
+    try:
+        return Path(f"/proc/{pid}/{name}").read_text(errors="replace")
+    except OSError:
+        return ""
 
 
 def is_running(pid):

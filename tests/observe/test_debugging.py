@@ -36,6 +36,7 @@ def test_questions_are_answered_while_every_slot_is_busy(ana, tmp_path):
 
 
 def test_a_profile_covers_past_tasks_by_key_time_and_worker(ana, tmp_path):
+    ana.run(int)  # for new processes: in a busy one, a sample stands for up to 0.25 s
     began = time.time()
     wait([ana.submit(work.spin, 0.6), ana.submit(work.nap, 1, 0.6)])
     profile = ana.profile(start=began, filename=tmp_path / "profile.html")

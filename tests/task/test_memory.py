@@ -20,6 +20,7 @@ from slackwater.config.limits import GIB, MIB
 from slackwater.protocol.base import Cause
 from slackwater.protocol.slots import Raised, Result
 from slackwater.runtime.guard import the_guard
+from tests.deploy.processes import eventually
 
 SIZE = 96 * MIB
 SAMPLED = 24 * MIB  # by which memory that no call announces may pass the limit
@@ -256,11 +257,17 @@ def test_what_an_ended_or_sleeping_child_has_freed_is_not_counted(worker):
 
 
 def test_a_thread_that_outlives_its_task_waits_too(worker):
-    def start():
-        threading.Timer(0.05, lambda: touch(bytearray(SIZE))).start()
+    go = worker.files / "go"
 
-    worker.run(start, grant=150 * MIB)
-    time.sleep(0.3)
+    def grow():
+        while not go.exists():
+            time.sleep(0.01)
+        touch(bytearray(SIZE))
+
+    worker.run(lambda: threading.Thread(target=grow).start(), grant=150 * MIB)
+    go.touch()
+    eventually(lambda: worker.gate.is_over)
+    time.sleep(0.25)  # in which it would fill the block, if it did not wait
     assert worker.gate.is_over and worker.held_by_tree() <= worker.held
 
 
