@@ -134,5 +134,4 @@ def test_renewals_do_not_cut_a_healthy_tasks_sleep_short(fleet):
         return ctypes.CDLL(None).usleep(5_000_000)
 
     client = fleet.start(1)
-    # A lapse on an overloaded machine may end one.
-    assert any(client.submit(sleep_in_c, pure=False).result(60) == 0 for _ in range(4))
+    assert client.submit(sleep_in_c).result(60) == 0

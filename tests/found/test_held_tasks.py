@@ -10,7 +10,6 @@ from tests.deploy.processes import eventually
 OUTAGE_SECONDS = 8  # the length of the fault: over twice a lease
 
 
-@pytest.mark.xfail(strict=False, reason="a held task's own timeouts run on, and fail it")
 def test_a_scheduler_restart_does_not_run_out_a_tasks_timeout(fleet):
     begun = fleet.folder / "begun"
 
@@ -28,16 +27,20 @@ def test_a_scheduler_restart_does_not_run_out_a_tasks_timeout(fleet):
     assert result.result(60) == 0
 
 
-@pytest.mark.xfail(strict=False, reason="holding a task cuts its system calls short")
-def test_a_stalled_scheduler_does_not_interrupt_a_tasks_system_call(fleet):
+@pytest.mark.parametrize("in_child", [False, True])
+def test_a_stalled_scheduler_does_not_interrupt_a_tasks_system_call(fleet, in_child):
     begun = fleet.folder / "begun"
 
     def native_wait():
         import ctypes
+        import os
 
         poll = ctypes.CDLL(None).poll
+        if in_child and (child := os.fork()):
+            return os.waitpid(child, 0)[1]
         begun.touch()
-        return poll(None, 0, 1000 * (OUTAGE_SECONDS + 1))
+        outcome = poll(None, 0, 1000 * (OUTAGE_SECONDS + 1))
+        return os._exit(-outcome) if in_child else outcome
 
     result = fleet.start(workers=1).submit(native_wait)
     eventually(begun.exists)

@@ -24,6 +24,7 @@ class Leasing:
         self._asked = -inf
         self._pause = FIRST_SECONDS
         self._round_trip = 0.0
+        self._ends = self.lapsed_at = -inf  # the second is the latest end that was not met
 
     @property
     def due(self) -> float:
@@ -40,4 +41,7 @@ class Leasing:
 
     def granted(self, lease: Lease) -> None:
         self._round_trip, self._pause = self._store.now - lease.asked, lease.seconds / RENEWALS
-        self._store.effects.append(Leased(lease.asked + lease.seconds))
+        if self._store.now > self._ends:
+            self.lapsed_at = self._ends
+        self._ends = lease.asked + lease.seconds
+        self._store.effects.append(Leased(self._ends))

@@ -63,7 +63,8 @@ class WorkerMachine:
         self._effects, self._outbox = store.effects, store.outbox
         self.slots = slots = Slots(settings.slots, store)
         self._pausing = pausing = Pausing(settings, store, slots, self._pause_changed)
-        self._tasks = tasks = Tasks(store, slots, pausing)
+        self._leasing = Leasing(store)
+        self._tasks = tasks = Tasks(store, slots, pausing, self._leasing)
         self.health, self.assigned = pausing.health, tasks.assigned
         self.admission = Admission(store, slots, tasks, 1 - settings.pause_at)
         self._seceding = Seceding(store, slots, tasks, self.admission)
@@ -74,7 +75,6 @@ class WorkerMachine:
         self._assembling = Assembling(store)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
         self._enrolment = Enrolment(settings, store, tasks)
-        self._leasing = Leasing(store)
         self._departure = Departure(store, settings.drain_timeout)
         self._connecting: events.Connected | None = None
         self._heartbeat = heartbeat

@@ -8,6 +8,7 @@ from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Copy, Interrupt
 from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.extents import footprint
+from slackwater.core.worker.lease import Leasing
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.processes.process import Process, pinned_bytes
 from slackwater.core.worker.records import Task
@@ -31,13 +32,14 @@ LONG_TASK_SECONDS = 1.0  # between looks at what such a task holds
 class Tasks:
     """Reports each task that it accepts exactly once, as Done, Erred or Returned."""
 
-    def __init__(self, store: Store, slots: Slots, pausing: Pausing) -> None:
+    def __init__(self, store: Store, slots: Slots, pausing: Pausing, leasing: Leasing) -> None:
         self.assigned: dict[int, Task] = {}
         self.recent: deque[link.Made] = deque(maxlen=RECENT_RESULTS)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
         self._pausing = pausing
+        self._leasing = leasing
         self._outbox = store.outbox
 
     def slot_said(self, index: int, message: process.FromSlot | FromGate) -> None:
@@ -193,6 +195,9 @@ class Tasks:
     def raised(self, slot: Process, raised: process.Raised) -> None:
         task, failure = slot.task, raised.failure
         assert task is not None
+        was_held = slot.started < self._leasing.lapsed_at and not (
+            task.run.once or task.run.sets_up
+        )
         self._leave(slot, raised.tainted)
         if failure.cause is Cause.CANCELLED:
             self.restart(task, Reason.INTERRUPTED)
@@ -200,6 +205,8 @@ class Tasks:
             too_large = self._too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
             self.end(task, too_large)
+        elif was_held and failure.cause is Cause.RAISED and task.may_restart(Reason.HELD):
+            self.restart(task, Reason.HELD)  # its own timeouts, and its servers', ran on
         else:
             self.end(task, failure)
 

@@ -10,6 +10,7 @@
  *   threads.c   a timer for the ways that make no call, and the names of threads
  *   files.c     counts closed files that are in memory
  *   lease.c     holds a task still while its worker's lease has lapsed
+ *   waits.c     keeps the signals of those from cutting a task's waits short
  *
  * All that can miss memory, or be switched off by the task. Three parts run outside the task, and
  * catch the rest:
