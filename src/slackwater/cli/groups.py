@@ -71,6 +71,8 @@ def nodes(options: argparse.Namespace) -> None:
     if count > 1 and len({contact_of(settings.contact_address, "", n) for n in (1, 2)}) == 1:
         raise SettingError("several workers can't share a port: give contact_address a host alone")
     address, token = find_scheduler(options, settings)
+    if settings.scheduler_file and not options.address:
+        address = ""  # so that each worker follows the file
     machine.raise_file_limit()
     environment = node_group.child_environment(
         {TOKEN_VARIABLE: token, "SLACKWATER_LOG_LEVEL": str(logging.root.level)}

@@ -75,6 +75,8 @@ def worker(options: argparse.Namespace) -> None:
     machine.raise_file_limit()
     if not settings.memory_limit:
         settings = replace(settings, memory_limit=machine.default_cap())
+    if options.address:  # the file may be another cluster's
+        settings = replace(settings, scheduler_file="")
     address, token = find_scheduler(options, settings)
     with contextlib.ExitStack() as stack:
         if not settings.spill_dir:

@@ -67,7 +67,8 @@ def start_node(
         port=settings.port and settings.port + index,
         spill_dir=str(folder or supervisor.folder / f"spill-{index}"),
     )
-    supervisor.start(own.name, ["worker", address, *as_flags(own)], environment, restart)
+    arguments = ["worker", *filter(None, [address]), *as_flags(own)]
+    supervisor.start(own.name, arguments, environment, restart)
     return own.name
 
 

@@ -74,7 +74,7 @@ class Clients:
 
     def accepts(self, ticket: int) -> bool:
         if parent := self._parent(ticket):
-            return not parent.is_revoked
+            return not parent.is_revoked or bool(parent.tasks)  # which others still want
         return not ticket or ticket in self._durable.tickets
 
     def turned_away(self, hello: link.ClientHello) -> None:
@@ -162,7 +162,8 @@ class Clients:
 
     def revoked(self) -> list[Session]:
         """A task's client lasts while its parent or its parent's tasks do, or it holds a lock."""
-        return [each for each in self._cluster.sessions.values() if each.is_revoked] or [
+        sessions = self._cluster.sessions.values()
+        return [each for each in sessions if each.is_revoked and each not in self._in_tasks] or [
             session
             for session, each in self._connections.items()
             if not (
