@@ -1,6 +1,6 @@
 # A worker that was given an address joins the cluster in a scheduler file
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to users' rights and the operator's tools
 - **Showed as:** With `scheduler_file` in the environment or a settings file, `slackwater worker
@@ -8,7 +8,7 @@ Status: open
   whenever its own scheduler restarts. Version 0.3 kept to the address.
 - **Cause:** `runtime/worker.py` always passes the file to `Schedulers`, though `find_scheduler`
   lets an address beat it. `nodes` gives its workers both, so it must say which was meant.
-- **Fix:** not tried yet
+- **Fix:** An address clears `scheduler_file`.
 - **Cost:** none
 - **Test:**
   `tests/found/test_worker_ignores_its_address.py::test_a_worker_joins_only_the_scheduler_that_it_was_given`

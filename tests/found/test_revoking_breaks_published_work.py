@@ -1,13 +1,11 @@
 """A published result is made again after its user has been revoked."""
 
 import numpy as np
-import pytest
 
 from slackwater import wait
 from tests.cluster.fleet import holders
 
 
-@pytest.mark.xfail(strict=True, reason="a revoked user's published task can't take a lock")
 def test_a_revoked_users_dataset_is_made_again_though_its_task_takes_a_lock(fleet):
     def read():
         from dask.utils import SerializableLock

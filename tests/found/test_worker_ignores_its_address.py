@@ -1,13 +1,10 @@
 """A worker is given an address, while its settings name another cluster's scheduler file."""
 
-import pytest
-
 from slackwater import Client
 from tests.cluster.fleet import worker_names
 from tests.deploy.processes import eventually, free_port
 
 
-@pytest.mark.xfail(strict=True, reason="it follows the file, though it was given an address")
 def test_a_worker_joins_only_the_scheduler_that_it_was_given(fleet):
     file = fleet.folder / "other.json"
     flags = f"--port={free_port()}", "--state-dir=other", f"--scheduler-file={file}"
