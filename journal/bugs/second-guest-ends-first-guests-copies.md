@@ -1,6 +1,6 @@
 # One user's leaving ends the copies that another asked for
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to users' rights and the operator's tools
 - **Showed as:** bob holds ann's dataset and asks `replicate` for two copies. cy asks for three, and
@@ -8,7 +8,7 @@ Status: open
   that can't be made again (`ResultDiverged`). Version 0.3 kept it.
 - **Cause:** `Cluster.guest_copies` has room for one guest of each result. A higher count replaces
   the earlier guest's, and a count that is no higher is not recorded (`Orders.replicate`).
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Each session's count is remembered, and the highest is kept up.
+- **Cost:** None.
 - **Test:**
   `tests/found/test_second_guest_ends_first_guests_copies.py::test_copies_are_kept_up_for_the_guest_who_stays`

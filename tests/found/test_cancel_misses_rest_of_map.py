@@ -2,12 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="only a job that declares its size has its rest refused")
 def test_cancel_reaches_the_rest_of_a_map(fleet):
     operator = fleet.start(workers=0)
     operator.ask("set_user", name="ann", state_quota=1_000_000)  # which holds the rest back

@@ -2,13 +2,10 @@
 
 import os
 
-import pytest
-
 from tests.cluster.fleet import given_up, holders
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="only the last guest's count of copies is remembered")
 def test_copies_are_kept_up_for_the_guest_who_stays(fleet):
     operator = fleet.start(workers=4)
     ann, bob, cy = (

@@ -44,6 +44,7 @@ class Job:
         self.name, self.steps = name, 0
         self.began = time.monotonic()
         self._number = number
+        self._has_sent = False
         self._first_id = session.next_id
         self._held: set[int] = set()
         self._borrowed: list[Lease] = []
@@ -101,7 +102,9 @@ class Job:
             hold,
             batch.release,
             age=time.monotonic() - self.began,
+            continues=self._has_sent,
         )
+        self._has_sent = True
         if batch.uploads:
             self._await_uploads(UPLOAD_WINDOW_BYTES)
             self._uploading.append((Reply(), sum(value.size for _, value in batch.uploads)))

@@ -111,6 +111,7 @@ class Submit(Change):
     age: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the client began on this job
     format: int = 4  # of the state folder that first had it. Up to 3, its row does not say
     by_token: bool = False  # set by the scheduler: its user's own token is behind it
+    continues: bool = False  # it is not the first batch of its `map` or graph
 
 
 class Want(Change):

@@ -132,7 +132,9 @@ class Orders:
             if by is None or by.principal is result.group.session.principal:
                 if count != asked or result.key in cluster.guest_copies:
                     record(result, Fact.COPIES, asked)
-            elif count < (most := min(asked, (1 << COUNTER_BITS) - 1)):
+                continue
+            counts, most = cluster.copies_asked(result.key), min(asked, (1 << COUNTER_BITS) - 1)
+            if most > counts.get(by.number, counts[0]):
                 record(result, Fact.GUEST_COPIES, by.number << COUNTER_BITS | most)
         with self._arbiter.gathering(results):
             yield from self._gather(results, asked, names)

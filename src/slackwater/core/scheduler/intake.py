@@ -43,9 +43,13 @@ class Intake:
         """Commits or refuses a change, unless it has been seen before. May raise NoRoom."""
         if change.seq <= session.seq:
             return
-        cancelled = self._durable.sessions[session.number].cancelled
-        if isinstance(change, link.Submit) and change.job in cancelled:
-            return self.refuse(session, change, Failure(Cause.CANCELLED, cancelled[change.job]))
+        stored = self._durable.sessions[session.number]
+        if isinstance(change, link.Submit) and (why := stored.cancelled.get(change.job)):
+            if change.job_steps or change.continues:
+                return self.refuse(session, change, Failure(Cause.CANCELLED, why))
+            # These calls were made afterwards, and only share the job.
+            others = {job: text for job, text in stored.cancelled.items() if job != change.job}
+            self._durable.commit(Shelf.SESSION, session.number, replace(stored, cancelled=others))
         try:
             self._commit(session, change)
         except _Refusal as refusal:

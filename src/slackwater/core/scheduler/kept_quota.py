@@ -108,13 +108,14 @@ class KeptQuota:
         """Each further copy is on the account of the user who asked for it, or on nobody's."""
         cluster, requested = self._cluster, self._cluster.requested_copies
         for result in {*cluster.hot.values(), *cluster.results(cluster.guest_copies)}:
-            _, own = cluster.guest_copies.get(result.key) or (0, requested.get(result.key, 1))
+            own = cluster.copies_asked(result.key)[0]
             further = max(len(result.holders or ()) - max(own, 1), 0)
             self.kept[result.group.session.principal] -= further * result.size
         for result in cluster.results(requested):
             count, asker = min(requested[result.key], len(cluster.workers)), result.group.session
             made = min(len(result.holders or ()), count)
-            number, own = cluster.guest_copies.get(result.key, (0, 0))
+            counts = cluster.copies_asked(result.key)
+            number, own = max(counts, key=counts.__getitem__), counts[0]
             if guest := cluster.sessions.get(number):
                 asker = guest
                 self.kept[guest.principal] += max(made - max(own, 1), 0) * result.size

@@ -284,9 +284,10 @@ class Questions:
         who = "an operator" if asker.operator else user
         failure = Failure(Cause.CANCELLED, f"job {job.id} was cancelled by {who}")
         stored = self._durable.sessions.get(job.session.number)
-        if stored and job.received < job.declared:  # the rest of it is refused as it arrives
+        if stored and (job.received < job.declared or not job.declared):  # for any rest of it
             stored = replace(stored, cancelled={**stored.cancelled, job.number: failure.text})
             self._durable.commit(Shelf.SESSION, job.session.number, stored)
+        if stored and job.received < job.declared:
             note_failure(self._cluster, job, failure)
 
         def cancel(tasks: list[Task]) -> None:

@@ -72,8 +72,8 @@ class Cluster:
         self.hot: dict[int, Result] = {}
         self.largest: dict[int, Result] = {}
         self.requested_copies: dict[int, int] = {}  # what users asked `replicate` for
-        # Where another user raised that count: its session, or 0 by now, and the owner's count.
-        self.guest_copies: dict[int, tuple[int, int]] = {}
+        # Where other users have raised that count: what each session asked for, and as 0 the owner.
+        self.guest_copies: dict[int, dict[int, int]] = {}
         self.weakened: dict[int, Result] = {}  # hot or replicated results that lost a holder
         self.network_rate = ASSUMED_NETWORK_RATE
         self.totals = Totals()
@@ -226,11 +226,14 @@ class Cluster:
 
     def end_guest_copies(self, key: int, session: int) -> None:
         """A user's further copies of another's result are kept up only while it holds that."""
-        guest, own = self.guest_copies.get(key, (0, 0))
-        if guest == session:
-            self.guest_copies[key], self.requested_copies[key] = (0, own), own
-            if not own:
+        counts = self.guest_copies.get(key)
+        if counts and counts.pop(session, 0):
+            self.requested_copies[key] = max(counts.values())
+            if not self.requested_copies[key]:
                 del self.requested_copies[key]
+
+    def copies_asked(self, key: int) -> dict[int, int]:
+        return self.guest_copies.get(key) or {0: self.requested_copies.get(key, 0)}
 
     def weaken_replicated(self) -> None:
         """Has every count of copies that a user asked for looked at again."""

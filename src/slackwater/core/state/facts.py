@@ -66,11 +66,11 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
     elif fact == Fact.COPIES:
         cluster.requested_copies[result.key] = value
         if result.key in cluster.guest_copies:
-            cluster.guest_copies[result.key] = 0, value
+            cluster.guest_copies[result.key] = {0: value}
     elif fact == Fact.GUEST_COPIES:
         key, (guest, count) = result.key, divmod(value, 1 << COUNTER_BITS)
-        _, own = cluster.guest_copies.get(key) or (0, cluster.requested_copies.get(key, 0))
-        cluster.guest_copies[key], cluster.requested_copies[key] = (guest, own), count
+        counts = cluster.guest_copies[key] = cluster.copies_asked(key) | {guest: count}
+        cluster.requested_copies[key] = max(counts.values())
     elif fact == Fact.CLEARED:
         task.failure = None
         _take_back_error(cluster, task.group.job)

@@ -121,10 +121,11 @@ class Holds:
 
     def end_guest_copies(self) -> None:
         """Those whose guest no longer holds their result. No row says that it let go."""
-        for key, (number, _) in list(self._cluster.guest_copies.items()):
-            guest = self._cluster.sessions.get(number)
-            if number and not (guest and key in guest.held):
-                self._cluster.end_guest_copies(key, number)
+        for key, counts in self._cluster.guest_copies.items():
+            for number in counts.keys() - {0}:
+                guest = self._cluster.sessions.get(number)
+                if not (guest and key in guest.held):
+                    self._cluster.end_guest_copies(key, number)
 
     def let_go_of_all(self, session: Session) -> Chore:
         self._wants.session_ended(session.number)  # in the same write as its end
