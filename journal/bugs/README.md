@@ -12,11 +12,28 @@ Worst first.
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
 - [A stored set may iterate in another order than on one machine](stored-set-changes-order.md)
+- [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
+- [A cut-off worker's run keeps its locks, so the second run fails](held-run-keeps-its-locks.md)
+- [A worker's death fails a training](lost-rank-fails-training.md)
+- [Work that needs a copy which can't be read fails after five minutes](unreadable-holder-is-given-up.md)
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [A skewed merge that can't be sliced exactly must fit whole](skewed-merge-of-indexes-does-not-fit.md)
 - [`to_json` and `partition_on` fail on a skewed partition](skewed-partition-is-copied-by-writers.md)
+- [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
+- [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
 - [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
+- [A replaced task process tears down a plugin that is still in use](early-teardown-breaks-live-plugin.md)
+- [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
+- [Task processes overwrite each other's rows in a file that set-up opened](forks-overwrite-shared-file.md)
+- [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
+- [Writes to a memory map within a joblib call's dict, closure or partial vanish](nested-memmap-writes-vanish.md)
+- [A transposed array with a new axis is stored in another order](new-axis-changes-order.md)
+- [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
+- [Tasks run with a plugin that is half set up](repeated-setup-fails-unseen.md)
+- [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
+- [A skewed merge of floats that lie row by row is no longer sliced](row-major-merge-does-not-fit.md)
+- [A rare filter after a sliced merge changes the last bits of row totals](row-major-slices-of-one-row.md)
 
 ## Fixed
 
@@ -40,6 +57,7 @@ Worst first.
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
 - [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
 - [`slackwater cancel` misses the part of a graph that has not arrived](cancel-misses-rest-of-graph.md)
+- [Cancelling a `map` that is still being sent misses the rest of it](cancel-misses-rest-of-map.md)
 - [A run on a returned worker could not be cancelled](cancel-misses-returned-workers-run.md)
 - [Cancelling did not stop the inner tasks of a job that had failed](cancel-of-failed-job-stops-nothing.md)
 - [Cancelling one output interrupted another that was only released](cancel-of-one-output-stops-released-ones.md)
@@ -86,6 +104,8 @@ Worst first.
 - [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
+- [A scheduler's restart fails healthy tasks that have timeouts of their own](held-task-times-out.md)
+- [A stalled scheduler cuts tasks' system calls short](holding-interrupts-system-calls.md)
 - [A spill disk that stops answering hangs every worker that reads from it](hung-disk-hangs-readers.md)
 - [A plugin that hung stopped every task, and could not be withdrawn](hung-plugin-stops-every-task.md)
 - [An idle worker that has imported libraries refuses a retiring worker's result](idle-process-blocks-handover.md)
@@ -166,10 +186,12 @@ Worst first.
 - [Some objects that a bag's generator reuses are seen in their last state only](reused-items-show-their-last-state.md)
 - [A revoked user's dashboard link went on working](revoked-user-keeps-dashboard.md)
 - [A revoked user's fired tasks ran on, and fired more](revoked-users-fired-work-goes-on.md)
+- [A revoked user's published result can't be made if its task takes a lock](revoking-breaks-published-work.md)
 - [After a start on a wrong folder, the right one was taken for an old copy](right-folder-is-called-old.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
 - [Workers never read a scheduler file again](scheduler-file-is-read-once.md)
 - [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
+- [One user's leaving ends the copies that another asked for](second-guest-ends-first-guests-copies.md)
 - [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
 - [scikit-learn estimators that share a generator among jobs were refused](seeded-estimators-are-refused.md)
 - [A `SerializableLock` from a plugin, or made in a task, locked only one process](serializable-lock-stays-local.md)
@@ -181,7 +203,6 @@ Worst first.
 - [A short outage of etcd failed `put` and `set`](short-etcd-outage-fails-puts.md)
 - [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
-- [Many threads that began to fill at once passed a small cap](simultaneous-threads-pass-the-cap.md)
 - [A skewed join against a table's index was not sliced](skewed-join-does-not-fit.md)
 - [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
 - [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
@@ -227,6 +248,7 @@ Worst first.
 - [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
 - [A plain user could empty another's queue](user-clears-others-queue.md)
 - [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
+- [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
 - [An empty state folder told users that their tokens were revoked](wrong-folder-closes-users-clients.md)
 - [A few seconds on the wrong state folder ended every worker](wrong-folder-stops-workers.md)

@@ -204,6 +204,15 @@ def test_a_result_is_not_made_again_on_top_of_its_only_copy():
     assert not sent(rig.session, Collected)
 
 
+@pytest.mark.xfail(strict=True, reason="the wait for a holder that can't be read has an end")
+def test_a_reader_waits_for_as_long_as_the_only_copy_is_there():
+    rig = Rig("a", "b")
+    model = rig.made(on="a")
+    reader = rig.submit(model, on="b")
+    fail_to_read(rig, model, HOPELESS_SECONDS + 8)
+    assert reader.error is None
+
+
 def test_a_task_that_is_cancelled_while_it_must_run_again_is_let_go():
     rig, model = model_on_a()
     written = rig.made(model, on="b")

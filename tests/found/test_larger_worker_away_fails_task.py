@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -35,3 +36,18 @@ def test_a_large_task_waits_for_the_large_worker_to_return(fleet, fault):
         (fleet.thaw if fault == "freeze" else fleet.restart)("large")
     gate.touch()
     assert future.result(60) == 400 << 20
+
+
+@pytest.mark.xfail(strict=True, reason="a scattered value is judged by the connected workers")
+def test_a_large_value_waits_for_the_large_worker_to_return(fleet):
+    client = fleet.start(1, cap="128MiB")
+    fleet.worker("large", cap="1GiB", machine=1)
+    client.wait_for_workers(2, timeout=120)
+    fleet.freeze("large")
+    given_up(client, "large")
+    with ThreadPoolExecutor(1) as thread:
+        sending = thread.submit(client.scatter, bytes(150 << 20))
+        with contextlib.suppress(TimeoutError):
+            sending.result(10)
+        fleet.thaw("large")
+        assert client.submit(len, sending.result(60)).result(60) == 150 << 20

@@ -109,6 +109,25 @@ def train_lightgbm(client, x, y, objective):
     lightgbm.DaskLGBMRegressor(n_estimators=10, objective=objective, verbose=-1).fit(x, y)
 
 
+@pytest.mark.xfail(strict=True, reason="ranks never start again")
+def test_training_outlasts_a_workers_death(tmp_path):
+    with (
+        LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="1GiB") as cluster,
+        Client(cluster) as client,
+    ):
+        name, victim = min(cluster.workers.items())
+        pid, killed = victim.pid, tmp_path / "killed"
+
+        def objective(labels, predicted):
+            if get_worker().name == name and not killed.exists():
+                killed.touch()
+                os.killpg(pid, signal.SIGKILL)
+            return predicted - labels, np.ones_like(labels)
+
+        train_xgboost(client, *spread(client), objective)
+        assert killed.exists()
+
+
 @pytest.mark.parametrize("train", [train_xgboost, train_lightgbm])
 def test_a_worker_that_dies_in_training_gives_an_error_and_frees_the_others(train):
     with (

@@ -119,9 +119,10 @@ def test_metrics_parse_and_keep_users_text(port):
 
 def test_example_alerts_use_only_real_metrics(port):
     alerts = (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()
-    served = set(
-        re.findall(r"^(?:# TYPE )?(slackwater_\w+)", get(port, "/metrics")[1], re.MULTILINE)
-    )
+    metrics = get(port, "/metrics")[1]
+    served = set(re.findall(r"^slackwater_\w+", metrics, re.MULTILINE))
+    assert "# TYPE slackwater_worker_absent " in metrics  # which has a sample only when one is
+    served.add("slackwater_worker_absent")
     used = set(re.findall(r"slackwater_\w+", alerts))
     assert used and used <= served
 
