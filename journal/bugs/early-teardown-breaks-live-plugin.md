@@ -1,10 +1,10 @@
 # A replaced task process tears down a plugin that is still in use
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to tasks and set-up
 - **Showed as:** A plugin makes a scratch folder, and removes it in `teardown`. Tasks count their uses on the plugin. After anyone's `client.run` the folder is gone, with its files, and later tasks fail. It worked in 0.3.
 - **Cause:** `Plugins.close` in task/plugins.py tears down an inherited plugin that tasks have changed, while the base and other processes go on using it.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A process that is replaced stores the plugin's attributes on disk (task/bequests.py). When the plugin is really torn down, a fork of the parent runs `teardown` on each stored set. Two cases remain: see [early-teardown-of-what-cannot-wait](early-teardown-of-what-cannot-wait.md).
+- **Cost:** Buffered rows are written only at the end, as on Dask, which takes a fork for each replaced process.
 - **Test:** `tests/found/test_early_teardown_breaks_live_plugin.py`

@@ -1,15 +1,15 @@
 """A plugin that was registered without an error must be whole in every task."""
 
 import sqlite3
+import sys
+import threading
 
 import pytest
 
 from slackwater import WorkerPlugin, get_worker
 
-BUG = pytest.mark.xfail(strict=True, reason="set-up is repeated, fails, and the task runs anyway")
 
-
-@pytest.mark.parametrize("stays_open", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("stays_open", [False, True])
 def test_no_task_sees_a_plugin_half_set_up(fleet, stays_open):
     client, path = fleet.start(1), str(fleet.folder / "rates.db")
 
@@ -25,3 +25,48 @@ def test_no_task_sees_a_plugin_half_set_up(fleet, stays_open):
 
     client.register_plugin(Rates(), name="rates")
     assert client.submit(lambda: get_worker().plugins["rates"].rate).result(60) == 7
+
+
+def test_a_plugin_that_leaves_a_thread_and_cannot_run_twice_is_whole(fleet):
+    client, path = fleet.start(1), fleet.folder / "claimed"
+
+    class Serving(WorkerPlugin):
+        def setup(self, worker):
+            self.rate = worker.rate = 1
+            path.mkdir()
+            threading.Thread(target=threading.Event().wait, daemon=True).start()
+            self.rate = worker.rate = 7
+
+    def rates():
+        return get_worker().plugins["serving"].rate, get_worker().rate
+
+    client.register_plugin(Serving(), name="serving")
+    assert client.submit(rates).result(60) == (7, 7)
+
+
+def test_a_plugin_that_leaves_a_file_open_is_set_up_once(fleet):
+    client, path = fleet.start(1), fleet.folder / "rows"
+
+    class Rows(WorkerPlugin):
+        def setup(self, worker):
+            worker.rows = path.open("w+", buffering=1)
+
+    client.register_plugin(Rows())
+    for row in "abc":
+        client.submit(lambda row: get_worker().rows.write(f"{row}\n"), row).result(60)
+        client.run(int)  # which replaces the task process
+    assert path.read_text().split() == ["a", "b", "c"]
+
+
+@pytest.mark.xfail(strict=True, reason="what a failed repeat did to a module is not undone")
+def test_a_repeat_that_fails_leaves_no_global_half_set(fleet):
+    client, path = fleet.start(1), fleet.folder / "claimed"
+
+    def set_up():
+        sys.rate = 1
+        path.mkdir()
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+        sys.rate = 7
+
+    client.register_worker_callbacks(set_up)
+    assert client.submit(lambda: sys.rate).result(60) == 7

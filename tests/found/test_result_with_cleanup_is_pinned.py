@@ -2,14 +2,12 @@
 
 import os
 
+import numpy as np
+import partd
 import pytest
 
 from slackwater import wait
-
-
-def bug(reason):
-    failing = pytest.param(True, marks=pytest.mark.xfail(strict=True, reason=reason))
-    return pytest.mark.parametrize("has_del", [False, failing])
+from tests.cluster.rig import MIB, Rig
 
 
 def model_class(has_del):
@@ -26,14 +24,14 @@ def model_class(has_del):
     return Model
 
 
-@bug("each is pinned to its process")
+@pytest.mark.parametrize("has_del", [False, True])
 def test_a_task_takes_two_from_different_workers(fleet, has_del):
     client, model = fleet.start(2), model_class(has_del)
     models = [client.submit(model, at + 1, workers=[f"w{at}"]) for at in range(2)]
     assert client.submit(lambda a, b: a.number + b.number, *models).result(60) == 3
 
 
-@bug("tasks are given the original")
+@pytest.mark.parametrize("has_del", [False, True])
 def test_a_task_changes_only_its_own_view(fleet, has_del):
     client = fleet.start(1)
     model = client.submit(model_class(has_del), 1)
@@ -45,7 +43,7 @@ def test_a_task_changes_only_its_own_view(fleet, has_del):
     assert [client.submit(note, model, at).result(60) for at in range(3)] == [[0], [1], [2]]
 
 
-@bug("its stub holds a random mark, so it diverges")
+@pytest.mark.parametrize("has_del", [False, True])
 def test_it_is_made_again_when_its_worker_is_lost(fleet, has_del):
     client = fleet.start(2)
     model = client.submit(model_class(has_del), 1, workers=["w0"], allow_other_workers=True)
@@ -53,3 +51,37 @@ def test_it_is_made_again_when_its_worker_is_lost(fleet, has_del):
     assert client.submit(lambda each: each.number, model, workers=["w0"]).result(60) == 1
     fleet.kill("w0")
     assert client.submit(lambda each: each.number + 1, model).result(60) == 2
+
+
+def test_a_store_on_a_given_path_moves_and_keeps_its_files(fleet):
+    def store(name):
+        (made := partd.File(str(fleet_folder / name))).append({"rows": name.encode()})
+        return made
+
+    client, fleet_folder = fleet.start(2), fleet.folder
+    stores = [client.submit(store, f"s{at}", workers=[f"w{at}"]) for at in range(2)]
+    assert client.submit(lambda a, b: a.get("rows") + b.get("rows"), *stores).result(60) == b"s0s1"
+
+
+def test_one_that_owns_a_file_keeps_it_inside_one_that_does_not(fleet):
+    client, model, path = fleet.start(1), model_class(True), fleet.folder / "scratch"
+
+    def make():
+        outer, inner = model(1), model(2)
+        outer.seen, inner.scratch = [inner], str(path)
+        path.touch()
+        return outer
+
+    wait(made := client.submit(make))
+    assert client.submit(lambda it: os.path.exists(it.seen[0].scratch), made).result(60)
+
+
+def test_a_large_one_needs_no_room_for_a_second_process():
+    model = model_class(True)
+
+    def make():
+        return model(np.ones(400 * MIB, "u1"))
+
+    with Rig(1, slots=1, cap=700 * MIB) as rig:
+        made = rig.client.submit(make)
+        assert rig.client.submit(lambda it: len(it.number), made).result(120) == 400 * MIB

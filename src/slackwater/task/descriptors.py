@@ -10,19 +10,18 @@ import stat
 from collections import defaultdict
 
 _SHAREABLE = ("/dev/null", "/dev/urandom", "/memfd:slackwater-", "anon_inode:[userfaultfd]")
-_KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_DIRECT | os.O_NONBLOCK | os.O_SYNC
 
 
 def open_files() -> dict[int, tuple[int, int]]:
     """By descriptor. Without those that several processes can use at once, such as logs."""
-    return {at: (status.st_dev, status.st_ino) for at, (status, _) in _survey().items()}
+    return {at: (status.st_dev, status.st_ino) for at, (status, _) in survey().items()}
 
 
 def connections() -> set[int]:
     """Streams to servers, and pipes to other programs. Processes would garble one if shared."""
     found: set[int] = set()
     pipes: dict[int, dict[int, int]] = defaultdict(dict)
-    for descriptor, (status, flags) in _survey().items():
+    for descriptor, (status, flags) in survey().items():
         if stat.S_ISFIFO(status.st_mode):
             pipes[status.st_ino][descriptor] = flags & os.O_ACCMODE
         elif stat.S_ISSOCK(status.st_mode):
@@ -34,20 +33,6 @@ def connections() -> set[int]:
     return found.union(*(ends for ends in pipes.values() if len(set(ends.values())) == 1))
 
 
-def unshareable() -> set[int]:
-    """Connections, and files that are both read and written, as a database's is.
-
-    One that is mapped is meant to be shared, as multiprocessing's values are.
-    """
-    with open("/proc/self/maps", "rb") as maps:
-        mapped = {int(line.split()[4]) for line in maps}
-    return connections() | {
-        descriptor
-        for descriptor, (status, flags) in _survey().items()
-        if stat.S_ISREG(status.st_mode) and flags & os.O_RDWR and status.st_ino not in mapped
-    }
-
-
 def disconnect(descriptors: set[int]) -> None:
     """Makes connections look closed by their servers, in this process only."""
     ours, theirs = socket.socketpair()
@@ -57,25 +42,7 @@ def disconnect(descriptors: set[int]) -> None:
             os.dup2(ours.fileno(), descriptor, inheritable=False)
 
 
-def part_offsets() -> None:
-    """Gives a fork its own position in each file that it can read.
-
-    Files that are only written keep one position, so that processes don't overwrite each other.
-    """
-    for descriptor, (status, flags) in _survey().items():
-        is_seekable = stat.S_ISREG(status.st_mode) or stat.S_ISBLK(status.st_mode)
-        if descriptor <= 2 or not is_seekable or flags & os.O_ACCMODE == os.O_WRONLY:
-            continue
-        try:
-            own = os.open(f"/proc/self/fd/{descriptor}", flags & _KEPT_FLAGS)
-            os.lseek(own, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
-        except OSError:  # reading it then fails, which is better than reading the wrong place
-            own = os.open("/", os.O_PATH)
-        os.dup2(own, descriptor, inheritable=os.get_inheritable(descriptor))
-        os.close(own)
-
-
-def _survey() -> dict[int, tuple[os.stat_result, int]]:
+def survey() -> dict[int, tuple[os.stat_result, int]]:
     found = {}
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):

@@ -17,7 +17,8 @@ from pathlib import Path
 from typing import Any
 
 from slackwater.system.kinship import adopt_orphans, die_with_parent
-from slackwater.task.descriptors import open_files, part_offsets
+from slackwater.task.descriptors import open_files
+from slackwater.task.positions import part_offsets
 
 LOCK_SECONDS = 5.0  # for which a fork waits for other threads to let go of their locks
 _OMP_PAUSE_HARD = 2

@@ -5,13 +5,16 @@ A copy would outlive the files, so such a result stays in its process until it i
 
 from __future__ import annotations
 
+import gc
 import os
 import weakref
 from collections.abc import Collection
+from functools import partial
 from types import FunctionType
 from typing import Any
 
 from slackwater.task.live.indexes import instances
+from slackwater.task.rehearsal import are_harmless
 
 _DELETING = frozenset({"unlink", "rmdir", "rmtree", "_rmtree"})
 _finalisers: Any = weakref.finalize
@@ -35,10 +38,25 @@ def owns_files(result: Any, kinds: Collection[type]) -> bool:
         if (finaliser not in _earlier or finaliser in _of_results) and _deletes(info.func)
         if type(owner := info.weakref()) in kinds
     }
-    sought = tuple({kind for kind, _ in owners.values()})
-    found = [each for each in instances(result, sought) if id(each) in owners] if sought else []
-    _of_results.update(owners[id(each)][1] for each in found)
-    return bool(found) or any(_method_deletes(kind, "__del__", set()) for kind in kinds)
+    suspects = {kind for kind in kinds if _method_deletes(kind, "__del__", set())}
+    if not (owners or suspects):
+        return False
+    found = _find(result, (*suspects, *{kind for kind, _ in owners.values()}))
+    finalisers = [owners[id(each)][1] for each in found if id(each) in owners]
+    _of_results.update(finalisers)
+    if not suspects.issubset(map(type, found)):  # one is out of sight, as in an array
+        return True
+    finalisers += [partial(type(each).__del__, each) for each in found if type(each) in suspects]
+    return bool(finalisers) and not are_harmless(finalisers)
+
+
+def _find(result: Any, kinds: tuple[type, ...]) -> list[Any]:
+    """Those within each other too."""
+    found: dict[int, Any] = {}
+    while new := {id(each): each for each in instances(result, kinds) if id(each) not in found}:
+        found |= new
+        result = gc.get_referents(*new.values())
+    return list(found.values())
 
 
 def _method_deletes(kind: type, name: str, seen: set[str]) -> bool:

@@ -13,12 +13,14 @@ import threading
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from slackwater.protocol.slots import OUTDATED_PLUGIN, PLUGIN_SUFFIX, TEARDOWN_SECONDS, Context
 from slackwater.serialization import describe_exception, deserialize
 from slackwater.task import descriptors
+from slackwater.task.bequests import Attribute, Bequest, Bequests, load
+from slackwater.task.rehearsal import in_fork
 from slackwater.task.worker import Worker
 
 _DEEPEST, _WIDEST = 3, 64  # of the search for what tasks have added to a plugin
@@ -33,7 +35,8 @@ class _Applied:
     teardown: str = ""  # the name of that hook, once set-up has succeeded
     inheritable: bool = True  # it left no thread or connection, which a fork would lack
     is_own: bool = True  # it was set up in this process
-    contents: Any = None  # before any task ran
+    contents: dict[Attribute, Any] = field(default_factory=dict)  # before any task ran
+    bequests: Bequests | None = None  # if it has a teardown
 
 
 class Plugins:
@@ -43,13 +46,15 @@ class Plugins:
         self.opened: set[int] = set()  # connections
         self._folder, self._worker = folder, worker
         self._applied: dict[str, _Applied] = {}
-        self._repeated: set[str] = set()  # those that a parent set up well, for itself alone
+        self._repeated: dict[str, _Applied] = {}  # a parent set these up well, for itself alone
 
     @property
     def have_teardown(self) -> bool:
         return any(hasattr(each.plugin, each.teardown) for each in self._applied.values())
 
     def use(self, context: Context) -> None:
+        for source in self._repeated.keys() - context.plugins:
+            self._worker.plugins.pop(self._repeated.pop(source).name, None)
         for source in [each for each in self._applied if each not in context.plugins]:
             applied = self._applied.pop(source)
             self._worker.plugins.pop(applied.name, None)
@@ -63,7 +68,7 @@ class Plugins:
     def failure(self, sources: tuple[str, ...]) -> str:
         """What went wrong with the first of these that has failed, or ""."""
         for source in sources:
-            if (name := _name(source)) in errors and source not in self._repeated:
+            if (name := _name(source)) in errors:
                 kind = "plugin" if source.endswith(PLUGIN_SUFFIX) else "preload"
                 return f"the {kind} {name} failed: {describe_exception(errors[name])}"
         return ""
@@ -81,30 +86,27 @@ class Plugins:
 
     def hold_tasks_data(self) -> bool:
         """Whether tasks have added to a plugin that may write that out in its teardown."""
-        return any(map(self._has_changed, self._applied.values()))
+        return any(map(self._changes, self._applied.values()))
 
     def close(self, is_final: bool) -> None:
         """Unless the worker is ending, other processes go on using what this one inherited."""
         for applied in reversed(self._applied.values()):
-            if is_final or applied.is_own or self._has_changed(applied):
+            if is_final or applied.is_own or not self._bequeath(applied):
                 self._tear_down(applied)
-            for owner in applied.plugin, self._worker:
-                for each in getattr(owner, "__dict__", {}).values():
-                    if isinstance(each, io.IOBase):
-                        with contextlib.suppress(Exception):
-                            each.flush()
+            self._flush(applied)
 
     def after_fork(self) -> None:
         for source, applied in list(self._applied.items()):
             applied.is_own = False
             if not applied.inheritable:
                 del self._applied[source]
-                self._repeated.update([source] if applied.teardown else [])
+                if applied.teardown:
+                    self._repeated[source] = applied
 
     def _apply(self, source: str, context: Context) -> None:
         applied = self._applied[source] = _Applied(name := _name(source))
-        threads, before = set(threading.enumerate()), descriptors.unshareable()
-        connections = descriptors.connections()
+        threads, connections = set(threading.enumerate()), descriptors.connections()
+        attributes = dict(vars(self._worker))
 
         def set_up() -> None:
             if source in context.broken:
@@ -125,32 +127,80 @@ class Plugins:
             applied.teardown = prefix + "teardown"
 
         errors.pop(name, None)
-        if error := attempt(name, set_up):
+        error = attempt(name, set_up)
+        self.opened |= (opened := descriptors.connections() - connections)
+        applied.inheritable = not (opened or set(threading.enumerate()) - threads)
+        if error and (whole := self._repeated.get(source)):  # it can run only once, as to bind
+            self._applied[source] = whole
+            vars(self._worker).update(attributes)
+            if source.endswith(PLUGIN_SUFFIX):
+                self._worker.plugins[name] = whole.plugin
+        elif error:
             errors[name] = error
-        self.opened |= descriptors.connections() - connections
-        left = descriptors.unshareable() - before or set(threading.enumerate()) - threads
-        applied.inheritable = not left
+        elif hasattr(applied.plugin, applied.teardown):
+            applied.bequests = Bequests(self._folder)
         self.note_contents()
 
+    def _bequeath(self, applied: _Applied) -> bool:
+        """False if what tasks have added would be lost without a teardown now."""
+        if not (changed := self._changes(applied)):
+            return True
+        return bool(applied.bequests and applied.bequests.leave(self._attributes(applied), changed))
+
     def _tear_down(self, applied: _Applied) -> None:
+        """For the processes that have gone too, unless this one's tasks have added to it."""
+
         def tear_down() -> None:
             with _time_limit(TEARDOWN_SECONDS):
                 self._hook(applied.plugin, applied.teardown)
 
+        def restore(attribute: Attribute, content: bytes) -> None:
+            vars(self._worker if attribute[0] else applied.plugin)[attribute[1]] = load(content)
+
+        def stand_in(bequest: Bequest) -> None:
+            for each in bequest.items():
+                attempt(applied.name, functools.partial(restore, *each))
+            attempt(applied.name, tear_down)
+            self._flush(applied)
+
+        def settle(bequests: Bequests) -> None:
+            originals = self._attributes(applied)  # whose finalisers must not run in the forks
+            for bequest in bequests.take():
+                in_fork(functools.partial(stand_in, bequest))
+            bequests.discard()
+            del originals
+
+        if applied.bequests and (applied.is_own or not self._changes(applied)):
+            attempt(applied.name, functools.partial(settle, applied.bequests))
         attempt(applied.name, tear_down)
+
+    def _flush(self, applied: _Applied) -> None:
+        for owner in applied.plugin, self._worker:
+            for each in getattr(owner, "__dict__", {}).values():
+                if isinstance(each, io.IOBase):
+                    with contextlib.suppress(Exception):
+                        each.flush()
 
     def _hook(self, plugin: Any, name: str) -> None:
         if hasattr(plugin, name):
             awaited(getattr(plugin, name)(self._worker))
 
-    def _contents(self, applied: _Applied) -> Any:
+    def _attributes(self, applied: _Applied) -> dict[Attribute, Any]:
+        """Those that its teardown may write out."""
         if not hasattr(applied.plugin, applied.teardown):
-            return None
-        added = {n: each for n, each in vars(self._worker).items() if n not in vars(Worker())}
-        return _outline([getattr(applied.plugin, "__dict__", None), added], _DEEPEST + 1)
+            return {}
+        own, usual = getattr(applied.plugin, "__dict__", {}), vars(Worker())
+        found = {(False, name): each for name, each in own.items() if not name.startswith("__")}
+        found |= {(True, n): each for n, each in vars(self._worker).items() if n not in usual}
+        owners = {id(self._worker), id(applied.plugin)}
+        return {at: each for at, each in found.items() if id(each) not in owners}
 
-    def _has_changed(self, applied: _Applied) -> bool:
-        return bool(self._contents(applied) != applied.contents)
+    def _contents(self, applied: _Applied) -> dict[Attribute, Any]:
+        return {at: _outline(each, _DEEPEST - 1) for at, each in self._attributes(applied).items()}
+
+    def _changes(self, applied: _Applied) -> set[Attribute]:
+        before = applied.contents
+        return {at for at, now in self._contents(applied).items() if now != before.get(at, ...)}
 
 
 def attempt(name: str, action: Callable[[], object]) -> Exception | None:
