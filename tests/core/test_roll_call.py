@@ -48,3 +48,25 @@ def test_a_standby_is_a_rival_until_a_write_that_it_was_never_sent_is_marked():
     assert heirs.peers == [B]
     heirs.marked(4)
     assert heirs.peers == []
+
+
+def test_a_standby_is_sent_writes_only_while_every_note_that_may_survive_names_it():
+    heirs = Heirs([])
+    heirs.joined("link", B)
+    assert heirs.next_note() == [B] and heirs.next_note() is None and not heirs.is_fed("link")
+    heirs.noted()
+    assert heirs.is_fed("link") and not heirs.has_left_with(3)
+
+    heirs.left("link", last_write=3)  # for its silence
+    heirs.left("link", last_write=4)
+    assert heirs.is_noted(B) and not heirs.is_fed("link")
+    assert heirs.has_left_with(3) and not heirs.has_left_with(4)
+    heirs.marked(4)
+    assert heirs.next_note() == []
+
+    heirs.joined("link", B)
+    assert heirs.next_note() == [B]
+    for _ in range(2):
+        assert not heirs.is_noted(B) and not heirs.is_fed("link")
+        heirs.noted()
+    assert heirs.is_fed("link")

@@ -2,14 +2,11 @@
 
 import resource
 
-import pytest
-
 from slackwater import Variable
 from tests.deploy.processes import eventually
 from tests.found.operating import Schedulers, joins
 
 
-@pytest.mark.xfail(strict=True, reason="a scheduler whose disk fails answers no roll call")
 def test_a_standby_that_has_restarted_takes_over_from_a_failing_disk(fleet):
     schedulers = Schedulers(fleet)
     leader, client = schedulers.start("a"), fleet.client()

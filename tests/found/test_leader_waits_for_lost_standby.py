@@ -1,13 +1,10 @@
 """A leader that has gone on without a silent standby comes back without it."""
 
-import pytest
-
 from slackwater import Variable
 from tests.deploy.processes import eventually
 from tests.found.operating import Schedulers, joins
 
 
-@pytest.mark.xfail(strict=True, reason="a standby is a rival for as long as its link is open")
 def test_an_unprotected_leader_restarts_while_its_standby_is_silent(fleet):
     schedulers = Schedulers(fleet)
     schedulers.start("a")

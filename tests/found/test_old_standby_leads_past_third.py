@@ -2,14 +2,11 @@
 
 import shutil
 
-import pytest
-
 from slackwater import Variable
 from tests.deploy.processes import eventually, free_port
 from tests.found.operating import Schedulers, run
 
 
-@pytest.mark.xfail(strict=True, reason="a standby knows of the others only through its leader")
 def test_an_old_standby_waits_for_the_other_though_their_leader_lost_its_disk(fleet):
     schedulers = Schedulers(fleet)
     schedulers.ports["c"] = free_port()

@@ -95,6 +95,26 @@ def test_a_leader_that_has_left_its_standby_behind_restarts_without_it(fleet, sc
     assert Variable("v", fleet.client()).get(60) == "new"
 
 
+def test_a_standby_that_was_silent_is_a_rival_again_before_it_can_take_over(fleet, schedulers):
+    fleet.freeze("b")
+    with fleet.client() as client:
+        Variable("v", client).set("first without it"), Variable("v", client).set("second")
+        fleet.freeze("etcd")
+        shutil.copytree(fleet.folder / "etcd", fleet.folder / "backup")
+        fleet.thaw("etcd"), fleet.thaw("b")
+        assert joins(fleet.processes["b"], client)
+    fleet.stop("a")
+    change(fleet)
+    fleet.kill("b"), fleet.kill("etcd")
+    shutil.rmtree(fleet.folder / "etcd")
+    (fleet.folder / "backup").rename(fleet.folder / "etcd")
+    restart_etcd(fleet)
+    schedulers.start("a")
+    waits(fleet, "a")
+    schedulers.start("b")
+    check_changed(fleet)
+
+
 def test_a_new_name_gives_up_on_a_lost_scheduler_which_can_follow_later(fleet, schedulers):
     fleet.freeze("b")
     fleet.kill("a"), fleet.kill("b")

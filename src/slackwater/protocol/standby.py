@@ -52,6 +52,16 @@ class Unfit(Message):
     reason: str
 
 
+class Vouched(Message):
+    """The answer to a Follow from one that may take over as it is, without the snapshot."""
+
+
+class Rivals(Message):
+    """The leader, and its other standbys that could go on without this one."""
+
+    peers: list[Peer]
+
+
 class Stored(Message):
     """The latest write on the standby's disk. Repeated for as long as it is keeping up."""
 
@@ -94,7 +104,7 @@ class Rows(Message):
 class Commit(Message):
     number: int
     replaces_all: bool = False
-    leader: Peer | None = None  # with `replaces_all`
+    rivals: list[Peer] = []  # with `replaces_all`
 
 
 class Delete(Message):
@@ -102,4 +112,5 @@ class Delete(Message):
 
 
 FromStandby = Has | Follow | Stored | Piece
-ToStandby = Rows | Commit | Put | Delete | Marked | Fetch | FetchRow | Parted | Unfit | Ping
+_Reply = Parted | Unfit | Vouched
+ToStandby = Rows | Commit | Put | Delete | Marked | Rivals | Fetch | FetchRow | _Reply | Ping

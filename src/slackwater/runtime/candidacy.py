@@ -24,9 +24,7 @@ BLIND_SECONDS = 10.0  # without an answer from etcd, in which it could have been
 class Candidacy:
     def __init__(self, settings: SchedulerSettings, peer: Peer, standing: Standing) -> None:
         self.standing = standing
-        self.has_watched = (
-            False  # ever since it last heard from a leader that it had caught up with
-        )
+        self.has_watched = False  # ever since it last heard from a leader whose heir it was
         self.looked_at = -inf
         self._name, self._folder_name = settings.cluster_name, settings.state_dir
         self._peer = peer
@@ -68,7 +66,8 @@ class Candidacy:
         if absent := roll_call.absent(own, answers):
             return (
                 f"no scheduler leads: waiting for {named(absent)}, which may have later work. "
-                f"Start it, even on an empty folder if its own is lost. {GIVING_UP}"
+                "Start it. If its folder is lost, start every other scheduler, and then that one "
+                f"on an empty folder. {GIVING_UP}"
             )
         return ""
 

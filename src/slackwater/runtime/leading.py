@@ -29,6 +29,7 @@ from slackwater.protocol.standby import (
     Piece,
     Stored,
     Unfit,
+    Vouched,
 )
 from slackwater.protocol.views import Standbys
 from slackwater.runtime.etcd import Etcd
@@ -72,7 +73,6 @@ class Leading:
         self._journal = journal
         self._term = term
         self._cluster_name, self._heirs = standing.cluster_name, Heirs(standing.rivals)
-        self._noted_heirs: list[Peer] | None = None
         self._last_write, self._latest = 0, LatestRows()
         self._lease, self._began, self._revision = lease, began, began
         self._stop = stop
@@ -112,6 +112,11 @@ class Leading:
     @property
     def is_certain(self) -> bool:
         return self._term.is_certain(time.monotonic())
+
+    @property
+    def wants_write(self) -> bool:
+        """Once a standby that has gone lacks a write, a restart won't wait for it."""
+        return self._heirs.has_left_with(self._last_write)
 
     def view(self) -> Standbys:
         view = self._term.view()
@@ -156,10 +161,16 @@ class Leading:
         def remembered(shelf: int, name: int) -> list[bytes]:
             return [blob_of(shelf, name), *self._latest.blobs(shelf, name)]
 
+        def rivals() -> list[Peer]:
+            return [self._peer, *(p for p in self._heirs.peers if not p.is_same(hello.peer))]
+
         def hear(message: FromStandby) -> None:
             match message:
                 case Stored(number, room):
                     self._term.heard(channel, number, room)
+                    if not self._heirs.is_fed(channel):
+                        self._heirs.joined(channel, hello.peer)
+                        self._note_heirs()
                     self._moved.set()
                 case Has(checksums):
                     shipping.damaged(checksums)
@@ -167,11 +178,14 @@ class Leading:
                     shipping.arrived(data)
 
         self._parted.discard(hello.peer.address)
-        self._term.joined(channel, hello.peer.address, Head(*hello.head))
+        brings = Head(*hello.head) if self._heirs.is_noted(hello.peer) else Head()
+        self._term.joined(channel, hello.peer.address, brings)
+        if self._term.brought_mark(channel):
+            channel.send(Vouched())
         self._heirs.joined(channel, hello.peer)
-        self._journal.write(self._note_heirs(), lambda: None)  # which the snapshot waits for
-        shipping = Shipping(channel, self._journal, self._peer, remembered, theirs, expected)
+        shipping = Shipping(channel, self._journal, rivals, remembered, theirs, expected)
         self._standbys[channel] = shipping
+        self._note_heirs()
         self._dashboards[channel] = hello.dashboard
         self.standby_joined.set()
         try:
@@ -185,11 +199,21 @@ class Leading:
             if not self._closed.is_set():
                 log.warning("the standby at %s has left", hello.peer.address)
 
-    def _note_heirs(self) -> list[Row]:
-        if self._noted_heirs == (peers := self._heirs.peers):
-            return []
-        self._noted_heirs = peers
-        return noting(Standing(self._cluster_name, peers))
+    def _note_heirs(self) -> None:
+        """In this folder, and in the standbys', since this one's disk may be lost."""
+        if (peers := self._heirs.next_note()) is not None:
+            self._journal.write(noting(Standing(self._cluster_name, peers)), self._heirs_noted)
+            for shipping in self._standbys.values():
+                shipping.tell_rivals()
+        self._feed()
+
+    def _heirs_noted(self) -> None:
+        self._heirs.noted()
+        self._feed()
+
+    def _feed(self) -> None:
+        for channel, shipping in self._standbys.items():
+            shipping.feed(self._heirs.is_fed(channel))
 
     def _literals_changed(self, keys: list[int], stored: bool) -> None:
         for shipping in self._standbys.values():
@@ -210,8 +234,8 @@ class Leading:
                     return self._stop(Deposed("etcd has another leader, or none"))
                 self._revision = revision
                 self._heirs.marked(head.position)
-                rows = self._term.marked() + self._note_heirs()
-                self._journal.write(rows, partial(self._noted, head.position))
+                self._note_heirs()
+                self._journal.write(self._term.marked(), partial(self._noted, head.position))
                 for shipping in self._standbys.values():
                     shipping.send(Marked(head.position))
 
@@ -250,10 +274,13 @@ class Leading:
                 return self._stop(Deposed("its disk is stuck or full, and a standby's is not"))
             silent = self._term.beat(self._beaten, self._journal.disk.wants())
             for channel, shipping in self._standbys.items():
+                if self._term.is_left_behind(channel):
+                    self._heirs.left(channel, self._last_write)
                 if channel in silent:
                     channel.abort()
                 else:
                     shipping.ping()
+            self._feed()
             self._moved.set()
             self._confirm()
             await asyncio.sleep(BEAT_SECONDS)

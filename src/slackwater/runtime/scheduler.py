@@ -31,7 +31,6 @@ from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output, Ping, Rejected
 from slackwater.protocol.tasks import Lease
 from slackwater.protocol.trunk import Mail, Setup
-from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
 from slackwater.runtime.crashes import noting_crashes
 from slackwater.runtime.job_log import log_jobs
@@ -322,7 +321,7 @@ class Scheduler:
         try:
             self._report_storage()
             if self._leading:
-                self._announce(self._leading.address, self._leading.view())
+                self._announce(self._leading)
             self._now = began = now()
             late = max(began - due, self._workers.waited)
             heard, is_deaf = self._workers.tick()
@@ -337,8 +336,9 @@ class Scheduler:
         finally:
             self._loop.call_later(TICK_SECONDS, self._tick, now() + TICK_SECONDS, number + 1)
 
-    def _announce(self, address: str, standbys: Standbys) -> None:
-        self._handle(events.StandbyState(standbys))
+    def _announce(self, leading: Leading) -> None:
+        address, standbys = leading.address, leading.view()
+        self._handle(events.StandbyState(standbys, leading.wants_write))
         if (named := [address, *sorted(standbys.in_step + standbys.behind)]) != self._schedulers:
             self._schedulers = named
             self._workers.announce(Ping(named))

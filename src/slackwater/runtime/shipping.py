@@ -16,7 +16,7 @@ from slackwater.core.scheduler.succession import BEAT_SECONDS
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import Ping
-from slackwater.protocol.standby import Commit, Delete, Fetch, FetchRow, Marked, Peer, Rows
+from slackwater.protocol.standby import Commit, Delete, Fetch, FetchRow, Marked, Peer, Rivals, Rows
 from slackwater.protocol.transfers import Put
 from slackwater.runtime import StartError
 from slackwater.runtime.journal import DamagedRow, Journal
@@ -32,7 +32,8 @@ DAMAGED_SECONDS = 30.0  # between tries at a snapshot of a damaged journal
 MOST_QUEUED_BYTES = 1024 * MIB  # past which the standby starts again from a snapshot
 
 T = TypeVar("T")
-_Item = tuple[int, list[Row]] | int | Delete | Fetch | Marked | Ping  # a write, or a literal's key
+_Message = Delete | Fetch | Marked | Rivals | Ping
+_Item = tuple[int, list[Row]] | int | _Message  # a write, or a literal's key
 
 
 class LatestRows:
@@ -59,7 +60,7 @@ class Shipping:
         self,
         channel: Channel,
         journal: Journal,
-        leader: Peer,
+        rivals_of: Callable[[], list[Peer]],
         remembered: Callable[[int, int], list[bytes]],
         theirs: dict[int, int],
         expected: Callable[[], dict[int, int]],
@@ -67,7 +68,9 @@ class Shipping:
         """`theirs` and `expected` give literals' checksums: the standby's, and the true ones."""
         self._channel = channel
         self._journal = journal
-        self._leader, self._remembered = leader, remembered
+        self._rivals_of, self._rivals = rivals_of, rivals_of()
+        self._remembered = remembered
+        self._fed = asyncio.Event()
         self._literals = journal.literals
         self._theirs = theirs
         self._expected = expected
@@ -76,7 +79,7 @@ class Shipping:
         self._fetching = asyncio.Lock()
         self._fetched = Fetch(0, 0, 0)
         self._pieces: asyncio.Queue[bytes] = asyncio.Queue()
-        self._task = asyncio.create_task(self._ship())
+        self._task = asyncio.create_task(self._ship(self._rivals))
 
     def close(self) -> None:
         self._task.cancel()
@@ -85,6 +88,18 @@ class Shipping:
 
     def send(self, message: Marked) -> None:
         self._outbox.put_nowait(message)
+
+    def feed(self, may: bool) -> None:
+        """While it may not be sent writes, they are queued."""
+        if may:
+            self._fed.set()
+        else:
+            self._fed.clear()
+
+    def tell_rivals(self) -> None:
+        if (rivals := self._rivals_of()) != self._rivals:
+            self._rivals = rivals
+            self._outbox.put_nowait(Rivals(rivals))
 
     def ping(self) -> None:
         if self._outbox.empty():
@@ -126,10 +141,10 @@ class Shipping:
     def arrived(self, piece: bytes) -> None:
         self._pieces.put_nowait(piece)
 
-    async def _ship(self) -> None:
+    async def _ship(self, rivals: list[Peer]) -> None:
         channel = self._channel
         try:
-            included = await self._ship_snapshot()
+            included = await self._ship_snapshot(rivals)
             while True:
                 match await self._outbox.get():
                     case int(key):
@@ -138,7 +153,7 @@ class Shipping:
                         self._queued_bytes -= _size(rows)
                         if number > included:
                             await _ship_rows(channel, rows)
-                            channel.send(Commit(number))
+                            await self._commit(Commit(number))
                     case Delete() as message:
                         self._delete(message)
                     case message:
@@ -161,7 +176,7 @@ class Shipping:
             self._channel.send(FetchRow(row.shelf, row.name, row.checksums))
             return await self._journal.repair(row, await self._pieces.get())
 
-    async def _ship_snapshot(self) -> int:
+    async def _ship_snapshot(self, rivals: list[Peer]) -> int:
         """Returns the number of the last write in it. The outbox has all from that one on."""
         expected, folder = self._expected(), Ancestry()  # now, as later ones are in the outbox
         await self._pinging(self._journal.flush())
@@ -180,10 +195,15 @@ class Shipping:
                 found = await self._pinging(asyncio.to_thread(self._literals.checksum, key))
                 if found == expected.get(key, found):  # or it is shipped once it is repaired
                     await self._ship_literal(key, found)
-        self._channel.send(Commit(folder.head.position, True, self._leader))
+        await self._commit(Commit(folder.head.position, True, rivals))
         for page in pages(sorted(self._theirs.keys() - expected.keys() - {*ours})):
             self._delete(Delete(page))
         return folder.head.position
+
+    async def _commit(self, commit: Commit) -> None:
+        while not self._fed.is_set():
+            await self._pinging(self._fed.wait())
+        self._channel.send(commit)
 
     def _delete(self, message: Delete) -> None:
         self._channel.send(message)

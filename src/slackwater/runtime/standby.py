@@ -44,11 +44,14 @@ from slackwater.protocol.standby import (
     Has,
     Marked,
     Parted,
+    Peer,
     Piece,
+    Rivals,
     Rows,
     Stored,
     ToStandby,
     Unfit,
+    Vouched,
 )
 from slackwater.protocol.transfers import Put
 from slackwater.runtime import StartError
@@ -228,6 +231,7 @@ class Standby:
     async def _copy(self, channel: Channel) -> None:
         journal = self._journal
         rows: list[Row] = []
+        is_heir = False
         while True:
             message = await channel.receive(_TO_STANDBY)
             match message:
@@ -243,6 +247,10 @@ class Standby:
                     channel.send(Piece(journal.find(shelf, name, checksums)))
                 case Unfit(reason):
                     raise StartError(f"can't be a standby: {reason}")
+                case Vouched():
+                    is_heir = True
+                case Rivals(peers):
+                    journal.write(self._note_rivals(peers), lambda: None)
                 case Marked(number):
                     note = replacing(ACKNOWLEDGED, replace(self._folder.head, position=number))
                     self._folder.apply(note)
@@ -259,21 +267,22 @@ class Standby:
                     self._folder.apply(rows)
                     self._writing.append(time.monotonic())
                     self._has_data |= any(row[0] in _DATA and row[2] for row in rows)
-                    stored = rows
-                    if message.leader:
-                        standing = Standing(self._settings.cluster_name, [message.leader])
-                        self._candidacy.standing, stored = standing, rows + noting(standing)
+                    stored = rows + self._note_rivals(message.rivals) if replaces_all else rows
                     journal.write(stored, partial(self._written, channel, number), replaces_all)
                     if replaces_all:
                         log.info("caught up with the leader, at its write %d", number)
-                        self._machine = self._build([])
+                        self._machine, is_heir = self._build([]), True
                         rows.sort(key=lambda row: row[0] == Shelf.DATASET)  # for format 1's
                     step = REPLAYED_ROWS if replaces_all else len(rows)
                     if not self._unapplied:
                         asyncio.get_running_loop().call_soon(self._apply)
                     self._unapplied += [rows[at : at + step] for at in range(0, len(rows), step)]
                     rows = []
-            self._candidacy.has_watched = self._machine is not None
+            self._candidacy.has_watched = is_heir
+
+    def _note_rivals(self, rivals: list[Peer]) -> list[Row]:
+        self._candidacy.standing = Standing(self._settings.cluster_name, rivals)
+        return noting(self._candidacy.standing)
 
     async def _copy_literal(self, channel: Channel, put: Put) -> None:
         def progress() -> None:

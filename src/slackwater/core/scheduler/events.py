@@ -89,6 +89,7 @@ class DiskState(Event[None]):
 @dataclass(slots=True)
 class StandbyState(Event[None]):
     standbys: Standbys
+    wants_write: bool = False  # even an empty one
 
 
 @dataclass(slots=True)

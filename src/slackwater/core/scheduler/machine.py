@@ -211,10 +211,8 @@ class SchedulerMachine:
             self.questions.release(session, message)
 
     def _standby_state(self, event: events.StandbyState) -> None:
-        before, after = self.reports.standbys, event.standbys
-        if before and {*before.in_step, *before.behind} - {*after.in_step, *after.behind}:
-            self.cluster.history.urgent = True  # once it lacks a write, a restart won't wait for it
-        self.reports.standbys = after
+        self.cluster.history.urgent |= event.wants_write
+        self.reports.standbys = event.standbys
 
     def _disk_state(self, event: events.DiskState) -> None:
         self.engine.quota.free, self.cluster.history.error = event.free, event.error

@@ -7,6 +7,7 @@ roll call in etcd. One leads only if its rivals, and theirs, have answered, and 
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Hashable
 from math import inf
 
@@ -80,6 +81,8 @@ class Heirs:
     def __init__(self, earlier: list[Peer]) -> None:
         # Each with the last write that it may have been sent.
         self._sent: dict[Hashable, tuple[Peer, float]] = {peer: (peer, 0) for peer in earlier}
+        self._notes: deque[list[Peer]] = deque()  # on their way to the disk
+        self._on_disk: list[Peer] | None = None
 
     @property
     def peers(self) -> list[Peer]:
@@ -89,8 +92,31 @@ class Heirs:
         self._sent[link] = peer, inf
 
     def left(self, link: Hashable, last_write: int) -> None:
-        peer, _ = self._sent.pop(link)
-        self._sent[peer] = peer, last_write
+        """It is sent no later write, unless it has `joined` again."""
+        if each := self._sent.pop(link, None):
+            self._sent[each[0]] = each[0], last_write
+
+    def is_fed(self, link: Hashable) -> bool:
+        """Whether it may be sent writes: only while a restart of this one would wait for it."""
+        return link in self._sent and self.is_noted(self._sent[link][0])
+
+    def has_left_with(self, number: int) -> bool:
+        """Whether one that is sent nothing more may have this write."""
+        return any(number <= sent < inf for _, sent in self._sent.values())
 
     def marked(self, number: int) -> None:
         self._sent = {link: each for link, each in self._sent.items() if each[1] >= number}
+
+    def next_note(self) -> list[Peer] | None:
+        """What to store, if they have changed. Each is then `noted`, in turn."""
+        if (peers := self.peers) == (self._notes[-1] if self._notes else self._on_disk):
+            return None
+        self._notes.append(peers)
+        return peers
+
+    def noted(self) -> None:
+        self._on_disk = self._notes.popleft()
+
+    def is_noted(self, peer: Peer) -> bool:
+        """Whether the disk names it, however many of the notes reach it."""
+        return all(any(map(peer.is_same, note)) for note in (self._on_disk or [], *self._notes))

@@ -119,6 +119,14 @@ class Term:
     def joined(self, link: Hashable, address: str, head: Head) -> None:
         self._standbys[link] = _Standby(address, head.position if head.epoch == self._epoch else 0)
 
+    def brought_mark(self, link: Hashable) -> bool:
+        """Whether it came with every write that may have been acknowledged."""
+        return self._standbys[link].brought >= max(self._marking, 1)
+
+    def is_left_behind(self, link: Hashable) -> bool:
+        """For its silence, until it is heard again."""
+        return self._renewed >= self._standbys[link].missed_at
+
     def heard(self, link: Hashable, stored: int, room: int = 0) -> None:
         if standby := self._standbys.get(link):
             standby.room = room
