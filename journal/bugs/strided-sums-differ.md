@@ -10,7 +10,6 @@ Status: fixed
   down to one item (`serialization/views.py`). An exchange also keeps a frame's floats row by row,
   if they lay so.
 - **Cost:** A view whose innermost axis steps over items takes twice its size. A stored broadcast of
-  several floats is read-only, as on one machine. Frames whose floats lie row by row are exchanged
-  as pickles.
+  several floats is read-only, as on one machine.
 - **Test:** `tests/serialization/test_views.py::test_totals_of_a_view_keep_their_last_bits`,
   `tests/exchange/test_skew.py::test_floats_that_lie_row_by_row_are_added_as_dask_adds_them`

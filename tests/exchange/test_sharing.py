@@ -6,6 +6,8 @@ import pandas as pd
 import pytest
 
 from slackwater.dask_compat.exchanges import sliced
+from slackwater.exchange import frames, sharing
+from slackwater.serialization import in_former_way
 
 from .test_differential import check
 from .test_skew import describe
@@ -73,3 +75,58 @@ def test_integers_that_become_floats_later_are_in_dasks_blocks():
 
     frame = dd.from_map(integers, [0, 1, 3, 4], args=["some floats", False]).shuffle("k")
     check(lambda: frame.map_partitions(totals), describe)
+
+
+def group_totals(rows):
+    values = np.random.default_rng(0).random((7, rows))
+    frame = pd.DataFrame(
+        {"k": np.arange(rows) * 7 % rows // 2} | dict(zip("abcdefg", values, strict=True))
+    )
+    totals = frame.groupby("k", sort=False).sum().assign(to=np.arange(rows // 2) % 4)
+    assert sharing.by_rows(totals)
+    return totals
+
+
+def test_a_group_bys_totals_are_sent_as_flat_columns():
+    """Joining pickles takes an output's memory once more, and hides how many rows it has."""
+    totals = group_totals(1000)
+    rows = frames.cut(totals, "to", totals[:0], frames.KEPT)
+    assert (rows.count, len(rows.columns)) == (500, 8)
+
+
+def test_a_task_of_an_earlier_release_does_not_say_how_floats_lie():
+    totals, token = group_totals(1000), in_former_way.set(True)
+    try:
+        assert frames.cut(totals, "to", totals[:0], frames.KEPT).layout == b"[[0,1,2,3,4,5,6]]\n"
+    finally:
+        in_former_way.reset(token)
+
+
+def matrix_part(at, layout, rows):
+    rng = np.random.default_rng(at)
+    rows = 1 if layout == "some of one row" and at in (1, 2) else rows
+    matrix = rng.normal(size=(rows, 20))
+    matrix = matrix[:, :18] if layout == "gaps" else matrix[:, :18].copy()
+    floats = pd.DataFrame(matrix, copy=layout == "mixed" and at == 2).add_prefix("u")
+    others = pd.DataFrame({"k": rng.permutation(rows), "g": rng.permutation(rows) % 5})
+    if layout == "categories":
+        floats.insert(9, "c", pd.Categorical(others.g, range(5)))
+    return pd.concat([others, floats], axis=1).set_axis(rng.permutation(rows) + 0.5)
+
+
+JOINED_ON_THE_WAY = {
+    *(("stages", layout, 5) for layout in ("rows", "categories")),
+    *(("two pieces each", each, 5) for each in ("rows", "gaps", "some of one row", "categories")),
+    ("two pieces each", "some of one row", 300),
+}
+
+
+@pytest.mark.parametrize("rows", [5, 300])
+@pytest.mark.parametrize("layout", ["rows", "gaps", "mixed", "some of one row", "categories"])
+@pytest.mark.parametrize("name", ["shuffle", "stages", "a piece each", "two pieces each", "merge"])
+def test_floats_lie_as_dask_leaves_them(request, name, layout, rows):
+    if (name, layout, rows) in JOINED_ON_THE_WAY:
+        reason = "how single rows lie once Dask has joined them in several steps is not replayed"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+    frame = OPERATIONS[name](dd.from_map(matrix_part, range(5), args=[layout, rows]))
+    check(lambda: frame, lambda part: (sharing.by_rows(part), describe(part)))

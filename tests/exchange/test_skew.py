@@ -176,7 +176,7 @@ def test_a_merge_with_one_sides_index_is_sliced(monkeypatch, seed):
             (indexed, plain, {"on": "k"}),
         ]
     )
-    use = USES[pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "among"])]
+    use = USES[pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "labels"])]
     monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
     monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
     merged = left.merge(right, HOWS[seed % 4], **on, broadcast=False)
@@ -207,7 +207,27 @@ def test_floats_that_lie_row_by_row_are_added_as_dask_adds_them(monkeypatch, see
     merged = left.merge(right, HOWS[seed % 4], on="k", broadcast=False)
     floats = merged[[f"u{each}" for each in "123456789"]]
     monkeypatch.setattr(sliced, "memory_limit", lambda: cap)
+    monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
     check(floats.sum if seed // 4 % 2 else lambda: floats.sum(axis=1), describe, all_hops=[1])
+    assert run.called == (cap == 20_000)
+
+
+@pytest.mark.parametrize("is_rare", [False, True])
+@pytest.mark.parametrize("axis", [0, 1])
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_slices_of_one_row_do_not_decide_how_floats_lie(monkeypatch, is_copied, axis, is_rare):
+    def part(at):
+        floats = pd.DataFrame(np.random.default_rng(at).normal(size=(3, 16)), copy=is_copied)
+        return floats.add_prefix("w").assign(k=0)
+
+    merged = dd.from_map(part, range(4)).merge(heavy(300, "u"), on="k", broadcast=False)
+    floats = (merged[merged.u + merged.k * merged.w0 == 0] if is_rare else merged)[
+        [f"w{at}" for at in range(16)]
+    ]
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
+    check(lambda: floats.sum(axis=axis), describe, all_hops=[1])
+    assert run.called
 
 
 def largest_merge(monkeypatch, build, hops=1):

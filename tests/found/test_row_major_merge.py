@@ -8,10 +8,6 @@ import pytest
 NAMES, ROWS = list("abcdefghijlmopqr"), 50_000
 
 
-def layouts(reason):
-    return ["columns", pytest.param("rows", marks=pytest.mark.xfail(strict=True, reason=reason))]
-
-
 def table(keys, first, names, layout):
     def part(at):
         k = keys(at)
@@ -30,7 +26,7 @@ def rare_sums(fleet, large, small, names):
     return [sums.compute(scheduler=each).tolist() for each in (client.get, "sync")]
 
 
-@pytest.mark.parametrize("layout", layouts("a large side that lies row by row does not fit"))
+@pytest.mark.parametrize("layout", ["columns", "rows"])
 def test_a_skewed_merge_fits(fleet, layout):
     large = dd.from_map(table(lambda _: np.zeros(ROWS, int), "n", NAMES[:9], layout), range(12))
     small = dd.from_map(table(lambda at: np.arange(3) + 3 * at, "z", [], layout), range(3))
@@ -38,7 +34,7 @@ def test_a_skewed_merge_fits(fleet, layout):
     assert got == pytest.approx(wanted)
 
 
-@pytest.mark.parametrize("layout", layouts("slices of one row don't show how floats lie"))
+@pytest.mark.parametrize("layout", ["columns", "rows"])
 def test_a_rare_filter_keeps_every_bit(fleet, layout):
     wide = dd.from_map(table(lambda _: np.zeros(2, int), "n", NAMES, layout), range(3))
     plain = dd.from_map(table(lambda _: np.zeros(ROWS, int), "z", [], layout), range(6))

@@ -7,7 +7,7 @@ one send only data.
 from __future__ import annotations
 
 import pickle
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any
 
 import numpy as np
@@ -25,8 +25,6 @@ _IN_NUMPY = (pd.arrays.NumpyExtensionArray, pd.arrays.StringArray)
 def is_flat(frame: Any, with_index: bool) -> bool:
     """Whether the frame has a flat form, and concatenating its like only puts rows end to end."""
     if not _is_plain(frame) or (with_index and is_inferred(frame.index)):
-        return False
-    if sharing.by_rows(frame) and not in_former_way.get():
         return False
     return all(
         type(array) in _MASKED + _TIMES + _IN_NUMPY
@@ -60,7 +58,13 @@ def empty_frame(layout: bytes, meta: Any, with_index: bool) -> Any:
 
 
 def rebuild(
-    run: Rows, by: str | None, meta: Any, with_index: bool, output: int, is_joined: bool
+    run: Rows,
+    by: str | None,
+    meta: Any,
+    with_index: bool,
+    output: int,
+    is_joined: bool,
+    in_rows: Container[int],
 ) -> Any:
     """Empties `run`. The column `by` is filled with `output`.
 
@@ -71,11 +75,13 @@ def rebuild(
     groups = sharing.concatenated(groups, form.dtypes) if groups and is_joined else groups
     columns: Iterator[Any] = (run.columns.pop(0) for _ in range(len(run.columns)))
     count = run.count
-    blocks = sharing.Blocks(groups, list(form.dtypes), count)
+    is_cut_out = count == 1 and not is_joined and not in_former_way.get()
+    empty_block = _with_gaps if is_cut_out else np.empty
+    blocks = sharing.Blocks(groups, list(form.dtypes), count, empty_block, in_rows)
     for place, (name, empty) in enumerate(form.items()):
         if by is not None and name == by:
             blocks.put(place, np.full(count, output, empty.dtype))
-        elif place in blocks.shared:
+        elif place in blocks.shared and blocks.shared[place].flags.c_contiguous:
             next(columns).join_in(blocks.shared[place])
         else:
             blocks.put(place, _unflatten(columns, empty.array, count))
@@ -95,6 +101,11 @@ def rebuild(
     if run.columns:
         raise ValueError("a piece has more columns than its form promises")
     return frame
+
+
+def _with_gaps(shape: tuple[int, int], dtype: Any) -> Any:
+    """As a row that was cut out of several. A merge repeats one without gaps row by row."""
+    return np.empty((shape[0], shape[1] + 1), dtype)[:, :-1]
 
 
 def _arrays(frame: Any, by: str | None, with_index: bool) -> list[Any]:

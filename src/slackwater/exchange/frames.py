@@ -9,7 +9,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from functools import partial
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import Any
 
 import numpy as np
@@ -17,7 +17,7 @@ import pandas as pd
 
 from slackwater.exchange import columns, notes, sharing, surveys
 from slackwater.exchange.rows import Numbers, Rows, chunks, chunks_of, pickled
-from slackwater.serialization import deserialize, meaning_of, serialize
+from slackwater.serialization import deserialize, in_former_way, meaning_of, serialize
 
 KEPT, DROPPED = -1, 0  # what becomes of the index
 PICKLED = b"pickled"  # as a layout
@@ -52,7 +52,7 @@ def cut(
     else:
         sent = frame if only is None else frame[np.isin(labels, only)]
         rows = Rows(len(sent), columns.flatten(sent, by, with_index), np.asarray(sent[by]))
-        rows.layout = layout
+        rows.layout = _with_order(layout, frame)
     if route is not None:
         rows.note = notes.write(route, layout, labels, frame.index if index == KEPT else None)
     return _with_meaning(rows, frame)
@@ -66,7 +66,8 @@ def cut_by_digit(
     labels = np.asarray(frame[by], np.intp) % modulus // step % base
     if not columns.is_flat(frame, True) or _stays_spaced(frame.index, labels):
         return _with_meaning(_pickled(frame, labels, None, 0 if piece else base), frame)
-    rows = Rows(len(frame), columns.flatten(frame, None, True), labels, _layout(frame, meta, True))
+    layout = _with_order(_layout(frame, meta, True), frame)
+    rows = Rows(len(frame), columns.flatten(frame, None, True), labels, layout)
     return _with_meaning(rows, frame)
 
 
@@ -83,18 +84,19 @@ def join(
     meta, with_index = _with_pieces(meta, index, 0), index != DROPPED
     is_replayed = survey is not None and survey.differences is not None
 
-    def opened(run: Rows) -> Iterator[tuple[Any, Numbers]]:
+    def opened(run: Rows, in_rows: set[int]) -> Iterator[tuple[Any, Numbers]]:
         """Frames, each with its rows' sources unless it is joined from several and not replayed."""
         if run.layout != PICKLED:
             is_joined = is_slice or _has_several_sources(run)
             sources = run.sources() if is_replayed or not is_joined else np.zeros(0, np.intp)
-            yield columns.rebuild(run, by, meta, with_index, output, is_joined), sources
+            yield columns.rebuild(run, by, meta, with_index, output, is_joined, in_rows), sources
             return
         for chunk, source in zip(chunks_of([run]), run.sources(), strict=True):
             frame = deserialize(chunk, copy=True)
             yield frame, np.full(len(frame), source)
 
-    pieces = [piece for run in runs for piece in opened(run)]
+    orders = _orders(runs, is_slice)
+    pieces = [piece for each in zip(runs, orders, strict=True) for piece in opened(*each)]
     if survey is not None:
         pieces = survey.on_arrival(pieces, output)
     if survey is None or not is_replayed:
@@ -133,6 +135,28 @@ def _has_sets(frame: Any) -> bool:
 
 def _layout(frame: Any, meta: Any, with_index: bool) -> bytes:
     return sharing.with_groups(columns.layout_of(frame, meta, with_index), sharing.groups_of(frame))
+
+
+def _with_order(layout: bytes, frame: Any) -> bytes:
+    """Notes leave this out, since sources that differ only in it are still put end to end."""
+    if in_former_way.get() or not (len(frame) == 1 or sharing.by_rows(frame)):
+        return layout
+    return sharing.with_in_rows(layout, sharing.by_rows_once_taken(frame))
+
+
+def _orders(runs: list[Rows], is_slice: bool) -> list[set[int]]:
+    """Each run's floats that are to lie row by row.
+
+    NumPy joins pieces in that way if all of those with several rows lie so, and there is one.
+    """
+    own = [sharing.in_rows_of(run.layout) for run in runs]
+    if not any(own):
+        return own
+    has_say = [run.layout != PICKLED and not np.diff(run.sources()).all() for run in runs]
+    if not any(has_say):
+        is_joined = sum(run.count for run in runs) > 1 and all(r.layout != PICKLED for r in runs)
+        return [set()] * len(own) if is_joined and not is_slice else own
+    return [set.intersection(*compress(own, has_say))] * len(own)
 
 
 def _has_several_sources(run: Rows) -> bool:

@@ -16,6 +16,7 @@ import numpy as np
 import pandas as pd
 
 Groups = list[list[int]]  # the places of each block's columns, if it has several
+_IN_ROWS = b"by rows"
 
 
 def groups_of(frame: Any) -> Groups:
@@ -34,6 +35,11 @@ def by_rows(frame: Any) -> set[int]:
         if abs(each.values.strides[0]) < abs(each.values.strides[1])
         for place in each.mgr_locs.as_array.tolist()
     }
+
+
+def by_rows_once_taken(frame: Any) -> set[int]:
+    """pandas takes rows into a block like their own only if that has no gaps, or has one row."""
+    return by_rows(frame.take([0, 0]))
 
 
 def concatenated(groups: Groups, dtypes: Iterable[Any]) -> Groups:
@@ -110,7 +116,18 @@ def with_groups(form: bytes, groups: Groups) -> bytes:
     return json.dumps(groups, separators=(",", ":")).encode() + b"\n" + form if groups else form
 
 
+def with_in_rows(layout: bytes, in_rows: set[int]) -> bytes:
+    """Goes in front of the groups, which such a layout always has."""
+    return _IN_ROWS + with_groups(layout, [sorted(in_rows)]) if in_rows else layout
+
+
+def in_rows_of(layout: bytes) -> set[int]:
+    return set(read(layout[len(_IN_ROWS) :])[1][0]) if layout.startswith(_IN_ROWS) else set()
+
+
 def read(layout: bytes) -> tuple[bytes, Groups]:
+    if layout.startswith(_IN_ROWS):
+        layout = layout.partition(b"\n")[2]
     if not layout.startswith(b"["):
         return layout, []
     groups, _, form = layout.partition(b"\n")

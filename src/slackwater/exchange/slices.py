@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from slackwater.exchange import frames
+from slackwater.exchange import frames, sharing
 from slackwater.exchange.columns import same_dtype
 from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.pieces import Pieces, pieces_of
@@ -155,6 +155,20 @@ class Slicing:
             last = labels[-1]
         return True
 
+    def doubled(self, pair: Pair) -> Pair:
+        """A pair that gives its merged rows twice or more, with floats that lie as the whole's do.
+
+        A side of one row does not show that, and pandas would repeat it row by row.
+        """
+        large, other = pair[self.large], pair[1 - self.large]
+        is_other_doubled = len(other) == 1
+        if len(large) < 2 or not is_other_doubled:
+            large = large.take(np.arange(len(large)).repeat(2))
+        if is_other_doubled:
+            other = other.take(np.arange(len(other)).repeat(2))
+        whole = sharing.by_rows_once_taken(self.other) if len(self.other) else set()
+        return self._pair(_laid(large, self._large_in_rows), _laid(other, whole))
+
     def relabelled(self, pair: Pair, merged: Any) -> Any:
         """A merge with one side's index takes the other's labels, unless that one has no rows."""
         if [INDEX] not in self.on or len(pair[side := 1 - self.on.index([INDEX])]):
@@ -165,6 +179,15 @@ class Slicing:
         lone = pd.DataFrame({"key": [0]}, whole.index[:1])
         missing = lone.merge(pd.DataFrame(index=[1]), "right", left_on="key", right_index=True)
         return merged.set_axis(missing.index.repeat(len(merged)))
+
+    @cached_property
+    def _large_in_rows(self) -> set[int]:
+        """The places of the floats that lie row by row in all of its slices."""
+        places = None
+        for own in (sharing.by_rows_once_taken(each) for each in self.slices() if len(each) > 1):
+            if not (places := own if places is None else places & own):
+                break
+        return places or set()
 
     @cached_property
     def _repeats(self) -> tuple[Any, Numbers]:
@@ -242,6 +265,12 @@ class Slicing:
                 yield from (self._pair(each, other) for each in parts if len(each))
             else:
                 yield self._pair(pd.concat(picked), other)
+
+
+def _laid(frame: Any, in_rows: set[int]) -> Any:
+    if sharing.by_rows(frame) == in_rows:
+        return frame
+    return sharing.regrouped(frame, sharing.groups_of(frame), in_rows)
 
 
 def _can_be_cast(one: Any, other: Any, is_blended: bool) -> bool:

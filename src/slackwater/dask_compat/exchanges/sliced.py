@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 from functools import reduce
-from itertools import repeat
+from itertools import repeat, takewhile
 from typing import Any
 
 import numpy as np
@@ -143,6 +143,7 @@ class _Run:
         pair = slicing.sample()
         self._widest: Any = pair and _first_row(self._merge_of(pair))
         self._is_known = pair is not None
+        self._in_rows: dict[Any, set[int]] = {}  # the whole's, for each step that has had rows
         if self._widest is not None and self._widest.empty:
             raise CannotSliceError
 
@@ -153,6 +154,7 @@ class _Run:
             rest = (task for key, task in self._tasks.items() if key not in self._steps)
             taken = {self._last}.union(*(task.dependencies for task in rest))
             wanted = [key for key in self._steps if key in taken]
+            self._in_rows.clear()
             with contextlib.suppress(_UnlikeError):
                 if self._total and self._can_run(self._last):
                     total = self._total.run(self._tasks[self._last], self._with_rows, self._width)
@@ -176,7 +178,6 @@ class _Run:
         parts: dict[Any, list[Any]] = defaultdict(list)
         samples: dict[Any, Any] = {}  # with no rows only if no slice left the step any
         layouts: dict[Any, list[tuple[Any, sharing.Groups]]] = defaultdict(list)
-        in_rows: dict[Any, set[int]] = defaultdict(set)
         count = 0
         for values in self._results_by_slice():
             count += len(values[self._merge])
@@ -187,24 +188,26 @@ class _Run:
                     parts[key].append(_taken_apart(values[key], shelf))
                 if len(values[self._merge]) and values[key].ndim == 2:
                     layouts[key].append((_first_row(values[key]), sharing.groups_of(values[key])))
-                    in_rows[key] |= sharing.by_rows(values[key])
         for key, own in parts.items():
             # Rows that a filter has dropped may still have set the merge's columns apart.
             alike = [groups for row, groups in layouts[key] if are_alike(row, samples[key])]
             groups = reduce(sharing.common, alike) if alike else []
             indexes = (part.pop(0)() for part in own)
             index = _numbers_left(indexes, count) if self._is_numbered else _labels(list(indexes))
-            samples[key] = _end_to_end(own, samples[key], index, groups, in_rows[key])
+            samples[key] = _end_to_end(own, samples[key], index, groups, self._in_rows[key])
         return samples
 
     def _with_rows(self) -> Iterator[dict[Any, Any]]:
+        """None if the floats to total lie row by row, as they are then added in another order."""
         assert self._total is not None
-        return (each for each in self._results_by_slice() if len(each[self._total.frame]))
+        key = self._total.frame
+        with_rows = (each for each in self._results_by_slice() if len(each[key]))
+        return takewhile(lambda _: not self._in_rows[key], with_rows)
 
     def _results_by_slice(self) -> Iterator[dict[Any, Any]]:
         samples: dict[Any, Any] = {}
         count = 0
-        for merged in self._merged():
+        for pair, merged in self._merged():
             values = self._given | {self._merge: merged}
             if self._is_numbered:
                 merged.index = pd.RangeIndex(count, count := count + len(merged))
@@ -215,9 +218,24 @@ class _Run:
                 if len(value) and not are_alike(value, samples[key]):
                     self._steps.remove(key)
                     raise _UnlikeError
+            if any(len(values[key]) and key not in self._in_rows for key in self._steps):
+                self._find_in_rows(pair, values)
             yield values
 
-    def _merged(self) -> Iterator[Any]:
+    def _find_in_rows(self, pair: Pair, values: dict[Any, Any]) -> None:
+        """Runs the steps on the slice's rows taken twice, since one row does not show it."""
+        new = [key for key in self._steps if len(values[key]) and key not in self._in_rows]
+        if any(values[key].ndim == 2 and sharing.groups_of(values[key]) for key in new):
+            merged = self._merge_of(self._slicing.doubled(pair))
+            if not are_alike(merged, self._widest):
+                merged = _with_types_of(self._widest, merged)
+            values = self._given | {self._merge: merged}
+            for key in self._steps[1:]:
+                values[key] = self._tasks[key](values)
+        for key in new:
+            self._in_rows[key] = sharing.by_rows(values[key]) if values[key].ndim == 2 else set()
+
+    def _merged(self) -> Iterator[tuple[Pair, Any]]:
         """One row that matches nothing can turn a whole column of integers into floats."""
         for pair in self._slicing.pairs():
             merged = self._merge_of(pair)
@@ -232,7 +250,7 @@ class _Run:
                         self._widest = _first_row(widest)
                         raise _UnlikeError
                 merged = _with_types_of(self._widest, merged)
-            yield merged
+            yield pair, merged
 
     def _merge_of(self, pair: Pair) -> Any:
         merged = self._tasks[self._merge](dict(zip(self._taken, pair, strict=True)))

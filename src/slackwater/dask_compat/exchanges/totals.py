@@ -31,7 +31,7 @@ class Total:
     columns: list[Any] | None  # that it totals; None for a series
 
     def run(self, task: Any, slices: Callable[[], Iterator[Inputs]], width: int) -> Any:
-        """With `width` columns at a time, or None if it needs them all. No slice is empty."""
+        """With `width` columns at a time, or None if there are no rows. No slice is empty."""
         if (inputs := next(slices(), None)) is None:
             return None
         first, by = inputs[self.frame].take([0]), task.args[1:]
@@ -47,9 +47,10 @@ class Total:
         gaps: set[tuple[Any, bool]] = set()  # each column's type, and whether it has a NaN
         for batch in self._batches(width):
             sample = first if batch is None else first[batch]
-            frames = (each[self.frame] for each in slices())
-            if (whole := _whole(frames, batch, sample, rows)) is None:
-                return None
+            frames = (
+                each[self.frame] if batch is None else each[self.frame][batch] for each in slices()
+            )
+            whole = _whole(frames, sample, rows)
             if groups and groups.are_sorted and whole.ndim == 2 and "funcs" not in task.kwargs:
                 gaps |= {(each.dtype, each.hasnans) for _, each in whole.items()}
                 if any(
@@ -117,11 +118,8 @@ def _in_a_file(rows: int, dtype: Any) -> Any:
     return scratch.empty((1, rows), dtype)[0]
 
 
-def _whole(frames: Iterable[Any], batch: Any, sample: Any, rows: int) -> Any:
-    """A frame or a series of all the rows. Numbers are never there twice.
-
-    None if their floats lie row by row, since they are then added in another order.
-    """
+def _whole(frames: Iterable[Any], sample: Any, rows: int) -> Any:
+    """A frame or a series of all the rows. Numbers are never there twice."""
 
     def columns(frame: Any) -> list[Any]:
         return [frame] if frame.ndim == 1 else [column for _, column in frame.items()]
@@ -130,9 +128,6 @@ def _whole(frames: Iterable[Any], batch: Any, sample: Any, rows: int) -> Any:
     stores: list[Any] = [_in_a_file(rows, t) if isinstance(t, np.dtype) else {} for t in dtypes]
     start = 0
     for frame in frames:
-        if sharing.by_rows(frame):
-            return None
-        frame = frame if batch is None else frame[batch]
         for store, column in zip(stores, columns(frame), strict=True):
             if isinstance(store, np.ndarray):
                 store[start : start + len(frame)] = column.to_numpy()
