@@ -11,8 +11,7 @@ Status: fixed
   and has no check like that of `graph/hazards.py`.
 - **Fix:** An argument that is mapped for writing is mapped again by a worker that sees the same
   file on the same machine (`client/shared_maps.py`). Machines don't share a file's pages, so
-  another gets a read-only copy, and a write raises. A map inside another object still goes by
-  value.
+  another gets a read-only copy, and a write raises.
 - **Cost:** On other machines, such an argument can't be used as scratch space.
 - **Test:**
   `tests/found/test_joblib_memmap_writes_vanish.py::test_writes_to_a_memory_map_arrive`

@@ -35,3 +35,12 @@ def test_a_view_is_shared_on_its_machine_and_read_only_on_another(tmp_path, monk
     monkeypatch.setattr(shared_maps, "boot_id", lambda: "another")
     with pytest.raises(ValueError, match="read-only"):
         shared.open()[0] = 9
+
+
+def test_a_worker_that_may_not_open_the_file_reads_the_copy(tmp_path, monkeypatch):
+    def refuse(path):
+        raise PermissionError(path)
+
+    shared = shared_maps.as_shared(np.memmap(tmp_path / "output", float, "w+", shape=3), np.ones(3))
+    monkeypatch.setattr(shared_maps, "_identity", refuse)
+    assert shared.open().tolist() == [1, 1, 1] and not shared.open().flags.writeable

@@ -3,10 +3,8 @@
 import numpy as np
 import pytest
 
-OPEN = pytest.mark.xfail(strict=True, reason="it is stored row by row, and added in another order")
 
-
-@pytest.mark.parametrize("axes", [(...,), pytest.param((None,), marks=OPEN)])
+@pytest.mark.parametrize("axes", [(...,), (None,), (..., None, slice(None))])
 def test_a_transposed_array_is_added_as_on_one_machine(fleet, axes):
     def make():
         return np.random.default_rng(0).normal(size=(300, 200)).T[axes]

@@ -5,20 +5,18 @@ from __future__ import annotations
 import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
-from contextvars import copy_context
 from dataclasses import dataclass
 from types import BuiltinMethodType, MethodType, ModuleType
 from typing import Any
 
+import numpy as np
 from joblib import parallel_config
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
 from slackwater.client import defaults
 from slackwater.client.futures import Future
-from slackwater.client.shared_maps import as_shared, opened
+from slackwater.client.shared_maps import WithMaps, as_shared, is_shared, opened, taken_apart
 from slackwater.config.limits import MIB
-from slackwater.graph.batch import REDUCE_HANDLE, notice
-from slackwater.serialization import serialize
 from slackwater.task import worker
 from slackwater.task.worker import seceded
 
@@ -32,7 +30,7 @@ def run_calls(calls: list[list[Any]]) -> list[Any]:
         worker.task.may_repeat_draws = True
     with parallel_config(backend="sequential"):  # a slot is one core
         return [
-            (getattr(*function) if type(function) is list else function)(
+            (getattr(*map(opened, function)) if type(function) is list else opened(function))(
                 *map(opened, args), **{name: opened(each) for name, each in kwargs.items()}
             )
             for function, args, kwargs in calls
@@ -64,7 +62,7 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         self.client = client or defaults.require()
         self._options = submit_options
         self._running: dict[Future[Any], object] = {}  # and the arguments that they keep alive
-        self._sent: dict[int, tuple[object, Future[Any]]] = {}  # by the argument's id
+        self._sent: dict[int, tuple[object, Any]] = {}  # by the argument's id
         self._kept: deque[_Kept] = deque(maxlen=MOST_KEPT)
 
     def effective_n_jobs(self, n_jobs: int | None) -> int:
@@ -73,14 +71,11 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         return max(sum(self.client.nthreads().values()), 2)  # with 1, joblib would run it here
 
     def submit(self, func: Any, callback: Callable[[Future[Any]], object]) -> Future[Any]:
-        def share(argument: Any) -> Any:
-            return as_shared(argument, self._share(argument))
-
         calls = [
             [
                 self._share_function(function),
-                list(map(share, args)),
-                {name: share(kwargs[name]) for name in kwargs},
+                list(map(self._share, args)),
+                {name: self._share(kwargs[name]) for name in kwargs},
             ]
             for function, args, kwargs in func.items
         ]
@@ -117,15 +112,23 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         sent, key = self._sent, id(argument)
         if entry := sent.get(key):
             return entry[1]
-        context = copy_context()
-        context.run(REDUCE_HANDLE.set, notice)
         try:
-            if context.run(serialize, argument).size <= SHARED_BYTES:
-                return argument
-        except Exception:  # it holds futures, or `submit` will say what is wrong with it
+            stored, parts = taken_apart(argument)
+        except Exception:  # `submit` will say what is wrong with it
             return argument
-        future: Future[Any] = self.client.scatter([argument])[0]
-        if not type(argument).__weakrefoffset__:
-            self._kept.append(argument := _Kept(argument))
-        sent[key] = weakref.ref(argument, lambda _: sent.pop(key, None)), future
-        return future
+        is_large, shared = stored.size > SHARED_BYTES, argument
+        if has_maps := any(map(is_shared, parts)):
+            shared = np.frombuffer(stored.tobytes(), np.uint8)
+        elif parts:  # futures, for `submit` to replace
+            return argument
+        if is_large:
+            shared = self.client.scatter([shared])[0]
+        if has_maps:
+            shared = WithMaps(shared, [self._share(e) if is_shared(e) else e for e in parts])
+        elif is_shared(argument):
+            shared = as_shared(argument, shared)
+        if is_large:
+            if not type(argument).__weakrefoffset__:
+                self._kept.append(argument := _Kept(argument))
+            sent[key] = weakref.ref(argument, lambda _: sent.pop(key, None)), shared
+        return shared

@@ -80,8 +80,13 @@ class Packed(Serialized):
     __slots__ = ()
 
 
-def serialize(value: Any, dense: bool = False) -> Serialized:
-    """Views are made `dense` for a piece that is only to be copied into a whole."""
+def serialize(
+    value: Any, dense: bool = False, first: canonical.Reducer | None = None
+) -> Serialized:
+    """Views are made `dense` for a piece that is only to be copied into a whole.
+
+    `first` is asked how to store each object within the value, before the usual reducers are.
+    """
     kind: Any = type(value)
     is_scalar = kind in SCALARS and (kind not in (str, bytes) or len(value) < KIB)
     if is_scalar or goes_by_name(value):
@@ -105,7 +110,7 @@ def serialize(value: Any, dense: bool = False) -> Serialized:
 
     def start() -> _Storing:
         chunks.clear()
-        return _Storing(chunks.append, dense)
+        return _Storing(chunks.append, dense, first=first)
 
     output = dump(value, start)
     if sort := sets.may_be_in(chunks):
@@ -296,9 +301,13 @@ class Output:
 
 class _Storing(Output):
     def __init__(
-        self, write: Callable[[Any], object], dense: bool, masked: canonical.Reducer | None = None
+        self,
+        write: Callable[[Any], object],
+        dense: bool,
+        masked: canonical.Reducer | None = None,
+        first: canonical.Reducer | None = None,
     ) -> None:
-        self._write = write
+        self._write, self._first = write, first
         self.buffers: list[memoryview] = []
         self.has_former_meaning = False
         self.kinds: set[type] = set()
@@ -313,6 +322,8 @@ class _Storing(Output):
         self.buffers.append(buffer.raw() if view is None else view)
 
     def reduce(self, value: Any, usual: canonical.Reducer) -> Any:
+        if self._first is not None and (reduced := self._first(value)) is not NotImplemented:
+            return reduced
         kind: Any = type(value)
         self.kinds.add(kind)
         reducer = self._reduce_array if is_array(kind) else canonical.reducer_for(kind)
@@ -335,7 +346,8 @@ class _Storing(Output):
         if not array.flags.c_contiguous:
             # Keeping the axes' order in memory keeps sums of floats the same to the last bit.
             axes = list(range(array.ndim))
-            if all(array.strides):
+            # An axis that was added with None has no stride, but repeats nothing.
+            if all(array.strides if self._is_former else array.squeeze().strides):
                 axes.sort(key=lambda axis: -abs(array.strides[axis]))
             dense = array.transpose(axes)
             dense = dense if dense.flags.c_contiguous else dense.copy()
