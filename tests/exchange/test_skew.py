@@ -2,6 +2,7 @@
 
 import os
 import random
+from functools import partial
 from unittest.mock import Mock
 
 import dask
@@ -176,12 +177,16 @@ def test_a_merge_with_one_sides_index_is_sliced(monkeypatch, seed):
             (indexed, plain, {"on": "k"}),
         ]
     )
-    use = USES[pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "labels"])]
+    uses = [pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "among"])]
+    if uses == ["among"] and kind not in ("time", "days"):  # times can't be multiplied
+        uses.append("labels")
     monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
     monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
     merged = left.merge(right, HOWS[seed % 4], **on, broadcast=False)
-    check(lambda: use(merged), describe, all_hops=[1 + seed // 4 % 2])
-    assert run.called
+    for use in uses:
+        run.reset_mock()
+        check(partial(USES[use], merged), describe, all_hops=[1 + seed // 4 % 2])
+        assert run.called
 
 
 def in_rows(frame, names):
