@@ -65,6 +65,16 @@ the disk: if a job's last ends are lost with the scheduler, the workers and the 
 A retry also runs failed results that the client has released, if others still take them, and their
 job can then finish. The simulator counts one as finished once something made from it is heard to be.
 
+The check allows two disagreements, both for a job that its client last heard finish:
+
+- The record is missing, or has fewer tasks finished than the job has, whatever its state. A scheduler
+  must have started since the client did, and the client must have died or overstayed.
+  That is [an open bug](bugs/last-job-missing-from-history.md), and 4 of 1,000 seeds needed it.
+- The job is failed, and the error lies unread on its dead client's connection.
+
+It judges no job with a task that leads to no wanted result, unless that job failed, nor a result whose
+latest news the client may have missed.
+
 ## What failed
 
 - Looking through every record for old ones stalled the loop for 24 ms. Only each user's oldest

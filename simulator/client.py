@@ -249,12 +249,28 @@ class Client(Peer):
         scheduler was lost and this client never came back to its successor."""
         cluster = self.world.scheduler.machine.cluster
         may_miss = (self._overstayed or not self._has_left) and cluster.started > self._born
+        unheard = self._errors_sent_too_late()
         for job, outcome in self.told.outcomes():
             kept = cluster.past.job(self.session << COUNTER_BITS | job)
             state = kept.record.state if kept else "missing"
+            if state == "failed" and job in unheard:
+                continue
             is_missed = not kept or kept.record.finished < kept.record.tasks
             if state != outcome and not (outcome == "finished" and may_miss and is_missed):
                 raise Violation(f"history: {self.name}'s job {job} {outcome}, but is {state}")
+
+    def _errors_sent_too_late(self) -> set[int]:
+        """Their jobs. No scheduler can tell whether a client died before or after it read one."""
+        keys = set[int]()
+        for message in self.socket.unread() if self.socket and not self._has_left else ():
+            failure = getattr(message, "failure", None)
+            if failure is None or failure.cause is Cause.CANCELLED:
+                continue
+            if isinstance(message, link.Failed):
+                keys.update(message.keys)
+            elif isinstance(message, link.Collected):
+                keys.update(getattr(self._requests.get(message.request), "keys", ()))
+        return self.told.jobs_of(keys)
 
     def _note_finished(self, keys: Iterable[int]) -> None:
         """Of those that its next change lets go."""

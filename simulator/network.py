@@ -97,6 +97,10 @@ class Socket:
         if not silently:
             self.peer._expect(None)
 
+    def unread(self) -> list[Any]:
+        """What was sent to this end, and has not been delivered."""
+        return [each for _, frame in self._inbox if frame for each in self._decoder.decode(frame)]
+
     def deliver(self) -> None:
         network, inbox = self._network, self._inbox
         if self.closed or not inbox or inbox[0][0] > network.clock.now:

@@ -45,6 +45,9 @@ class Told:
         """A collection has failed, and does not say for which of these."""
         self._unclear.update(self._finished.intersection(keys))
 
+    def jobs_of(self, keys: set[int]) -> set[int]:
+        return {job for job, wanted in self._wanted.items() if wanted & keys}
+
     def outcomes(self) -> Iterator[tuple[int, str]]:
         """Of each job whose outcome follows from what was heard."""
         for job, wanted in self._wanted.items():

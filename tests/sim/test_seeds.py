@@ -34,7 +34,7 @@ def test_random_results_do_not_undo_each_others_users_for_ever():
     assert 0 < world.work.finishes < 5_000
 
 
-@pytest.mark.parametrize("seed", [78645, 91241, 311058])
+@pytest.mark.parametrize("seed", [396, 78645, 91241, 311058, 360391])
 def test_the_history_agrees_with_what_clients_were_told(seed):
     chaos.run(world := chaos.build(seed))
     assert world.work.finishes > 0
