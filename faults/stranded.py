@@ -14,7 +14,9 @@ SICK_DISK = 16  # times as slow as most, by the rates that workers report
 STRANDED_SECONDS = 5.0  # that it would take to get what is there
 LAPSE_SECONDS = 120.0  # for which a disk's rate stands if no later use shows otherwise
 RECENT_SECONDS = 4.0  # 5 in the docs, less a report's and a review's delay in dating a rate
+OVERDUE = 4.0  # 5 s in the docs, less a task's way to its worker
 QUEUED_SECONDS = 10.0  # from the decision until the task is sent
+STARVED_SECONDS = 18.0  # 20 in the docs, less the counts in which the fault began
 MISMEASURED = 2  # times by which a machine may send less than its fault allows
 
 
@@ -42,8 +44,12 @@ class Stranded:
         # When each machine last met a rule: for a disk, for its link or disk in an exchange.
         self._sick_disk = defaultdict[str, float](lambda: -math.inf)
         self._held_up = defaultdict[str, float](lambda: -math.inf)
+        self._timed_sick = defaultdict[str, float](lambda: -math.inf)  # however little is on it
+        self._sent = defaultdict[Link, set[int]](set)  # its unfinished tasks
+        self._busy_since: dict[Link, float] = {}
         self._remaking: set[int] = set()
         self._unexplained: set[int] = set()  # made again, and not yet for a stranded result
+        self._overdue: dict[int, float] = {}  # when a task that had long waited for it was recalled
         self._remade: set[tuple[str, int]] = set()  # by each scheduler
 
     def stored(self, link: Link, result: workers.Held | workers.Done | workers.Fetched) -> None:
@@ -66,6 +72,19 @@ class Stranded:
     def hear(self, said: Said) -> None:
         link = said.link
         match message := said.message:
+            case workers.Run():
+                if not self._sent[link]:
+                    self._busy_since[link] = said.at
+                self._sent[link].add(message.key)
+            case workers.Done() | workers.Erred():
+                self._sent[link].discard(message.key)
+                if isinstance(message, workers.Done):
+                    self._busy_since[link] = said.at
+            case workers.Returned():
+                self._sent[link].difference_update(message.keys)
+            case workers.Recall() if said.at - self._busy_since.get(link, math.inf) > OVERDUE:
+                for key in self._sent[link].intersection(message.keys):
+                    self._overdue |= dict.fromkeys(self._inputs.get(key, ()), said.at)
             case workers.Spilled():
                 self._on_disk[link].update(message.keys)
                 self._on_disk[link].difference_update(message.loaded)
@@ -85,7 +104,8 @@ class Stranded:
         host, lately = self._hosts.get(holder.peer, ""), order.at - QUEUED_SECONDS
         has_slow_disk = any(self._faults(host, ["slow-disk"], order.at, LAPSE_SECONDS))
         on_disk = self._on(host, self._on_disk, order.at) if has_slow_disk else set()
-        by_disk = self._sick_disk[host] > lately and key in on_disk
+        is_overdue = min(self._timed_sick[host], self._overdue.get(key, -math.inf)) > lately
+        by_disk = key in on_disk and (self._sick_disk[host] > lately or is_overdue)
         by_exchange = self._held_up[host] > lately and any(
             each in self._blocks or each in on_disk for each in _reach(key, self._users)
         )
@@ -120,6 +140,8 @@ class Stranded:
             is_sick = SICK_DISK * rate <= median_high(
                 [median(each) for each in rates.values()] or [own]
             )
+            if is_sick:
+                self._timed_sick[host] = now
             if is_sick and self._bytes(self._on_disk[holder]) > STRANDED_SECONDS * own:
                 self._sick_disk[host] = now
 
@@ -132,6 +154,9 @@ class Stranded:
 
     def _judge_sender(self, host: str, now: float) -> None:
         for each in self._faults(host, ["slow-disk", "slow-link"], now):
+            is_timed = self._timed_sick[host] > now - QUEUED_SECONDS
+            if not is_timed and now < each.began + STARVED_SECONDS:
+                continue
             keys = self._on(host, self._held, now) & self._blocks
             if each.fault.kind == "slow-disk":
                 keys |= self._on(host, self._on_disk, now)

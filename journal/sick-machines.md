@@ -182,11 +182,18 @@ work. Most of them had no verdict then, perhaps because one lapses after twice t
 which may pass while longer tasks run. Letting it stand while its worker is busy is the next thing to try.
 Only a second start elsewhere would help a task that has begun, and that repeats its side effects.
 
+## Second runs need more proof
+
+A healthy machine that is swamped can't be told from one with a slow link, except by waiting. So blocks
+are now remade only after 60 s at a fifth of the usual rate or 20 s at a sixteenth, or for a disk that
+its own workers have timed. With the second rule alone, a shuffle with a link 20 times slower took 216 s
+against 13 clean. See [that bug](bugs/healthy-machines-have-tasks-remade.md), and the one about
+[a slow disk's last tasks](bugs/slow-disk-holds-last-tasks.md).
+
 ## What is left
 
 - A machine that falls sick just before a barrier keeps the tasks that it has begun.
 - A disk that is under 12 times slower, or a link under 8, is treated as healthy.
-- A write is measured when it ends. Where 72 workers share a very slow disk, that is late.
 - On 1,000 real nodes at `6757c70`, one disk of 30 MiB/s took the night of 8 MiB parts from 41.8 s to
   70.4 and 120. In the shorter run the disk was found within 12 s, and 99.8% of the tasks were done by
   52 s. The rest of the time went on one or two tasks at a time. We did not find what they waited for.

@@ -205,7 +205,9 @@ class Worker(Peer):
         self.report(events.Rates(*rates, 1 << 50, health.sent, health.reading))
 
     def _measured_disk(self) -> None:
-        self._measured(disk=self.host.disk.rate / max(self.host.disk.slowdowns))
+        rate = self.host.disk.rate / max(self.host.disk.slowdowns)
+        # No real rate comes twice, and the scheduler takes one that does for old news.
+        self._measured(disk=rate + (rate == self.machine.health.disk_rate))
 
     def _carry_out(self, effect: effects.Effect) -> None:
         if (trace := self.world.network.trace) is not None:

@@ -186,6 +186,22 @@ def test_what_lies_on_a_very_slow_disk_may_be_run_again(change, is_allowed):
     assert story.broken() == ["needless-run"] * (not is_allowed)
 
 
+@pytest.mark.parametrize(
+    ("waited", "others", "is_allowed"), [(6, 300, True), (2, 300, False), (6, 100, False)]
+)
+def test_little_on_a_very_slow_disk_may_be_run_again_once_a_task_has_long_waited(
+    waited, others, is_allowed
+):
+    story = Sick("slow-disk")
+    story.say(story.a, workers.Spilled([SOURCE], []))
+    story.measures(9, others)
+    story.tell(story.a, workers.Run(ANSWER, 0, b"", [], 1, 0, 0, False, 0))
+    story.now += waited
+    story.tell(story.a, workers.Recall([ANSWER]))
+    story.remakes(0)
+    assert story.broken() == ["needless-run"] * (not is_allowed)
+
+
 @pytest.mark.parametrize(("age", "is_allowed"), [(3, False), (6, True)])
 def test_a_neighbour_s_fast_write_speaks_for_a_disk_only_while_it_is_recent(age, is_allowed):
     story = Sick("slow-disk")
@@ -230,6 +246,9 @@ def test_a_slow_disk_is_no_excuse_once_a_result_is_no_longer_stranded(since):
         ({"awaited": "host-b:1"}, False),
         ({"rate": 25}, False),
         ({"at": 20}, False),  # it has recovered
+        ({"at": 10}, False),  # a healthy machine may be swamped for as long
+        ({"at": 10, "kind": "slow-disk"}, False),
+        ({"at": 0, "kind": "slow-disk", "timed": True}, True),
         ({"after": 11}, False),
         ({"sections": []}, False),  # so it is no block
     ],
@@ -238,7 +257,9 @@ def test_what_holds_up_an_exchange_may_be_run_again(change, is_allowed):
     story = Sick(change.get("kind", "slow-link"))
     story.fault.fault = replace(story.fault.fault, rate=change.get("rate", 3) * MIB)
     story.client.said[-1].message.tasks[0].sections = change.get("sections", [0])
-    story.now += change.get("at", 0)
+    if change.get("timed"):
+        story.measures(3)
+    story.now += change.get("at", 18) - story.now * ("timed" not in change) + 0.5
     story.say(story.b, workers.Awaited([change.get("awaited", "host-a:1")], []))
     story.remakes(change.get("after", 2))
     assert story.broken() == ["needless-run"] * (not is_allowed)
@@ -253,6 +274,7 @@ def test_an_input_may_run_again_only_as_it_is_made_for_stranded_results(reported
         story.client.said[0].message.tasks.append(clients.TaskSpec(key, "more", 0, deps, b""))
     story.say(story.a, workers.Done(other, 2, MIB, 5, 0, 0.1))
     story.say(story.b, *[workers.Done(table, 1, MIB, 6, 0, 0.1)] * reported)
+    story.now = 19
     story.say(story.b, workers.Awaited(["host-a:1"], []))
     story.remakes()
     story.tell(story.b, workers.Run(other, 0, b"", [], 1, 0, 0, False, 0))
@@ -264,6 +286,7 @@ def test_an_input_may_run_again_only_as_it_is_made_for_stranded_results(reported
 
 def test_a_result_that_is_rightly_run_again_excuses_one_more_run_of_itself_and_no_other():
     story = Sick("slow-link")
+    story.now = 19
     story.say(story.b, workers.Awaited(["host-a:1"], []))
     story.remakes(), story.remakes()  # the first was taken back
     for task, key, runs in ("twice", SOURCE, 2), ("thrice", SOURCE, 3), ("answer", ANSWER, 2):

@@ -141,6 +141,49 @@ def test_what_is_on_a_disk_that_slows_after_its_last_write_is_made_again_too():
     assert cheap.totals.tasks_recomputed and sooner < later / 2
 
 
+def test_the_last_tasks_do_not_wait_for_a_slow_disk_that_several_workers_share():
+    def night(client):
+        def total(parts):
+            sums = [client.task("total", parts[at : at + 16]) for at in range(0, len(parts), 16)]
+            return sums[0] if len(sums) == 1 else total(sums)
+
+        def part(name, *inputs):
+            return client.task(name, inputs, 8 * MIB, 0.15)
+
+        table = client.task("table", size=24 * MIB)
+        kept = [part("features", part("read"), table) for _ in range(32 * 15)]
+        profiles = [client.task("profile", [each, table]) for each in kept]
+        model = client.task("model", [total(profiles)], 16 * MIB)
+        reports = [client.task("report", [part("predict", each, model), model]) for each in kept]
+        yield from shapes.finish(client, [total(reports)])
+
+    stage = Stage(0, disk_rate=1e9)
+    for index in range(15):
+        stage.add_worker(f"w{index}", f"m{index % 3}")
+    client = stage.add_client(night)
+    assert stage.run_until(lambda: stage.totals.bytes_spilled > 15 * 25 * MIB, within=60)
+    stage.cause.slow_disk("w0", 333)
+    assert stage.run_until(lambda: client.completed, within=30.0)
+
+
+def test_a_slow_disk_is_named_while_the_only_task_waits_for_it():
+    stage = warmed(4)
+
+    def program(client):
+        parts = [client.task("part", size=8 * MIB, seconds=20.0) for _ in range(200)]
+        yield from persist(client, parts)
+        yield from client.sleep(10.0)
+        stage.cause.slow_disk("w3", 100)
+        stranded = stage.cluster.workers["w3"].on_disk
+        last = client.task("total", [each for each in parts if each.key in stranded][:8])
+        client.submit([last], [last])
+        yield from client.sleep(15.0)
+        assert slow_names(stage) == {"w3"} and last.key not in client.ended
+
+    stage.add_client(program)
+    stage.run(within=3000.0)
+
+
 def test_a_result_that_is_read_back_while_its_second_run_waits_is_not_made_again(monkeypatch):
     remake, remade = Lifecycle.remake, []
 
@@ -198,6 +241,25 @@ def test_machines_that_differ_as_busy_ones_do_are_not_called_slow():
     assert stage.totals.bytes_spilled
 
 
+@pytest.mark.xfail(strict=True, reason="a disk under 12 times slower counts as healthy")
+def test_a_disk_that_is_ten_times_slower_does_not_set_a_job_s_pace():
+    def night(factor):
+        stage = warmed(8, disk_rate=200e6)
+        stage.cause.slow_disk("w3", factor)
+        return seconds_of(stage, lambda client: shapes.nightly(client, 400, step=0.02))
+
+    assert night(10) < 1.3 * night(1)
+
+
+def test_a_link_that_is_four_times_slower_does_not_set_the_pace_of_exchanges():
+    def shuffled(factor):
+        stage = warmed(8, cap=GIB, link_rate=250e6)
+        stage.cause.slow_link("w3", factor)
+        return seconds_of(stage, lambda client: shapes.shuffles(client, 64, 4))
+
+    assert shuffled(4) < 1.4 * shuffled(1)
+
+
 def test_a_verdict_on_a_link_moves_no_kept_part_over_it():
     def copied(factor):
         stage = warmed(8, cap=GIB)
@@ -233,12 +295,17 @@ def one_shuffle(trouble, at=0.0, seed=0):
 @pytest.mark.parametrize("at", [0.0, 6.0])
 def test_blocks_behind_a_slow_link_are_made_again_however_slow_it_is(at):
     _, clean = one_shuffle(lambda stage: stage.cause.slow_link("w3", 1), at)
-    for factor in 20, 1000:
+    for factor, proof in (20, 60.0), (1000, 20.0):
         stage, sick = one_shuffle(lambda stage, n=factor: stage.cause.slow_link("w3", n), at)
         assert slow_names(stage) == {"w3"} and not stage.totals.workers_lost
         assert stage.totals.tasks_recomputed == 160 / 8
-        finding, remaking = 4.0, 20 * 0.15
+        finding, remaking = 4.0 + proof, 20 * 0.15
         assert sick < clean * 8 / 7 + finding + remaking
+
+
+def test_a_machine_that_is_swamped_for_some_seconds_has_nothing_made_again():
+    stage, _ = one_shuffle(lambda stage: stage.cause.slow_link("w3", 20, seconds=8.0), at=6.0)
+    assert not stage.totals.tasks_recomputed
 
 
 def test_a_link_that_is_only_a_little_slower_has_nothing_made_again():

@@ -2,22 +2,43 @@
 
 from __future__ import annotations
 
+import contextlib
 import time
+from collections.abc import Iterator
 
 from slackwater.config.limits import LEAST_TIMED_BYTES
 
 _MEMORY = 0.9
 _HALF_LIFE_SECONDS = 5.0  # between measurements, so that a disk or link that has recovered shows it
+_OVERDUE_SECONDS = 3.0  # after which a call counts before it has ended
 
 
 class Rate:
     def __init__(self) -> None:
         self._bytes = self._seconds = self._ended = 0.0
+        self._calls: dict[object, tuple[int, float]] = {}  # their bytes, and since when
 
     @property
     def value(self) -> float:
         """Bytes a second, or 0 before the first measurement."""
-        return self._bytes / self._seconds if self._seconds else 0.0
+        rate = self._bytes / self._seconds if self._seconds else 0.0
+        calls = self._calls.copy().values()
+        seconds = max((time.monotonic() - began for _, began in calls), default=0.0)
+        if seconds < _OVERDUE_SECONDS:
+            return rate
+        at_best = sum(size for size, _ in calls) / seconds
+        return min(rate or at_best, at_best)
+
+    @contextlib.contextmanager
+    def awaiting(self, size: int) -> Iterator[None]:
+        """On any thread. A call that has not ended shows how fast bytes move at best."""
+        call = object()
+        if size >= LEAST_TIMED_BYTES:
+            self._calls[call] = size, time.monotonic()
+        try:
+            yield
+        finally:
+            self._calls.pop(call, None)
 
     def add(self, size: int, seconds: float) -> None:
         if size >= LEAST_TIMED_BYTES:

@@ -24,6 +24,9 @@ LAGGING = 1.5  # too little for a verdict, but enough to go last among free work
 # A machine sends slowly if for so many counts it sends that much less than most have, while a third
 # of the workers wait for it, or so many, and far more than wait for others. Few machines are sick.
 STRAINED_COUNTS, SLOW_SENDER, SLOWEST = 2, 5.0, 100.0
+# A healthy machine that is swamped sends as little for some seconds. So tasks run twice because of
+# a sender only once that has lasted, or sooner if it sends this much less.
+STRAINED_SECONDS, STARVED, STARVED_SECONDS = 60.0, 16.0, 20.0
 ALWAYS_READING = 0.6  # of the time, on average over its workers
 MOST_WITNESSES, STANDING_OUT, ONE_SICK_IN = 128, 3, 8
 # A disk that moves this share of what most have managed is only busy, however long a write takes.
@@ -133,6 +136,7 @@ class _Senders:
         self._reading = _Deliveries(lambda health: health.reading)
         self.by_disk: set[str] = set()  # those that send little since they are always reading
         self.waited: dict[str, float] = {}  # about how many seconds each has held them up
+        self.starved: dict[str, float] = {}  # those of them in which it sent next to nothing
         self._strained: dict[str, list[float]] = {}  # what each sent, in counts that ran on
         self._verdicts: dict[str, tuple[float, float]] = {}  # times as slow, and when
 
@@ -156,8 +160,9 @@ class _Senders:
             if len(readers) >= least and (rate := lately.get(host, inf)) * SLOW_SENDER < typical
         }
         self.readers.clear()
-        fading = {host: seconds / 2 for host, seconds in self.waited.items() if seconds > 1}
-        self.waited = fading | {h: self.waited.get(h, 0) + DELIVERY_SECONDS for h in self._strained}
+        self.waited = _counted_on(self.waited, self._strained)
+        starving = (h for h, rates in self._strained.items() if fmean(rates) * STARVED < typical)
+        self.starved = _counted_on(self.starved, starving)
         for host, rates in self._strained.items():
             has_place = host in self._verdicts or len(self._verdicts) < few
             if has_place and len(rates) == STRAINED_COUNTS:
@@ -168,11 +173,18 @@ class _Senders:
                     self.by_disk.add(host)
 
 
+def _counted_on(seconds: dict[str, float], hosts: Iterable[str]) -> dict[str, float]:
+    """These machines' times grow, and the others' fade."""
+    fading = {host: each / 2 for host, each in seconds.items() if each > 1}
+    return fading | {host: seconds.get(host, 0.0) + DELIVERY_SECONDS for host in hosts}
+
+
 class Speeds:
     """Keeps `Worker.slow`."""
 
     def __init__(self, cluster: _Cluster) -> None:
         self.slow: dict[Worker, None] = {}
+        self.timed_disks: dict[str, float] = {}  # times as slow, by their own writes and reads
         self._cluster = cluster
         self._disks, self._links = _Rates(SLOW_DISK), _Rates(SLOW_LINK)
         self._disk_rates = _DiskRates()
@@ -216,6 +228,10 @@ class Speeds:
         """For how many seconds exchanges have now been held up by a machine that sends little."""
         return self._senders.waited.get(host, 0.0)
 
+    def is_more_than_swamped(self, host: str) -> bool:
+        is_starved = self._senders.starved.get(host, 0.0) >= STARVED_SECONDS
+        return is_starved or self.waited_for(host) >= STRAINED_SECONDS
+
     @property
     def best_link(self) -> float:
         """The most bytes a second that a usual machine has sent, or 0."""
@@ -226,7 +242,10 @@ class Speeds:
         cluster, now = self._cluster, self._cluster.now
         when, finished = self._reviewed
         is_idle = finished == cluster.totals.tasks_finished and not self._senders.readers
-        if (is_idle and not self.slow) or now - when < REVIEW_SECONDS:
+        if now - when < REVIEW_SECONDS:
+            return
+        # At a barrier nothing finishes, as the last tasks may be waiting for this verdict.
+        if is_idle and not (self.slow or any(job.active for job in cluster.jobs.values())):
             return
         self._reviewed, workers = (now, cluster.totals.tasks_finished), cluster.workers.values()
         self._typical = max(median_low([worker.pace for worker in workers] or [1.0]), 1.0)
@@ -236,9 +255,9 @@ class Speeds:
             # The second is poor in any case, even if the others have had little to write.
             least = max(DELIVERING * deliveries.typical, self._disks.typical / SLOW_DISK)
             self._poor_disks = {host for host, n in deliveries.lately.items() if n < least}
-        disks = {host: times for host, times in disks.items() if host in self._poor_disks}
+        self.timed_disks = {h: times for h, times in disks.items() if h in self._poor_disks}
         senders = self._senders.slow_machines(workers, now)
-        disks = {host: senders[host] for host in self._senders.by_disk} | disks
+        disks = {host: senders[host] for host in self._senders.by_disk} | self.timed_disks
         links = senders | self._links.slow_machines(fetched, now)
         self.slow = {}
         for worker in workers:

@@ -318,7 +318,8 @@ class Placement:
         times = slow.slow.tasks if slow.slow else 1.0
         copying = sum(dep.size for dep in task.deps if not dep.hot) / self._cluster.network_rate
         is_dear = (times - 1) * task.group.seconds <= TRIFLING * copying
-        if times < STUCK_TIMES and is_dear and locality.home(task, self._backlogs) is slow:
+        stays = times < STUCK_TIMES and is_dear and task.key not in slow.held  # unless it is remade
+        if stays and locality.home(task, self._backlogs) is slow:
             return None
         backlogs, waiting = self._backlogs, sum(map(len, self._lanes.get(share, {}).values()))
         same = last and backlogs.sooner_than(slow, task, waiting, [last])

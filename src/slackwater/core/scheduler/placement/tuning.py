@@ -87,6 +87,7 @@ HOPELESS_SECONDS = 1e6  # stands for "only if no other worker will do"
 # Tasks run twice only to avoid a disk that is this many times slower, and that long to read.
 SICK_DISK, LEAST_STRANDED_SECONDS = 16, 5.0
 MOST_REMADE = 16  # tasks, for one result
+QUEUED_SECONDS = 0.5  # that a read which is overdue on such a disk is taken to have yet to wait
 # A worker that has finished nothing for so many times its task's longest sibling is stuck on it.
 STUCK_TIMES, LEAST_STUCK_SECONDS = 10, 1.0
 # Waiting this long for other work, and so many times its own time, costs more than leaving a team.
