@@ -1,0 +1,13 @@
+# A library hangs its task if its constructor waits for a thread that sleeps
+
+Status: open
+
+- **Found by:** an independent test of the fixes to spill disks and the cap
+- **Showed as:** `ctypes.CDLL` never returned for a library whose constructor joins a thread that
+  calls `usleep`. It loaded on 0.3.
+- **Cause:** `NEXT` in `native/gate/gate.h` calls `dlsym` at a wrapper's first use, which waits for
+  the lock that `dlopen` holds. Every wrapper in `waits.c` and `files.c` that has not yet been
+  called can do so.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_first_wait_deadlocks_loading.py`

@@ -1,0 +1,14 @@
+# A task with a large input stays on a worker whose disk has hung
+
+Status: open
+
+- **Found by:** an independent test of the fixes to spill disks and the cap
+- **Showed as:** The read of a spilled input of 130 MiB hung on a worker of 256 MiB. After 20 s the
+  input was made again on an idle worker, but the task stayed for all of the 100 s that the disk
+  hung. With 60 MiB it finished in 20 s.
+- **Cause:** From reading the code: a stalled worker keeps one task
+  (`WorkerMachine._pause_changed`), and `READS_HUNG` hands back none. That task must fetch its
+  input, and waits for the memory that the hung read still has.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_hung_read_keeps_its_task.py`
