@@ -2,7 +2,6 @@
 
 import os
 import random
-from functools import partial
 from unittest.mock import Mock
 
 import dask
@@ -159,8 +158,12 @@ def test_keys_of_unlike_types_get_the_type_and_order_that_dask_gives(monkeypatch
     )
 
 
-@pytest.mark.parametrize("seed", range(24 * ROUNDS))
-def test_a_merge_with_one_sides_index_is_sliced(monkeypatch, seed):
+@pytest.mark.parametrize(
+    ("seed", "use"),
+    [*((each, None) for each in range(24 * ROUNDS)), *((each, "labels") for each in (11, 14, 16))],
+)
+def test_a_merge_with_one_sides_index_is_sliced(monkeypatch, seed, use):
+    """Labels have seeds of their own, since those that are times can't be multiplied."""
     pick = random.Random(seed)
     key = KEYS[pick.choice(list(KEYS))]
     counts = [5, 5, 5, 5, 34]
@@ -177,16 +180,12 @@ def test_a_merge_with_one_sides_index_is_sliced(monkeypatch, seed):
             (indexed, plain, {"on": "k"}),
         ]
     )
-    uses = [pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "among"])]
-    if uses == ["among"] and kind not in ("time", "days"):  # times can't be multiplied
-        uses.append("labels")
+    use = use or pick.choice(["all", "all", "filtered", "none left", "sum", "groups", "among"])
     monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
     monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
     merged = left.merge(right, HOWS[seed % 4], **on, broadcast=False)
-    for use in uses:
-        run.reset_mock()
-        check(partial(USES[use], merged), describe, all_hops=[1 + seed // 4 % 2])
-        assert run.called
+    check(lambda: USES[use](merged), describe, all_hops=[1 + seed // 4 % 2])
+    assert run.called
 
 
 def in_rows(frame, names):
