@@ -32,13 +32,22 @@ def schedulers(fleet):
     return schedulers
 
 
-@pytest.mark.xfail(strict=True, reason="the ended name counts as a new one")
 def test_a_standby_that_comes_back_under_the_ended_name_is_refused(fleet, schedulers):
     schedulers.start("b")
     assert not serves(fleet, "b")
 
 
-@pytest.mark.xfail(strict=True, reason="the default name counts as a new one")
 def test_a_standby_that_comes_back_without_its_settings_is_refused(fleet, schedulers):
     fleet.spawn("b", "scheduler", f"--port={schedulers.ports['b']}", "--state-dir=b")
     assert not serves(fleet, "b")
+
+
+def test_a_standby_whose_name_is_left_out_waits_for_its_leader(fleet):
+    schedulers = Schedulers(fleet)
+    schedulers.start("a", RENAMED)
+    with fleet.client() as client:
+        assert joins(schedulers.start("b", RENAMED), client)
+    fleet.stop("b")
+    schedulers.start("b")
+    eventually(lambda: " leads" in fleet.log("b") or "Scheduler at" in fleet.log("b"))
+    assert "may have later work" in fleet.log("b")

@@ -2,14 +2,11 @@
 
 import shutil
 
-import pytest
-
 from slackwater import Variable
 from tests.deploy.processes import eventually, free_port
 from tests.found.operating import Schedulers
 
 
-@pytest.mark.xfail(strict=False, reason="an empty standby founds the cluster during the wait")
 def test_a_restored_folder_that_starts_first_leads(fleet):
     schedulers = Schedulers(fleet)
     schedulers.start("a")

@@ -16,9 +16,10 @@ from slackwater.core.state.stored import Head
 from slackwater.protocol.standby import Peer
 from slackwater.runtime import StartError
 from slackwater.runtime.etcd import Etcd
-from slackwater.runtime.standing import GIVING_UP, named
+from slackwater.runtime.standing import GIVING_UP, is_new_name, named
 
 BLIND_SECONDS = 10.0  # without an answer from etcd, in which it could have been restored
+FORMER_BEATS = 2 * LEASE_SECONDS / BEAT_SECONDS  # then the former name is alive, and this is a copy
 
 
 class Candidacy:
@@ -28,7 +29,7 @@ class Candidacy:
         self.looked_at = -inf
         self._name, self._folder_name = settings.cluster_name, settings.state_dir
         self._peer = peer
-        self._call = 0
+        self._call = self._former_beats = 0
         self._seen = Seen("", None)
 
     @property
@@ -37,17 +38,16 @@ class Candidacy:
 
     def saw(self, seen: Seen) -> None:
         if seen.mark and seen.mark.epoch == GIVEN_UP:
-            if not self._is_renamed:
-                raise StartError(
-                    f"the cluster {self._name!r} has gone on under another cluster_name, perhaps "
-                    f"without some of the work in {self._folder_name}. Give it that name too"
-                )
-            seen.mark = None
+            noted = f", which is {self.standing.cluster_name!r} there" if self._is_renamed else ""
+            raise StartError(
+                f"the cluster {self._name!r} has gone on under another cluster_name, perhaps "
+                f"without some of the work in {self._folder_name}. Give it that name too{noted}"
+            )
         was_blind = time.monotonic() - self.looked_at > BLIND_SECONDS
         if was_blind or (seen.mark or Head()) < (self._seen.mark or Head()):
             self.has_watched = False
         if was_blind or seen != self._seen:
-            self._call = secrets.randbits(63)
+            self._call, self._former_beats = secrets.randbits(63), 0
         self.looked_at, self._seen = time.monotonic(), seen
 
     def believes_mark(self, folder: Ancestry) -> bool:
@@ -56,7 +56,8 @@ class Candidacy:
     async def obstacle(self, etcd: Etcd, folder: Ancestry) -> str:
         """Answers the roll call. Says why this scheduler must wait, if it must."""
         mark = self._seen.mark
-        rivals = [] if self._is_renamed and mark is None else self.standing.rivals
+        gives_up = mark is None and is_new_name(self.standing, self._name)
+        rivals = [] if gives_up else self.standing.rivals
         answers: list[Answer] = await asyncio.to_thread(etcd.answers)
         own = roll_call.answer(self._peer, folder, rivals, self._call, answers)
         if own not in answers:
@@ -71,13 +72,15 @@ class Candidacy:
             )
         return ""
 
-    async def end_former_name(self, etcd: Etcd, folder: Ancestry) -> None:
-        """So that the schedulers that were given up don't lead again, beside this one."""
-        if not self._is_renamed:
-            return
-        deadline = time.monotonic() + 2 * LEASE_SECONDS  # then it is alive, and this is a copy
-        while time.monotonic() < deadline:
-            former = self.standing.cluster_name
-            if await asyncio.to_thread(etcd.give_up, former, folder.head.cluster):
-                return
-            await asyncio.sleep(BEAT_SECONDS)
+    async def end_former_name(self, etcd: Etcd, folder: Ancestry) -> bool:
+        """So that the schedulers that were given up don't lead again, beside this one.
+
+        False if it must be tried again at the next beat, since the roll call can't wait.
+        """
+        former = self.standing.cluster_name
+        if not self._is_renamed or self._former_beats >= FORMER_BEATS:
+            return True
+        if await asyncio.to_thread(etcd.give_up, former, folder.head.cluster):
+            return True
+        self._former_beats += 1
+        return False

@@ -174,7 +174,8 @@ class Standby:
         self, etcd: Etcd, seen: Seen, stop: Callable[[Exception], None]
     ) -> Leading | None:
         await self._journal.flush(_NO_CHANGE)  # so that no one leads from a disk that is failing
-        await self._candidacy.end_former_name(etcd, self._folder)
+        if not await self._candidacy.end_former_name(etcd, self._folder):
+            return None
         asked_at = time.monotonic()
         if (won := await asyncio.to_thread(etcd.campaign, self._address, seen)) is None:
             return None

@@ -38,10 +38,15 @@ def named(peers: list[Peer]) -> str:
     return " and ".join(f"{peer.address} ({peer.folder})" for peer in peers)
 
 
+def is_new_name(standing: Standing, name: str) -> bool:
+    """Whether it gives the folder's rivals up. The default doesn't: it may have been left out."""
+    return name not in (standing.cluster_name, SchedulerSettings().cluster_name)
+
+
 def begin_alone(settings: SchedulerSettings, journal: Journal) -> None:
     """Without etcd, a folder that had it starts a term of its own, which its standbys lack."""
     folder, standing = Ancestry.of(journal.load(Shelf.HEAD)), standing_of(journal)
-    if standing.rivals and standing.cluster_name == settings.cluster_name:
+    if standing.rivals and not is_new_name(standing, settings.cluster_name):
         raise StartError(
             f"the state folder {settings.state_dir} is one of several, and "
             f"{named(standing.rivals)} may have later work. Start it with --etcd or --standbys, "
