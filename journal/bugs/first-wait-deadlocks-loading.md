@@ -1,6 +1,6 @@
 # A library hangs its task if its constructor waits for a thread that sleeps
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to spill disks and the cap
 - **Showed as:** `ctypes.CDLL` never returned for a library whose constructor joins a thread that
@@ -8,6 +8,6 @@ Status: open
 - **Cause:** `NEXT` in `native/gate/gate.h` calls `dlsym` at a wrapper's first use, which waits for
   the lock that `dlopen` holds. Every wrapper in `waits.c` and `files.c` that has not yet been
   called can do so.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Every wrapped function is looked up when the gate is loaded.
+- **Cost:** About 45 lookups for each program that a task starts.
 - **Test:** `tests/found/test_first_wait_deadlocks_loading.py`

@@ -10,8 +10,6 @@ import pytest
 from tests.cluster.rig import MIB
 from tests.deploy.processes import eventually
 
-OVERCHARGED = pytest.mark.xfail(strict=True, reason="each close charges for the whole file")
-
 
 @pytest.fixture
 def tmpfs(tmp_path_factory):
@@ -23,7 +21,7 @@ def tmpfs(tmp_path_factory):
     subprocess.run(["umount", "-l", path], check=True)
 
 
-@pytest.mark.parametrize("others", [0, pytest.param(300 * MIB, marks=OVERCHARGED)])
+@pytest.mark.parametrize("others", [0, 300 * MIB])
 def test_a_small_checkpoint_is_not_charged_for_anothers_file(tmpfs, fleet, others):
     def train():
         for _ in range(400):
@@ -40,7 +38,7 @@ def test_a_small_checkpoint_is_not_charged_for_anothers_file(tmpfs, fleet, other
     assert result.result(60) == "trained"
 
 
-@pytest.mark.parametrize("mode", ["ro", pytest.param("rw", marks=OVERCHARGED)])
+@pytest.mark.parametrize("mode", ["ro", "rw"])
 def test_a_database_that_was_only_read_does_not_count_once_closed(tmpfs, fleet, mode):
     with contextlib.closing(sqlite3.connect(tmpfs / "rows")) as database, database:
         database.execute("create table rows(content)")

@@ -16,10 +16,9 @@ __attribute__((constructor)) static void set_up(void) {
     pthread_create(&thread, 0, probe, 0), pthread_join(thread, 0);
 }
 """
-DEADLOCKS = pytest.mark.xfail(strict=True, reason="the gate's first usleep waits for dlopen")
 
 
-@pytest.mark.parametrize("sleeps", [0, pytest.param(1, marks=DEADLOCKS)])
+@pytest.mark.parametrize("sleeps", [0, 1])
 def test_a_library_loads_whose_constructor_waits_for_a_thread(fleet, sleeps):
     path = fleet.folder / "probing.so"
     flags = "-shared", "-fPIC", "-pthread", f"-DSLEEPS={sleeps}", "-xc", "-", "-o", path

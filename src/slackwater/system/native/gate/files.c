@@ -1,8 +1,8 @@
 /* Counts the files that a task has written to a file system in memory, and has then closed.
  *
  * They may be renamed, rewritten or removed, and may be many, so none is followed. A task is
- * charged for what it has closed there and not removed, but for no more than the file system has
- * grown.
+ * charged for what it has changed and closed there, and not removed or replaced, but for no more
+ * than the file system has grown.
  */
 #include "gate.h"
 
@@ -12,6 +12,31 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+
+#define REMEMBERED 4096
+
+static struct { struct file file; int64_t size; } charged[REMEMBERED]; /* by inode */
+static int has_charged;
+static struct timespec began;
+
+/* By the clock that stamps files. */
+__attribute__((constructor)) void count_files_from_now(void) {
+    clock_gettime(CLOCK_REALTIME_COARSE, &began);
+    if (has_charged) memset(charged, 0, sizeof charged), has_charged = 0;
+}
+
+static int has_changed(struct timespec at) {
+    return at.tv_sec != began.tv_sec ? at.tv_sec > began.tv_sec : at.tv_nsec >= began.tv_nsec;
+}
+
+/* How much of that size an earlier closing of the same file has not been charged for. */
+static int64_t uncharged(struct file file, int64_t size) {
+    __auto_type entry = &charged[(uint64_t)file.inode % REMEMBERED];
+    int is_known = entry->file.device == file.device && entry->file.inode == file.inode;
+    int64_t earlier = is_known ? entry->size : 0;
+    entry->file = file, entry->size = MAX(size, earlier), has_charged = 1;
+    return size - earlier;
+}
 
 static int64_t used_of(struct statfs *system) {
     return (system->f_blocks - system->f_bfree) * system->f_bsize;
@@ -25,7 +50,9 @@ static int64_t note_closing(int file) {
     int flags = syscall(SYS_fcntl, file, F_GETFL);
     if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || syscall(SYS_fstat, file, &status)) return 0;
     if (!S_ISREG(status.st_mode) || !status.st_nlink || !is_memory_device(page, status.st_dev)) return 0;
-    int64_t size = 512 * status.st_blocks - paid_for(page, (struct file){status.st_dev, status.st_ino});
+    if (!has_changed(status.st_ctim)) return 0;
+    struct file which = {status.st_dev, status.st_ino};
+    int64_t size = uncharged(which, 512 * status.st_blocks - paid_for(page, which));
     if (size <= 0 || fstatfs(file, &system)) return 0;
     for (struct written *each = page->written; each < page->written + MOST_WRITTEN; each++) {
         int64_t device = 0;
@@ -64,6 +91,10 @@ EXPORT int unlink(const char *path) { return note_removal(AT_FDCWD, path), NEXT(
 EXPORT int remove(const char *path) { return note_removal(AT_FDCWD, path), NEXT(remove)(path); }
 EXPORT int unlinkat(int folder, const char *path, int flags) {
     return note_removal(folder, path), NEXT(unlinkat)(folder, path, flags);
+}
+
+EXPORT int rename(const char *from, const char *to) {
+    return note_removal(AT_FDCWD, to), NEXT(rename)(from, to);
 }
 
 /* The nearest folder of its path that is still there stands for the file system. */

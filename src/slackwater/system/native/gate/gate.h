@@ -41,11 +41,13 @@
 #define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
 #define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
 
-/* libc's own function, or that of an allocator that was preloaded after this library. */
-#define NEXT(name) ({ \
-    static __typeof__(name) *next; \
-    if (!next) resolving = 1, next = dlsym(RTLD_NEXT, #name), resolving = 0; \
-    next; })
+/* libc's own function, or that of an allocator that was preloaded after this library.
+ * All are looked up as it loads, since dlsym would later wait for any dlopen that is under way. */
+struct next { const char *name; void *function; };
+void *resolve(struct next *next);
+#define NEXT(wrapped) ({ \
+    static struct next next __attribute__((section("nexts"))) = {#wrapped}; \
+    (__typeof__(wrapped) *)(next.function ?: resolve(&next)); })
 
 typedef _Atomic int64_t cell;
 
@@ -121,7 +123,6 @@ extern cell trimmed;           /* since the last measure, which leaves holes in 
 extern cell threads;
 extern int is_root;            /* the task process itself */
 extern PER_THREAD int inside;  /* this thread is in the gate already */
-extern PER_THREAD int resolving;
 
 void settle(int64_t allocated, int64_t coming);
 void on_tick(int number);
@@ -152,6 +153,7 @@ void mark_family(struct page *tree);
 EXPORT int slackwater_end_family(struct page *tree);
 int64_t paid_for(struct page *tree, struct file file);
 int64_t closed_files(struct page *tree, int64_t in_use);
+void count_files_from_now(void);
 void forget_closed_files(void);
 int64_t survey_processes(struct page *tree, struct family *family);
 int64_t survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly);

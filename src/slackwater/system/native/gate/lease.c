@@ -101,6 +101,7 @@ void start_obeying(void) {
 /* Comes before any of a task's code. `slackwater_rest` ends what it begins. */
 EXPORT void slackwater_begin_task(void) {
     await_renewal(); /* first, so that the guard does not stop a process for one round trip */
+    count_files_from_now();
     page->fenced = 1;
     pthread_mutex_lock(&lock);
     int is_followed = set_for != 0;

@@ -20,7 +20,18 @@
 
 static PER_THREAD size_t batch;
 static PER_THREAD struct { char *start; int64_t size; } latest; /* block that was paid for */
-PER_THREAD int resolving;
+static PER_THREAD int resolving;
+
+void *resolve(struct next *next) {
+    resolving = 1, next->function = dlsym(RTLD_NEXT, next->name), resolving = 0;
+    return next->function;
+}
+
+__attribute__((constructor(101))) static void resolve_all(void) {
+    extern struct next __start_nexts[], __stop_nexts[];
+    for (struct next *each = __start_nexts; each < __stop_nexts; each++) resolve(each);
+    dlerror(); /* an older libc lacks some */
+}
 
 /* A child is not refused, as the task could take its failure for an answer. Its task is ended. */
 static int is_refused(size_t size) {
