@@ -8,9 +8,14 @@ Worst first.
 
 - [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
 - [An old state folder gives out the lock of a holder that stays away](old-folder-frees-absent-holders-lock.md)
+- [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
+- [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
+- [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
+- [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
 - [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
+- [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
 - [A stored set may iterate in another order than on one machine](stored-set-changes-order.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [A cut-off worker's run keeps its locks, so the second run fails](held-run-keeps-its-locks.md)
@@ -19,21 +24,15 @@ Worst first.
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [A skewed merge that can't be sliced exactly must fit whole](skewed-merge-of-indexes-does-not-fit.md)
 - [`to_json` and `partition_on` fail on a skewed partition](skewed-partition-is-copied-by-writers.md)
+- [A task with a large input stays on a worker whose disk has hung](hung-read-keeps-its-task.md)
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
 - [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
+- [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
 - [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
-- [A replaced task process tears down a plugin that is still in use](early-teardown-breaks-live-plugin.md)
-- [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
-- [Task processes overwrite each other's rows in a file that set-up opened](forks-overwrite-shared-file.md)
-- [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
-- [Writes to a memory map within a joblib call's dict, closure or partial vanish](nested-memmap-writes-vanish.md)
-- [A transposed array with a new axis is stored in another order](new-axis-changes-order.md)
-- [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
-- [Tasks run with a plugin that is half set up](repeated-setup-fails-unseen.md)
-- [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
-- [A skewed merge of floats that lie row by row is no longer sliced](row-major-merge-does-not-fit.md)
-- [A rare filter after a sliced merge changes the last bits of row totals](row-major-slices-of-one-row.md)
+- [A disk that hangs as a task writes its result is not noticed](hung-write-of-a-result-is-unseen.md)
+- [A worker that restarts with a much smaller cap can run nothing](smaller-cap-pauses-restarted-worker.md)
+- [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
 
 ## Fixed
 
@@ -67,6 +66,7 @@ Worst first.
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
 - [`shared --clear` empties another queue than the one named](clear-empties-another-queue.md)
 - [A task fails after it has returned, if it pickled a future and closed that future's client](closed-client-fails-finished-task.md)
+- [A task is charged for files on a tmpfs that it did not write](closed-files-are-overcharged.md)
 - [Closed files on a tmpfs did not count against the cap](closed-tmpfs-files-escape-the-cap.md)
 - [A client waited ten minutes for a `LocalCluster` that had been closed](cluster-closed-first.md)
 - [`scatter` and `replicate` ignored the kept quota](copies-ignore-kept-quota.md)
@@ -84,9 +84,11 @@ Worst first.
 - [A deposed leader read its settings again, and could lead alone](deposed-leader-rereads-settings.md)
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
+- [A replaced task process tears down a plugin that is still in use](early-teardown-breaks-live-plugin.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
 - [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
 - [A lock did not pass on when the task that held it ended in a tile](ended-member-keeps-lock.md)
+- [A scheduler that is started without its cluster's present name leads beside it](ended-name-leads-again.md)
 - [A lock that a task's thread had taken outlived the task](ended-task-keeps-threads-lock.md)
 - [Equal names were two locks](equal-names-are-two-locks.md)
 - [After etcd's data was lost, the standby was refused as another cluster's](etcd-lost-ends-standby.md)
@@ -94,7 +96,10 @@ Worst first.
 - [An `ExceptionGroup` with a member that pickles badly lost all its members](exception-group.md)
 - [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
 - [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
+- [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
+- [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
+- [Task processes overwrite each other's rows in a file that set-up opened](forks-overwrite-shared-file.md)
 - [Only the holder that left last was waited for](frozen-second-holder-not-awaited.md)
 - [A worker that was frozen for 10 s lost all its tiles' results](frozen-workers-bundles-discarded.md)
 - [No alert fired with most workers frozen](frozen-workers-never-alert.md)
@@ -104,6 +109,7 @@ Worst first.
 - [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
+- [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
 - [A scheduler's restart fails healthy tasks that have timeouts of their own](held-task-times-out.md)
 - [A stalled scheduler cuts tasks' system calls short](holding-interrupts-system-calls.md)
 - [A spill disk that stops answering hangs every worker that reads from it](hung-disk-hangs-readers.md)
@@ -119,6 +125,7 @@ Worst first.
 - [Two large partitions among 600 did not fit a task that they fit among 500](large-members-do-not-fit-their-user.md)
 - [A pause or restart of the largest worker fails the tasks that only it can hold](larger-worker-away-fails-task.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
+- [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
@@ -134,7 +141,9 @@ Worst first.
 - [A worker whose preload failed ran tasks without it](misspelt-preload-is-accepted.md)
 - [A failed name look-up ended a worker as it reconnected](name-lookup-ends-worker.md)
 - [A dead holder kept its lock if its worker went by a host name](named-host-keeps-dead-holders-lock.md)
+- [Writes to a memory map within a joblib call's dict, closure or partial vanish](nested-memmap-writes-vanish.md)
 - [An object deep within a result deletes its files too early](nested-object-deletes-its-folder.md)
+- [A transposed array with a new axis is stored in another order](new-axis-changes-order.md)
 - [A new token stranded the old one's locks](new-token-strands-a-lock.md)
 - [`nodes` as a container's first process collects zombies](nodes-as-init-keeps-zombies.md)
 - [`nodes` lost its spill folders when the host's name changed](nodes-in-new-container-strands-spill.md)
@@ -145,6 +154,7 @@ Worst first.
 - [An old state folder silently unregistered a plugin that had changed since](old-folder-drops-plugin-silently.md)
 - [An old state folder gave out a lock that was held](old-folder-lock-held-twice.md)
 - [An idle old folder gave old values until its worker came back](old-folder-serves-old-value.md)
+- [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
 - [One long task had a healthy worker called slow](one-long-task-is-a-slow-worker.md)
 - [Opening tiles deleted irreplaceable results on live workers](opened-tiles-lose-last-copies.md)
 - [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
@@ -172,12 +182,15 @@ Worst first.
 - [An argument with a released future somewhere inside it is refused](released-future-in-object-is-refused.md)
 - [Waits for a released future never ended](released-while-awaited.md)
 - [A merge whose small side repeats a heavy key was not sliced](repeated-key-is-not-sliced.md)
+- [Tasks run with a plugin that is half set up](repeated-setup-fails-unseen.md)
 - [`client.restart()` cancelled a published result and another user's task](restart-cancels-published-and-others-work.md)
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
 - [A backup that was copied over a crashed folder was silently undone](restore-over-crash-is-undone.md)
 - [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
+- [A backup that is restored beside its live cluster is displaced by its own empty standby](restored-copy-loses-to-empty-standby.md)
 - [A result's folder was deleted while tasks still needed it](result-owns-a-folder.md)
+- [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
 - [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
 - [Remaking a retried tile after a restart ended the scheduler](retried-cut-tile-crashes-scheduler.md)
 - [Futures that a task had returned were lost when its result moved](returned-future-lost-when-moved.md)
@@ -188,6 +201,8 @@ Worst first.
 - [A revoked user's fired tasks ran on, and fired more](revoked-users-fired-work-goes-on.md)
 - [A revoked user's published result can't be made if its task takes a lock](revoking-breaks-published-work.md)
 - [After a start on a wrong folder, the right one was taken for an old copy](right-folder-is-called-old.md)
+- [A large group-by, or a skewed merge, of floats that lie row by row ran out of memory](row-major-merge-does-not-fit.md)
+- [Frames of one row changed the last bits of totals after a merge](row-major-slices-of-one-row.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
 - [Workers never read a scheduler file again](scheduler-file-is-read-once.md)
 - [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
@@ -203,10 +218,12 @@ Worst first.
 - [A short outage of etcd failed `put` and `set`](short-etcd-outage-fails-puts.md)
 - [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
+- [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
 - [A skewed join against a table's index was not sliced](skewed-join-does-not-fit.md)
 - [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
 - [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
 - [A sliding window was stored with every window written out](sliding-window-is-stored-whole.md)
+- [The cluster idled while a stage's last tasks waited for one slow disk](slow-disk-holds-last-tasks.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
 - [A restart with a lower `spill_limit` deletes saved results](smaller-spill-limit-deletes-results.md)
 - [A default socket timeout killed later tasks](socket-timeout-kills-later-tasks.md)
