@@ -22,7 +22,7 @@ def test_a_task_with_a_large_input_leaves_a_hung_disk(fleet):
     client.submit(lambda: len(b"y" * (180 << 20))).result(60)  # which spills it
     disk.write_text("hang")
     checksum = client.submit(zlib.crc32, large)
-    eventually(lambda: any(client.processing().values()))
+    eventually(disk.with_name("hung").exists)
     fleet.environment = healthy
     fleet.worker("w1", cap="512MiB", machine=1)
     assert checksum.result(35) == zlib.crc32(b"x" * (130 << 20))

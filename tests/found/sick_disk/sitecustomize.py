@@ -15,6 +15,7 @@ from pathlib import Path
 def _preadv(descriptor, *more, real=os.preadv):
     if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:  # as only spill files are opened
         while (state := Path(os.environ["SICK_DISK"]).read_text()) == "hang":
+            Path(os.environ["SICK_DISK"]).with_name("hung").touch()
             time.sleep(0.05)
         if state == "fail":
             raise OSError(errno.EIO, os.strerror(errno.EIO))
