@@ -10,7 +10,7 @@ def test_a_write_that_is_overdue_counts_before_it_ends(monkeypatch):
     now, rate = 0.0, Rate()
     monkeypatch.setattr("slackwater.runtime.rates.time", SimpleNamespace(monotonic=lambda: now))
     rate.add(8 * MIB, 1 / 128)
-    with rate.awaiting(8 * MIB):
+    with rate.awaiting(8 * MIB, now):
         now = 2.0
         assert rate.value == 1024 * MIB
         now = 8.0

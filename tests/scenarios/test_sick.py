@@ -7,6 +7,8 @@ from simulator import shapes
 from simulator.workloads import persist, scan
 from slackwater.config.limits import GIB, MIB
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.state.records import Slowness
+from slackwater.core.worker.pausing import SLOW_DISK, Pausing
 from slackwater.observe.causes import main_cause
 from slackwater.observe.findings import remarks
 from slackwater.protocol.clients import Options
@@ -164,6 +166,25 @@ def test_the_last_tasks_do_not_wait_for_a_slow_disk_that_several_workers_share()
     assert stage.run_until(lambda: stage.totals.bytes_spilled > 15 * 25 * MIB, within=60)
     stage.cause.slow_disk("w0", 333)
     assert stage.run_until(lambda: client.completed, within=30.0)
+
+
+def test_no_task_is_kept_for_a_worker_that_has_stalled_on_a_slow_disk(monkeypatch):
+    stage = warmed(4)
+    monkeypatch.setattr(stage.cluster.speeds, "review", lambda: None)
+
+    def program(client):
+        part = client.task("part", size=32 * MIB, seconds=2.0, options=on("w3"))
+        uses = [client.task("use", inputs, seconds=0.001) for inputs in ([], [part])]
+        yield from shapes.finish(client, uses)  # the second is too brief to be worth stealing
+
+    client = stage.add_client(program)
+    stage.run_for(0.5)
+    stage.cluster.workers["w3"].slow = Slowness(1.0, 100.0, 1.0)
+    monkeypatch.setattr(Pausing, "_may_resume", lambda _: False)
+    monkeypatch.setattr(Pausing, "_stall", lambda _: None)
+    health = stage.workers["w3"].machine.health
+    health.paused, health.stalled = SLOW_DISK, True
+    assert stage.run_until(lambda: client.completed, within=5.0)
 
 
 def test_a_slow_disk_is_named_while_the_only_task_waits_for_it():

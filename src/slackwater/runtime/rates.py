@@ -30,11 +30,11 @@ class Rate:
         return min(rate or at_best, at_best)
 
     @contextlib.contextmanager
-    def awaiting(self, size: int) -> Iterator[None]:
+    def awaiting(self, size: int, began: float) -> Iterator[None]:
         """On any thread. A call that has not ended shows how fast bytes move at best."""
         call = object()
         if size >= LEAST_TIMED_BYTES:
-            self._calls[call] = size, time.monotonic()
+            self._calls[call] = size, began
         try:
             yield
         finally:

@@ -260,9 +260,8 @@ class SpillFile:
         self._writing += 1
         try:
             while done < len(data):
-                piece = data[done:][:PIECE_BYTES]
-                with self.write_hangs.watching(), self.rate.awaiting(len(piece)):
-                    written = os.pwrite(self.descriptor, piece, position + done)
+                with self.write_hangs.watching(), self.rate.awaiting(len(data), began):
+                    written = os.pwrite(self.descriptor, data[done:][:PIECE_BYTES], position + done)
                 if written < PAGE:
                     return DISK_FULL
                 done += written & -PAGE
@@ -350,7 +349,7 @@ class SpillFile:
         lead, began = position % PAGE, time.monotonic()
         self._reading += 1
         try:
-            with self.hangs.watching(), self.rate.awaiting(size):
+            with self.hangs.watching(), self.rate.awaiting(size, began):
                 pages = target[: whole_pages(lead + size)]
                 read = os.preadv(self.descriptor, [pages], position - lead)
             self._time_read(read, (time.monotonic() - began) / (self._reading + self._writing))

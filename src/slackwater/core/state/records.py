@@ -431,3 +431,9 @@ class Worker:
         is_barred = self.retiring or self.shunned or self.is_taken_by_strays
         is_stuck = self.health.out_of_room or self.health.paused == HUNG_DISK
         return self.alive and not (is_barred or is_stuck)
+
+    @property
+    def keeps_backlog(self) -> bool:
+        """Whether tasks that could run elsewhere wait for it, for the sake of their inputs."""
+        is_far_behind = self.health.stalled and self.slow is not None and self.slow.disk > 1
+        return self.worth_waiting_for and not is_far_behind

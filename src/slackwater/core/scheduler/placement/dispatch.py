@@ -109,7 +109,7 @@ class Placement:
         """
         self._backlogs.idle.pop(worker, None)
         self.pacing.closed(worker)
-        if worker.worth_waiting_for:
+        if worker.keeps_backlog:
             return []
         self._teams.reset()
         return self._backlogs.empty(worker)

@@ -57,7 +57,7 @@ def home(task: Task, backlogs: Backlogs) -> Worker | None:
         return None
     else:
         worker = _holder_of_most(task, backlogs)
-    return worker if worker.worth_waiting_for else None
+    return worker if worker.keeps_backlog else None
 
 
 def emptier(cluster: Cluster, task: Task, filling: Worker, backlogs: Backlogs) -> Worker:
