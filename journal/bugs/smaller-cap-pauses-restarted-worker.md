@@ -12,4 +12,4 @@ Status: open
   been measured.
 - **Fix:** not tried yet
 - **Cost:** none
-- **Test:** none yet, as making the results takes about a minute
+- **Test:** `tests/found/test_smaller_cap_pauses_restarted_worker.py`
