@@ -1,0 +1,17 @@
+"""A collection that gives each generator to one task can be computed any number of times."""
+
+import dask.bag as db
+import numpy as np
+import pytest
+
+refused = pytest.mark.xfail(strict=True, reason="a fused task is taken for a new delayed call")
+
+
+@pytest.mark.parametrize("partitions", [2, pytest.param(1, marks=refused)])
+def test_a_bag_of_spawned_generators_can_be_reduced_twice(fleet, partitions):
+    client = fleet.start(1)
+    generators = np.random.default_rng(0).spawn(2)
+    draws = db.from_sequence(generators, npartitions=partitions).map(lambda each: each.random())
+    expected = [each.random() for each in np.random.default_rng(0).spawn(2)]
+    assert client.compute(draws.min()).result(60) == min(expected)
+    assert client.compute(draws.max()).result(60) == max(expected)

@@ -1,0 +1,25 @@
+"""A joblib call may take any number of views of one memory map."""
+
+import resource
+import tempfile
+
+import joblib
+import numpy as np
+import pytest
+
+too_many = pytest.mark.xfail(strict=True, reason="each view maps the file again, with a descriptor")
+
+
+@pytest.mark.parametrize("count", [100, pytest.param(1100, marks=too_many)])
+def test_a_call_that_takes_a_maps_rows_can_open_files(fleet, count):
+    client = fleet.start(1)
+    client.run(resource.setrlimit, resource.RLIMIT_NOFILE, (1024, 1024))
+    table = np.memmap(fleet.folder / "table", float, "w+", shape=(count, 1))
+    table[:] = 1
+
+    def total(rows):
+        with tempfile.TemporaryFile(), tempfile.TemporaryFile():
+            return sum(float(row[0]) for row in rows)
+
+    with joblib.parallel_config(backend="slackwater", client=client):
+        assert joblib.Parallel(2)([joblib.delayed(total)(list(table))]) == [count]
