@@ -4,10 +4,8 @@ import dask.bag as db
 import numpy as np
 import pytest
 
-refused = pytest.mark.xfail(strict=True, reason="a fused task is taken for a new delayed call")
 
-
-@pytest.mark.parametrize("partitions", [2, pytest.param(1, marks=refused)])
+@pytest.mark.parametrize("partitions", [2, 1])
 def test_a_bag_of_spawned_generators_can_be_reduced_twice(fleet, partitions):
     client = fleet.start(1)
     generators = np.random.default_rng(0).spawn(2)

@@ -5,18 +5,24 @@ import pytest
 
 from slackwater import get_worker
 
-lost = pytest.mark.xfail(strict=True, reason="a seek to the end by its offset parts the position")
 
-
-@pytest.mark.parametrize("mode", ["wb", pytest.param("w+b", marks=lost)])
-def test_arrays_that_tasks_add_with_tofile_are_kept(fleet, mode):
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
+@pytest.mark.parametrize("looks_back", [False, True])
+def test_rows_that_tasks_add_after_a_seek_are_kept(fleet, mode, looks_back):
     client, path = fleet.start(1), fleet.folder / "rows"
 
     def open_rows(dask_worker):
         dask_worker.rows = path.open(mode)
 
     def add(number):
-        np.array([number]).tofile(get_worker().rows)
+        file, row = get_worker().rows, np.array([number])
+        if not looks_back:
+            return row.tofile(file)
+        end = file.tell()
+        file.seek(0)
+        file.seek(end)
+        file.write(row.tobytes())
+        return file.flush()
 
     client.run(open_rows)
     for number in range(6):

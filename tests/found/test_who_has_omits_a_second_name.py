@@ -1,12 +1,10 @@
 """`who_has` answers for each future that it is given."""
 
 import dask.array as da
-import pytest
 
 from slackwater import futures_of, wait
 
 
-@pytest.mark.xfail(strict=True, reason="only one name of a shared result is listed")
 def test_who_has_lists_both_a_persisted_array_and_its_second_persist(fleet):
     client = fleet.start(1)
     first = client.persist(da.arange(8, chunks=4) + 1)

@@ -36,7 +36,7 @@ class Debugging(Operations):
         """The keys of the tasks that each worker runs, or has queued."""
         own, assigned = self.session.holds.keys_by_id(), self.ask("processing")
         return {
-            url: tuple(own.get(id, name) for id, name in assigned.get(worker["address"], ()))
+            url: tuple(own.get(id, [name])[0] for id, name in assigned.get(worker["address"], ()))
             for url, worker in self._workers(workers).items()
         }
 
@@ -47,11 +47,14 @@ class Debugging(Operations):
         own = self.session.holds.keys_by_id()
         names = set(map(name_of, [keys] if isinstance(keys, str) else keys or ()))
         ids = [future.id for future in futures_of([] if futures is None else futures)]
-        ids += [id for id, key in own.items() if name_of(key) in names] if names else []
+        ids += [id for id, keys in own.items() if names & {*map(name_of, keys)}] if names else []
         every = futures is None and keys is None
         found = self._probe("stacks", None, keys=None if every else ids, names=list(names))
         return {
-            url: {own.get(id, name): list(map(str, dumped_stack(dump))) for id, name, dump in tasks}
+            url: {
+                own.get(id, [name])[0]: list(map(str, dumped_stack(dump)))
+                for id, name, dump in tasks
+            }
             for url, tasks in found.items()
             if tasks
         }

@@ -131,9 +131,9 @@ class Holds:
     def __len__(self) -> int:
         return len(self._by_key)
 
-    def keys_by_id(self) -> dict[int, Hashable]:
+    def keys_by_id(self) -> dict[int, tuple[Hashable, ...]]:
         with self._lock:
-            return {id: hold.keys[0] for id, hold in self._by_id.items() if hold.keys and hold()}
+            return {id: hold.keys for id, hold in self._by_id.items() if hold.keys and hold()}
 
     def forget(self, holds: Iterable[Hold]) -> list[int]:
         """Returns the ids to release: those that have not been leased again since."""

@@ -90,21 +90,20 @@ class Operations(Connection):
         """The workers that hold each future's result; by default, for all of this client's."""
         session = self.session
         if futures is None:
-            keys = session.holds.keys_by_id()
+            named = [(id, key) for id, keys in session.holds.keys_by_id().items() for key in keys]
         else:
-            keys = {future.id: future.key for future in futures_of(futures)}
-        return {
-            keys[id]: list(map(_url, holders))
-            for piece in pieces(list(keys))
-            for id, holders in zip(piece, session.ask("who_has", {"keys": piece}), strict=True)
-        }
+            named = [(future.id, future.key) for future in futures_of(futures)]
+        holders: dict[int, list[str]] = {}
+        for piece in pieces(list(dict(named))):
+            holders.update(zip(piece, session.ask("who_has", {"keys": piece}), strict=True))
+        return {key: list(map(_url, holders[id])) for id, key in named}
 
     def has_what(self, workers: Workers = None) -> dict[str, list[Any]]:
         """The keys that each worker holds. Those that this client has no future for are text."""
         own = self.session.holds.keys_by_id()
         held = {_url(address): keys for address, keys in self.ask("has_what").items()}
         return {
-            url: [own.get(id, name) for id, name in held.get(url, ())]
+            url: [key for id, name in held.get(url, ()) for key in own.get(id, [name])]
             for url in self._workers(workers)
         }
 

@@ -270,11 +270,12 @@ class Compiled:
         steps: list[EncodedStep] = []
         for number in members:
             name, self._next_reference = name_of(keys[number]), self._starts[number]
-            try:
-                expression = encoder.step(keys[number], nodes[number], scope)
+            is_bags = self._is_partition is not None and self._is_partition(keys[number])
+            try:  # fusing renames a bag's tasks, so their keys tell nothing
+                expression = encoder.step(None if is_bags else keys[number], nodes[number], scope)
             except Exception as error:
                 raise unpicklable(name, error) from error
-            if self._is_partition and number == members[-1] and self._is_partition(keys[number]):
+            if is_bags and number == members[-1]:
                 keep = bags.listed if place in self._outputs else bags.copied
                 expression = CALL, (), encoder.value(keep, scope), expression
             steps.append((name, tuple(used), expression))

@@ -58,7 +58,10 @@ class _Switch:
             vars(file)[name] = partial(self._read, getattr(file, name))
 
     def _seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        if (offset, whence) != (0, os.SEEK_CUR):
+        size = os.fstat(self.file.fileno()).st_size
+        is_to_size = (offset, whence) == (size, os.SEEK_SET)
+        # NumPy writes through another descriptor, and then seeks past what it wrote.
+        if (offset, whence) != (0, os.SEEK_CUR) and (self.is_own or not is_to_size):
             self._own()
             self._is_at_end = (offset, whence) == (0, os.SEEK_END)
         return io.FileIO.seek(self.file, offset, whence)
@@ -70,10 +73,12 @@ class _Switch:
         return found
 
     def _write(self, data: Any) -> int:
-        if self.is_own and self._is_at_end:
-            descriptor, self.is_own = self.file.fileno(), False
+        descriptor = self.file.fileno()
+        place = os.lseek(descriptor, 0, os.SEEK_CUR)
+        if self.is_own and (self._is_at_end or place == os.fstat(descriptor).st_size):
+            self.is_own = False
             os.dup2(self._shared, descriptor, inheritable=os.get_inheritable(descriptor))
-            os.lseek(descriptor, 0, os.SEEK_END)
+            os.lseek(descriptor, *((0, os.SEEK_END) if self._is_at_end else (place, os.SEEK_SET)))
         return io.FileIO.write(self.file, data)
 
     def _own(self) -> None:
