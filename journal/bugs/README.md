@@ -14,6 +14,9 @@ Worst first.
 - [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
 - [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
 - [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
+- [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
+- [A plugin's teardown writes a replaced process's rows to a copy of its file](stored-plugin-writes-to-memory.md)
+- [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
 - [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
 - [A stored set may iterate in another order than on one machine](stored-set-changes-order.md)
@@ -25,14 +28,17 @@ Worst first.
 - [A skewed merge that can't be sliced exactly must fit whole](skewed-merge-of-indexes-does-not-fit.md)
 - [`to_json` and `partition_on` fail on a skewed partition](skewed-partition-is-copied-by-writers.md)
 - [A task with a large input stays on a worker whose disk has hung](hung-read-keeps-its-task.md)
+- [A disk that hangs as a task writes its result is not noticed](hung-write-of-a-result-is-unseen.md)
+- [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
+- [A bag's generator runs out of memory if its items refer to one large object](shared-object-is-saved-for-each-item.md)
+- [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
 - [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
 - [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
-- [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
-- [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
-- [A disk that hangs as a task writes its result is not noticed](hung-write-of-a-result-is-unseen.md)
 - [A worker that restarts with a much smaller cap can run nothing](smaller-cap-pauses-restarted-worker.md)
 - [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
+- [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
+- [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
 
 ## Fixed
 
@@ -156,6 +162,7 @@ Worst first.
 - [An idle old folder gave old values until its worker came back](old-folder-serves-old-value.md)
 - [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
 - [One long task had a healthy worker called slow](one-long-task-is-a-slow-worker.md)
+- [A bag of one partition with its own generators can't be reduced twice](one-partition-generator-is-refused.md)
 - [Opening tiles deleted irreplaceable results on live workers](opened-tiles-lose-last-copies.md)
 - [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
@@ -203,6 +210,7 @@ Worst first.
 - [After a start on a wrong folder, the right one was taken for an old copy](right-folder-is-called-old.md)
 - [A large group-by, or a skewed merge, of floats that lie row by row ran out of memory](row-major-merge-does-not-fit.md)
 - [Frames of one row changed the last bits of totals after a merge](row-major-slices-of-one-row.md)
+- [Rows that a task adds after seeking to a file's end by its offset are overwritten](rows-after-a-seek-are-overwritten.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
 - [Workers never read a scheduler file again](scheduler-file-is-read-once.md)
 - [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
@@ -265,6 +273,7 @@ Worst first.
 - [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
 - [A plain user could empty another's queue](user-clears-others-queue.md)
 - [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
+- [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
 - [An empty state folder told users that their tokens were revoked](wrong-folder-closes-users-clients.md)
