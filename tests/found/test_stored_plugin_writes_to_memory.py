@@ -4,10 +4,8 @@ import pytest
 
 from slackwater import WorkerPlugin, get_worker
 
-lost = pytest.mark.xfail(strict=True, reason="a readable text file is stored as a StringIO")
 
-
-@pytest.mark.parametrize("mode", ["a", pytest.param("a+", marks=lost)])
+@pytest.mark.parametrize("mode", ["a", "a+", "w+"])
 def test_a_replaced_processs_rows_reach_the_plugins_file(fleet, mode):
     client, path = fleet.start(1), fleet.folder / "rows"
 

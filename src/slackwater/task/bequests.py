@@ -8,8 +8,10 @@ from __future__ import annotations
 import contextlib
 import copyreg
 import errno
+import io
 import os
 import shutil
+import sys
 import tempfile
 import threading
 from collections.abc import Collection, Iterator
@@ -72,7 +74,7 @@ class Bequests:
 
     def _store(self, value: Any) -> str:
         """Under its checksum, so that one which no task changes is stored once."""
-        content = serialize(value)
+        content = serialize(value, first=_refuse_output)
         if not (path := self._folder / f"{content.checksum():x}").exists():
             with tempfile.NamedTemporaryFile(dir=self._folder, delete=False) as file:
                 file.writelines(content.parts)
@@ -82,3 +84,11 @@ class Bequests:
 
 def load(content: bytes) -> Any:
     return deserialize(memoryview(content), copy=True)
+
+
+def _refuse_output(value: Any) -> Any:
+    """cloudpickle would store a text file that is also read as a StringIO, which keeps no rows."""
+    is_file = type(value) is io.TextIOWrapper and value not in (sys.stdout, sys.stderr)
+    if is_file and value.writable():
+        raise TypeError("a file that is open for writing can't be stored")
+    return NotImplemented
