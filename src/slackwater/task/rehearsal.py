@@ -8,6 +8,7 @@ import signal
 import sys
 import warnings
 from collections.abc import Callable, Iterable
+from types import FrameType
 
 REHEARSAL_SECONDS = 10
 _OUTWARD = ("open", "os.", "shutil.", "socket.", "subprocess.", "sqlite3.")  # audit events
@@ -38,6 +39,7 @@ def are_harmless(finalisers: Iterable[Callable[[], object]]) -> bool:
     """Whether they run to their ends without reaching outside the process. None is let do so."""
     descriptors = list(map(int, os.listdir("/proc/self/fd")))
     descriptors = [each for each in descriptors if os.path.exists(f"/proc/self/fd/{each}")]
+    process = os.getpid()
 
     def stop(event: str, _: object) -> None:
         if event.startswith(_OUTWARD):
@@ -49,6 +51,7 @@ def are_harmless(finalisers: Iterable[Callable[[], object]]) -> bool:
             os.dup2(nowhere, descriptor)
         signal.signal(signal.SIGALRM, signal.SIG_DFL)
         signal.alarm(REHEARSAL_SECONDS)
+        _pose_as(process)
         sys.addaudithook(stop)
         for finaliser in finalisers:
             finaliser()
@@ -57,3 +60,14 @@ def are_harmless(finalisers: Iterable[Callable[[], object]]) -> bool:
         return in_fork(rehearse)
     except OSError:
         return False
+
+
+def _pose_as(process: int) -> None:
+    """A finaliser that is safe to fork acts only in the process that made its object."""
+    real, os.getpid = os.getpid, lambda: process
+
+    def rebind(frame: FrameType, *_: object) -> None:  # for `from os import getpid`
+        if frame.f_globals.get("getpid") is real:
+            frame.f_globals["getpid"] = os.getpid
+
+    sys.settrace(rebind)
