@@ -7,10 +7,8 @@ import joblib
 import numpy as np
 import pytest
 
-too_many = pytest.mark.xfail(strict=True, reason="each view maps the file again, with a descriptor")
 
-
-@pytest.mark.parametrize("count", [100, pytest.param(1100, marks=too_many)])
+@pytest.mark.parametrize("count", [100, 1100])
 def test_a_call_that_takes_a_maps_rows_can_open_files(fleet, count):
     client = fleet.start(1)
     client.run(resource.setrlimit, resource.RLIMIT_NOFILE, (1024, 1024))

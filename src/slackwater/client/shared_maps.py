@@ -8,6 +8,7 @@ import os
 from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from typing import Any
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -17,6 +18,8 @@ from slackwater.serialization import Serialized, deserialize, serialize
 from slackwater.system.liveness import boot_id
 
 _PARTS = ContextVar[list[Any]]("parts")
+# By identity and size. Each map keeps a descriptor, so a file's views share one.
+_maps = WeakValueDictionary[tuple[object, int], Any]()
 
 
 @dataclass(frozen=True)
@@ -35,9 +38,10 @@ class SharedMap:
         with contextlib.suppress(OSError):  # it is not there, or is another user's
             if _identity(self.path) == self.identity:
                 shape, dtype, strides = self.layout
-                array = np.ndarray(
-                    shape, dtype, np.memmap(self.path, mode="r+"), self.offset, strides
-                )
+                file = self.identity, os.path.getsize(self.path)
+                if (whole := _maps.get(file)) is None:
+                    whole = _maps[file] = np.memmap(self.path, mode="r+")
+                array = np.ndarray(shape, dtype, whole, self.offset, strides)
                 return array.view(np.memmap) if self.is_memmap else array
         array = _fetched(self.copy).view()
         array.flags.writeable = False
