@@ -14,8 +14,6 @@ Worst first.
 - [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
 - [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
 - [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
-- [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
-- [A plugin's teardown writes a replaced process's rows to a copy of its file](stored-plugin-writes-to-memory.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
 - [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
@@ -31,7 +29,6 @@ Worst first.
 - [A disk that hangs as a task writes its result is not noticed](hung-write-of-a-result-is-unseen.md)
 - [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
 - [A bag's generator runs out of memory if its items refer to one large object](shared-object-is-saved-for-each-item.md)
-- [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
 - [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
 - [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
@@ -46,6 +43,7 @@ Worst first.
 - [An adaptive cluster never grew for ranks](adapt-never-starts-ranks.md)
 - [`adapt` stopped growing while it retired a worker whose task had seceded](adapt-stops-growing.md)
 - [One task's alarm failed another user's task](alarm-fails-another-users-task.md)
+- [Arrays that tasks add to a file of set-up are overwritten, once a task has read it or sought in it](arrays-after-a-read-are-overwritten.md)
 - [An Arrow table that one task destroyed crashed the next](arrow-self-destruct-crashes-next-task.md)
 - [A heavy key that repeats Arrow's own text was not sliced](arrow-text-is-not-sliced.md)
 - [An output with over 2 GiB of Arrow text could not be joined](arrow-text-overflows-its-offsets.md)
@@ -103,6 +101,7 @@ Worst first.
 - [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
 - [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
+- [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
 - [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
 - [Task processes overwrite each other's rows in a file that set-up opened](forks-overwrite-shared-file.md)
@@ -243,6 +242,7 @@ Worst first.
 - [A task's `StopIteration` ended a loop over `as_completed` silently](stop-iteration.md)
 - [A stopped task cancelled the children that it had fired or published](stopped-task-cancels-fired-children.md)
 - [`da.store(lock=True)` lost values through two handles of one Zarr array](store-lock-dropped.md)
+- [A plugin's teardown writes a replaced process's rows to a copy of its file](stored-plugin-writes-to-memory.md)
 - [In a spill storm a hot result was dropped to one machine](storm-drops-hot-result-to-one-machine.md)
 - [Sums over a stored view differed from one machine's in their last bits](strided-sums-differ.md)
 - [A stuck task held back the finished tasks of its tile, and could not be cancelled](stuck-member-holds-finished-ones.md)
@@ -273,6 +273,7 @@ Worst first.
 - [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
 - [A plain user could empty another's queue](user-clears-others-queue.md)
 - [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
+- [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)

@@ -1,6 +1,6 @@
 # Arrays that tasks add to a file of set-up are overwritten, once a task has read it or sought in it
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fix for [rows after a seek](rows-after-a-seek-are-overwritten.md)
 - **Showed as:** Set-up opens a file with `w+b`. Each task adds to it with `array.tofile(file)` or
@@ -9,6 +9,7 @@ Status: open
   the same. 0.3 kept all. `file.write` and `np.save` are not affected.
 - **Cause:** In task/positions.py a process returns to the shared position only in `_Switch._write`.
   A write through the descriptor never calls that, so the shared position stays behind.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A process with its own position that seeks to the file's size moves the shared position
+  there too.
+- **Cost:** None.
 - **Test:** `tests/found/test_arrays_after_a_read_are_overwritten.py`

@@ -5,10 +5,8 @@ import pytest
 
 from slackwater import get_worker
 
-LOST = pytest.mark.xfail(strict=True, reason="a write by descriptor leaves the shared position")
 
-
-@pytest.mark.parametrize("reads", [False, pytest.param(True, marks=LOST)])
+@pytest.mark.parametrize("reads", [False, True])
 def test_arrays_that_tasks_add_after_a_read_are_kept(fleet, reads):
     client, path = fleet.start(1), fleet.folder / "rows"
 

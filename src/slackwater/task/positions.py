@@ -64,6 +64,8 @@ class _Switch:
         if (offset, whence) != (0, os.SEEK_CUR) and (self.is_own or not is_to_size):
             self._own()
             self._is_at_end = (offset, whence) == (0, os.SEEK_END)
+        if self.is_own and is_to_size:  # so that later processes begin there
+            os.lseek(self._shared, 0, os.SEEK_END)
         return io.FileIO.seek(self.file, offset, whence)
 
     def _read(self, method: Any, *arguments: Any) -> Any:
