@@ -171,6 +171,7 @@ def test_a_leader_that_stops_marks_nothing_after_its_standbys_links_close(tmp_pa
     order, close = [], Listener.close
     monkeypatch.setattr(Listener, "close", lambda self: (order.append("close"), close(self)))
     leading = SimpleNamespace(address="a:1", view=lambda: Standbys([], []), is_certain=True)
+    leading.wants_write = False
     leading.write = lambda number, _: asyncio.get_running_loop().call_soon(leading.confirm, number)
     leading.error, leading.standby_joined = "", asyncio.Event()
     leading.stop_marking = lambda: order.append("stop marking")
