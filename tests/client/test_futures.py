@@ -260,6 +260,22 @@ def test_upload_file_adds_and_replaces_a_module(client, tmp_path):
         client.upload_file(tmp_path / "big.zip")
 
 
+def test_a_pure_call_runs_again_after_an_edit_is_uploaded(client, tmp_path):
+    def ask():
+        import edited_for_a_test
+
+        return edited_for_a_test.ANSWER
+
+    held = [client.submit(ask)]
+    assert isinstance(held[0].exception(), ImportError)
+    for answer in (1, 2, 2):
+        (tmp_path / "edited_for_a_test.py").write_text(f"ANSWER = {answer}")
+        client.upload_file(tmp_path / "edited_for_a_test.py")
+        held.append(client.submit(ask))
+        assert held[-1].result() == answer
+    assert held[-1].key == held[-2].key
+
+
 def test_the_executor(client, tmp_path):
     with client.get_executor(pure=False) as executor:
         assert list(executor.map(add, [1, 2], [3, 4])) == [4, 6]

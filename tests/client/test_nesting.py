@@ -227,3 +227,15 @@ def test_futures_in_a_subclass_of_a_container_become_results(client):
 
     futures = Many([Named(a=client.submit(neg, 1))])
     assert client.submit(repr, futures).result() == "[{'a': -1}]"
+
+
+@pytest.mark.xfail(strict=True, reason="results that can't be pickled can't meet")
+def test_a_task_takes_the_generators_of_two_processes(client):
+    def count(start):
+        return (start + step for step in range(3))
+
+    workers = list(client.nthreads())
+    left = client.submit(count, 0, workers=workers[0], allow_other_workers=True)
+    right = client.submit(count, 10, workers=workers[1], allow_other_workers=True)
+    pairs = client.submit(lambda left, right: list(zip(left, right, strict=True)), left, right)
+    assert pairs.result() == [(0, 10), (1, 11), (2, 12)]

@@ -55,7 +55,7 @@ class Calling(Connection):
         if options is not None and options.workers:
             options = self._gangs.options_for(func, kwargs, options)
         if key is None:
-            key = next(_call_keys(funcname(func), func, [args], kwargs, pure))
+            key = next(self._call_keys(funcname(func), func, [args], kwargs, pure))
         return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
 
     def map(
@@ -80,7 +80,7 @@ class Calling(Connection):
         options = task_options(workers, allow_other_workers, retries, priority, resources)
         rows = list(zip(*iterables, strict=False))
         if key is None or isinstance(key, str):
-            keys = list(_call_keys(key or funcname(func), func, rows, kwargs, pure))
+            keys = list(self._call_keys(key or funcname(func), func, rows, kwargs, pure))
         elif len(keys := list(key)) != len(rows):
             raise ValueError(f"map was given {len(keys)} keys for {len(rows)} calls")
         calls = list(zip(keys, rows, itertools.repeat(kwargs)))
@@ -111,7 +111,7 @@ class Calling(Connection):
         places = [[]] * len(rows) if workers is None else [[w] for w in worker_names(workers)]
         if len(places) != len(rows):
             raise ValueError(f"map_together was given {len(places)} workers for {len(rows)} calls")
-        keys = _call_keys(funcname(func), func, rows, kwargs, pure=False)
+        keys = self._call_keys(funcname(func), func, rows, kwargs, pure=False)
         gang, amounts = new_gang(len(rows)), resource_amounts(resources or {})
         return [
             work.submit_calls(
@@ -138,10 +138,25 @@ class Calling(Connection):
         options = task_options(workers, allow_other_workers, retries, 0, resources)
 
         def submit(func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Future[Any]:
-            key = next(_call_keys(funcname(func), func, [args], kwargs, pure))
+            key = next(self._call_keys(funcname(func), func, [args], kwargs, pure))
             return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
 
         return ClientExecutor(submit)
+
+    def _call_keys(
+        self,
+        prefix: str,
+        func: object,
+        rows: list[tuple[Any, ...]],
+        kwargs: dict[str, Any],
+        pure: bool,
+    ) -> Iterator[Hashable]:
+        if not pure:
+            token = unique_token()
+            return (f"{prefix}-{token}-{index}" for index in range(len(rows)))
+        # A call may import what was uploaded, so it is another call once that has changed.
+        shared = shared_token(func, kwargs) + "".join(self._uploaded.values())
+        return (f"{prefix}-{call_token(shared, args)}" for args in rows)
 
     @cached_property
     def _gangs(self) -> Gangs:
@@ -157,13 +172,3 @@ def _check_call(
         raise TypeError(f"{method} takes a function first, not {type(func).__name__}")
     if kwargs:
         refuse(method, kwargs, CALL_ARGUMENTS)
-
-
-def _call_keys(
-    prefix: str, func: object, rows: list[tuple[Any, ...]], kwargs: dict[str, Any], pure: bool
-) -> Iterator[Hashable]:
-    if not pure:
-        token = unique_token()
-        return (f"{prefix}-{token}-{index}" for index in range(len(rows)))
-    shared = shared_token(func, kwargs)
-    return (f"{prefix}-{call_token(shared, args)}" for args in rows)

@@ -87,6 +87,7 @@ class Connection(MaybeAsynchronous):
             )
         self.name = _login_name() if name is None else str(name)
         self.cluster: Any = None
+        self._uploaded: dict[str, str] = {}  # a token of each file's contents, by its name
         self._callbacks = ThreadPoolExecutor(1, "slackwater-callbacks")
         self._for_coroutines = bool(asynchronous)
         connect = partial(self._connect, address, token, set_as_default, kwargs)

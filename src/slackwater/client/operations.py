@@ -19,6 +19,7 @@ from slackwater.client.connection import Connection, version_differences
 from slackwater.client.errors import LimitExceeded
 from slackwater.client.futures import await_ends, futures_of, usable
 from slackwater.client.holds import Lease
+from slackwater.client.naming import token_of
 from slackwater.client.results import Deadline
 from slackwater.client.session import UNNUMBERED, pieces
 from slackwater.config.limits import MAX_FILE_BYTES
@@ -149,7 +150,9 @@ class Operations(Connection):
             raise LimitExceeded(
                 f"{path} has {size:,} bytes, and upload_file takes {MAX_FILE_BYTES:,} at most"
             )
-        self.session.commit(UploadFile(UNNUMBERED, path.name, path.read_bytes()))
+        contents = path.read_bytes()
+        self.session.commit(UploadFile(UNNUMBERED, path.name, contents))
+        self._uploaded = self._uploaded | {path.name: token_of(contents)}
 
     def _workers(self, chosen: Workers = None) -> dict[str, dict[str, Any]]:
         """The workers, by URL, that have any of the chosen names, addresses or hosts."""
