@@ -125,16 +125,13 @@ def test_a_new_name_gives_up_on_a_lost_scheduler_which_can_follow_later(fleet, s
     check_changed(fleet)
 
 
-NO_COPY = pytest.mark.xfail(strict=True, reason="tasks are not kept in memory as they were written")
-
-
 @pytest.mark.parametrize(
     ("shelf", "copy"),
     [
         (Shelf.BATCH, "among the latest writes"),
         (Shelf.BATCH, "at the standby"),
         (Shelf.DATASET, "only in the state"),
-        pytest.param(Shelf.BATCH, "only in the state", marks=NO_COPY),
+        (Shelf.BATCH, "only in the state"),
     ],
 )
 def test_a_damaged_row_at_the_leader_is_repaired(fleet, schedulers, shelf, copy):

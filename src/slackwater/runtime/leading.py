@@ -34,7 +34,8 @@ from slackwater.protocol.standby import (
 from slackwater.protocol.views import Standbys
 from slackwater.runtime.etcd import Etcd
 from slackwater.runtime.journal import Journal
-from slackwater.runtime.shipping import LatestRows, Shipping
+from slackwater.runtime.shipping import Shipping
+from slackwater.runtime.spare_rows import SpareRows
 from slackwater.runtime.standing import noting
 
 log = logging.getLogger(__name__)
@@ -59,6 +60,7 @@ class Leading:
         peer: Peer,
         etcd: Etcd,
         journal: Journal,
+        spare: SpareRows,
         standing: Standing,
         term: Term,
         lease: int,
@@ -73,7 +75,7 @@ class Leading:
         self._journal = journal
         self._term = term
         self._cluster_name, self._heirs = standing.cluster_name, Heirs(standing.rivals)
-        self._last_write, self._latest = 0, LatestRows()
+        self._last_write, self._spare = 0, spare
         self._lease, self._began, self._revision = lease, began, began
         self._stop = stop
         self._loop = asyncio.get_running_loop()
@@ -127,7 +129,7 @@ class Leading:
     def write(self, number: int, rows: list[Row]) -> None:
         rows, self._last_write = self._term.with_head(number, rows), number
         self._journal.write(rows, partial(self._stored, number))
-        self._latest.add(rows)
+        self._spare.apply(rows)
         for shipping in self._standbys.values():
             shipping.write(number, rows)
 
@@ -159,7 +161,7 @@ class Leading:
             return channel.send(Parted())
 
         def remembered(shelf: int, name: int) -> list[bytes]:
-            return [blob_of(shelf, name), *self._latest.blobs(shelf, name)]
+            return [blob_of(shelf, name), *self._spare.blobs(shelf, name)]
 
         def rivals() -> list[Peer]:
             return [self._peer, *(p for p in self._heirs.peers if not p.is_same(hello.peer))]

@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import logging
 import os
-from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
@@ -26,33 +25,12 @@ log = logging.getLogger(__name__)
 PAGE_BYTES = MIB
 PAGE_ROWS = 1_000
 PAGE_KEYS = 20_000
-LATEST_BYTES = 32 * MIB
-ROW_BYTES = 150  # of memory, beside its blob
 DAMAGED_SECONDS = 30.0  # between tries at a snapshot of a damaged journal
 MOST_QUEUED_BYTES = 1024 * MIB  # past which the standby starts again from a snapshot
 
 T = TypeVar("T")
 _Message = Delete | Fetch | Marked | Rivals | Ping
 _Item = tuple[int, list[Row]] | int | _Message  # a write, or a literal's key
-
-
-class LatestRows:
-    """Those that a standby's folder is likeliest to lack, in case they are damaged in this one."""
-
-    def __init__(self) -> None:
-        self._writes: deque[list[Row]] = deque()
-        self._size = 0
-
-    def add(self, rows: list[Row]) -> None:
-        self._writes.append(rows)
-        self._size += _size(rows) + ROW_BYTES * len(rows)
-        while self._size > LATEST_BYTES:
-            oldest = self._writes.popleft()
-            self._size -= _size(oldest) + ROW_BYTES * len(oldest)
-
-    def blobs(self, shelf: int, name: int) -> list[bytes]:
-        rows = (row for rows in self._writes for row in rows if row[:2] == (shelf, name))
-        return [blob for _, _, blob in rows if blob is not None]
 
 
 class Shipping:

@@ -62,6 +62,7 @@ from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.literals import MISMATCH
 from slackwater.runtime.mending import keep_checking
 from slackwater.runtime.shipping import pages
+from slackwater.runtime.spare_rows import SpareRows
 from slackwater.runtime.standing import GIVING_UP, noting, standing_of, this_peer
 
 log = logging.getLogger(__name__)
@@ -109,6 +110,7 @@ class Standby:
         self._writing: deque[float] = deque()  # since when
         self._literal_moved = inf  # when the one that is arriving last did
         self._unapplied: deque[list[Row]] = deque()  # stored, and not yet in the machine
+        self._spare = SpareRows()  # of those that are in the machine
         self._said = ""
         self._obstructed_beats = 0
 
@@ -137,7 +139,8 @@ class Standby:
                         following = asyncio.create_task(self._follow(followed))
                     elif step is Step.CAMPAIGN and (won := await self._campaign(etcd, seen, stop)):
                         self._apply(seconds=inf)
-                        return self._machine or self._build(self._journal.load()), won
+                        rows = self._spare.passing(self._journal.load())
+                        return self._machine or self._build(rows), won
                 except OSError as error:
                     vacant_since = inf
                     self._say(f"waiting for etcd: {error}")
@@ -184,7 +187,8 @@ class Standby:
         term = Term(self._folder, secrets.randbits(63), cluster, asked_at)
         log.log(logging.WARNING if seen.mark else logging.INFO, "this scheduler now leads")
         standing = Standing(self._settings.cluster_name, self._candidacy.standing.rivals)
-        return Leading(self._peer, etcd, self._journal, standing, term, lease, began, stop)
+        journal, spare = self._journal, self._spare
+        return Leading(self._peer, etcd, journal, spare, standing, term, lease, began, stop)
 
     async def _follow(self, leader: str) -> None:
         try:
@@ -316,7 +320,8 @@ class Standby:
         """A little at a time, since a link that is not read is given up."""
         deadline = time.monotonic() + seconds
         while self._machine and self._unapplied:
-            self._machine.handle(Replay(self._unapplied.popleft()), self._now())
+            self._spare.apply(rows := self._unapplied.popleft())
+            self._machine.handle(Replay(rows), self._now())
             if self._unapplied and time.monotonic() > deadline:
                 asyncio.get_running_loop().call_soon(self._apply)
                 return
