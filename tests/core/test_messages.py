@@ -42,7 +42,6 @@ def test_a_fault_is_put_down_to_the_job_of_any_record_in_hand():
         assert culprit_of_fault_with(record) == "job 1-0"
 
 
-@pytest.mark.xfail(strict=True, reason="only a request or a job can be refused after a fault")
 def test_a_fault_on_a_workers_message_has_a_culprit():
     desk = Desk()
     desk.worker("a")

@@ -1,11 +1,13 @@
-"""A request or a job that makes the scheduler raise twice is refused."""
+"""A request, job or worker that makes the scheduler raise twice is refused."""
 
 import pytest
 
+from slackwater.core.scheduler import events
 from slackwater.core.scheduler.coordination import Coordination
 from slackwater.core.scheduler.intake import Intake
+from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.placement import Placement
-from slackwater.protocol import clients, coordination
+from slackwater.protocol import clients, coordination, workers
 from slackwater.runtime import crashes
 from tests.core.desk import Desk
 
@@ -27,6 +29,7 @@ def run_until_it_lasts(folder, story):
             with crashes.noting_crashes(folder) as refused:
                 desk = Desk(journal, 1e9 + 10 * failures)
                 desk.machine.clients.refuse(refused)
+                desk.machine.links.identity.refused = refused
                 desk.worker("w")
                 return failures, story(desk, desk.client(1))
         except ZeroDivisionError:
@@ -78,3 +81,19 @@ def test_a_job_that_is_already_stored_fails_alone(tmp_path, monkeypatch, noted):
     failures, (bad, good) = run_until_it_lasts(tmp_path, story)
     assert failures == 2 and "job 1-1 was refused" in bad.failure.text
     assert good.worker.name == "w"
+
+
+@pytest.mark.parametrize("fault", ["join", "heartbeat"])
+def test_a_worker_is_put_off_until_it_restarts_and_the_rest_serve(tmp_path, monkeypatch, fault):
+    break_method(monkeypatch, Membership, fault, lambda it, *_: it.process == 13)
+
+    def story(desk, ann):
+        desk.worker("odd", process=13)
+        desk.handle(events.WorkerSpoke("odd", [workers.Health()]))
+        serving = list(desk.cluster.workers)
+        desk.worker("odd", process=14)
+        return serving, list(desk.cluster.workers), desk.heard("odd", clients.Rejected)
+
+    failures, (serving, later, (rejection,)) = run_until_it_lasts(tmp_path, story)
+    assert (failures, serving, later) == (2, ["w"], ["w", "odd"])
+    assert "worker 'odd'" in rejection.reason and not rejection.final

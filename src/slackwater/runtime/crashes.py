@@ -28,7 +28,7 @@ class _Crashes(msgspec.Struct):
 
 @contextlib.contextmanager
 def noting_crashes(folder: str) -> Iterator[list[str]]:
-    """Gives the requests and jobs to refuse, and notes the one behind an exception."""
+    """Gives the requests, jobs and workers to refuse, and notes the one behind an exception."""
     path, began, crashes = Path(folder).expanduser() / _NAME, time.monotonic(), _Crashes()
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):  # it is soon learnt again
         crashes = msgspec.json.decode(path.read_bytes(), type=_Crashes)

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
+from slackwater.core.scheduler import culprits
 from slackwater.core.scheduler.clients import Clients
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
@@ -125,6 +126,9 @@ class Links:
         """A namesake may be this worker's own dead predecessor: its next heartbeat tells."""
         if (hello := newcomer.hello) is None or self._is_fenced(link, hello.superseded):
             return
+        if (name := culprits.worker_name(hello)) in self.identity.refused:
+            # Not for good, or it would exit, and its results could go with it.
+            return self._reject(link, Rejected(culprits.refusal(name).text, final=False))
         if mismatch := python_mismatch("it", hello.versions, self.identity.versions):
             return self._reject(link, Rejected(mismatch))
         if (rival := self._rival(hello)) is not None:
