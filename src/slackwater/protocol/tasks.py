@@ -59,6 +59,7 @@ class Renew(Message):
 
     asked: float  # on the worker's own clock
     seconds: float = 0.0  # that it must last, if the link is so slow that the usual won't do
+    drain_timeout: float = 0.0  # the worker's, which a last lease must cover
 
 
 class Lease(Message):
@@ -66,6 +67,7 @@ class Lease(Message):
 
     asked: float
     seconds: float
+    is_last: bool = False  # the scheduler is stopping; it holds until the worker reaches another
 
 
 class File(Message):

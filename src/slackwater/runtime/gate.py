@@ -11,7 +11,7 @@ import secrets
 from collections.abc import Callable
 from functools import cache
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import HOLD_SECONDS, MIB
 from slackwater.protocol.memory import LEAST_FREE_HEAP, Holding, NeedMemory, Stage
 from slackwater.runtime.guard import the_guard
 from slackwater.system.build import library
@@ -68,6 +68,17 @@ class Gate:
         return int(self._page.outgrew)
 
     @property
+    def was_overheld(self) -> bool:
+        """Whether the guard killed the tree, as its locks may have kept a second run out."""
+        return bool(self._page.overheld)
+
+    @property
+    def disk_call(self) -> int:
+        """The number of the root's call to the spill disk, or 0 if it is in none or is stopped."""
+        page = self._page
+        return int(page.disk_calls) if page.disk_calls % 2 and not page.stopped else 0
+
+    @property
     def touched(self) -> int:
         return int(self._native.slackwater_held(self._address))
 
@@ -83,8 +94,9 @@ class Gate:
         for descriptor in (self._file, self.bell, self._bell_write_end):
             os.close(descriptor)
 
-    def begin_task(self, limit: int) -> None:
+    def begin_task(self, limit: int, is_expendable: bool = False) -> None:
         page = self._page
+        page.longest_hold = int(HOLD_SECONDS * 1e6) if is_expendable else 0
         page.refused = page.peak = page.waited = page.stage = page.denied = 0
         page.limit, page.in_task = limit, 1
         if page.dozing:
@@ -96,6 +108,9 @@ class Gate:
         self._page.lease = int(until * 1e6)
         self._page.answers += 1
         wake_sleepers(self._answers)
+
+    def reprieve(self) -> None:
+        self._page.reprieves += 1
 
     def allow(self, limit: int, denied: bool) -> None:
         page = self._page

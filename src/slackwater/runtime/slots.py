@@ -16,6 +16,7 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
+from slackwater.core.worker.tasks import may_run_again
 from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
@@ -179,6 +180,11 @@ class SlotDriver:
         for process in self._processes.values():
             process.gate.renew(self._lease)
 
+    def reprieve(self) -> None:
+        """No task of this worker's has been started elsewhere, so held ones may stay."""
+        for process in self._processes.values():
+            process.gate.reprieve()
+
     def _running(self) -> list[Running]:
         return [
             Running(task.run.key, task.run.group, slot.started, each.pid)
@@ -203,7 +209,7 @@ class SlotDriver:
             process.gate.allow(message.allowance, message.denied)
         else:
             if isinstance(message, Execute):
-                process.gate.begin_task(message.allowance)
+                process.gate.begin_task(message.allowance, may_run_again(slot))
                 message.logs = slot.task.run.logs if slot.task else None
             if slot.output is not None and slot.output.offset >= 0:
                 self._arena.claim(slot.output.offset, slot.output.size)
@@ -252,7 +258,8 @@ class SlotDriver:
             raise StartError(f"a task process could not start (exit code {code})")
         self.recorder.note(logging.WARNING, f"a task process ended with code {code}")
         gate = self._processes[index].gate
-        self._report(events.SlotDied(index, code, gate.was_refused, gate.outgrew))
+        died = events.SlotDied(index, code, gate.was_refused, gate.outgrew, gate.was_overheld)
+        self._report(died)
         self._step()
 
     def _install(self, file: effects.Install) -> None:

@@ -226,6 +226,7 @@ class Worker:
 
     async def _keep_time(self) -> None:
         heard = silent_ticks = 0.0
+        down_at = self._schedulers.down_at
         while True:
             calm = 0.0 if self._slots.must_watch else self._machine.calm_until - time.monotonic()
             await asyncio.sleep(pause := max(calm, TICK_SECONDS))
@@ -246,8 +247,12 @@ class Worker:
                 is_silent = channel.last_heard == heard
                 silent_ticks = silent_ticks + pause / TICK_SECONDS if is_silent else 0
                 heard = channel.last_heard
+                if not is_silent:
+                    self._slots.reprieve()
                 if silent_ticks > SILENT_TICKS:
                     channel.abort()
+            elif down_at != (down_at := self._schedulers.down_at):
+                self._slots.reprieve()
 
     def _is_congested(self) -> bool:
         return self._channel is not None and self._channel.unsent > MOST_UNSENT

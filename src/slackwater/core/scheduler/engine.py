@@ -28,6 +28,7 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.old_tiles import OldTiles
 from slackwater.core.scheduler.outcomes import Outcomes
+from slackwater.core.scheduler.parting import Parting
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.probes import Probes
 from slackwater.core.scheduler.quota import Quota
@@ -85,6 +86,7 @@ class Engine:
         self.old_tiles = old_tiles = OldTiles(cluster, facts)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
         self.probes = Probes(cluster)
+        self.parting = Parting(cluster, states.strays)
         self.claims = claims = Claims(
             cluster, states, lifecycle, failures, generations, transfers, old_tiles
         )
@@ -149,6 +151,7 @@ class Engine:
 
     def worker_joined(self, hello: workers.Register) -> Worker:
         self.recovery.joined(hello)
+        self.parting.joining(hello.name)
         worker = self.membership.join(hello)
         if worker.resources:
             self.reservations.offered(worker)
@@ -221,6 +224,7 @@ class Engine:
         if cluster.recovering:
             self.recovery.pass_time(elapsed)
             return
+        self.parting.tick()
         self.arbiter.tick()
         self.lifecycle.tick()
         self.failures.tick(self.membership.listening - before)

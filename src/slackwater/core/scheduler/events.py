@@ -160,3 +160,8 @@ class Ready:
     again_in: float | None = None  # seconds until `ready` is due again, whatever else happens
     backlog: float = 0.0  # seconds for which some worker has waited to be given work
     busy_workers: int = 0
+
+
+@dataclass(slots=True)
+class Stopping(Event[Ready]):
+    """Gives a last write, and the leases to send once that is on disk. `ready` may not follow."""

@@ -73,6 +73,7 @@ class SchedulerMachine:
             events.StandbyState: self._standby_state,
             events.Replay: self._replay,
             events.Lead: self._lead,
+            events.Stopping: self._stopping,
             events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
             events.ProcessEnded: lambda event: self.clients.process_ended(event.process),
             events.HolderUnreadable: self._holder_unreadable,
@@ -202,9 +203,16 @@ class SchedulerMachine:
         self.clients.refuse(event.refused)
         self.cluster.history.urgent, self._first_write = True, self.cluster.history.taken + 1
         self.links.identity, self.questions.replicated = event, event.replicated
+        self.engine.parting.lead()
         recovery.await_workers(self.durable.roster)
         recovery.hints = event.hints if cluster.tasks else []
         cluster.recovering = bool(cluster.tasks or cluster.sessions)
+
+    def _stopping(self, _: events.Stopping) -> Ready:
+        link_of = {worker: link for link, worker in self.links.workers.items()}
+        ready = Ready(mail=[(link_of[w], [lease]) for w, lease in self.engine.parting.grant()])
+        ready.write = self._next_write(self.cluster.now) if ready.mail else None
+        return ready
 
     def _written(self, event: events.Written) -> None:
         for session, message in self.cluster.history.confirm(event.number):

@@ -187,6 +187,9 @@ class Outcomes:
                 larger[0].missed |= all(each.shunned for each in larger)
                 cluster.steered[task.key] = [each.name for each in larger]
             return bool(larger)
+        if failure.cause is Cause.RAISED and self._states.strays.excuses(task):
+            self._rewind(task, worker, failure)
+            return True
         used = cluster.retries_used.get(task.key, 0)
         if may := task.options is not None and used < task.options.retries:
             cluster.retries_used[task.key] = used + 1

@@ -9,11 +9,12 @@ from math import inf
 from slackwater.core.scheduler.tuning import (
     LEASE_SHARE,
     LINGERING_SECONDS,
+    LOCKED_SECONDS,
     LONGEST_LEASE_SECONDS,
     REMEMBERED_PROCESSES,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Stray, Task, Worker
+from slackwater.core.state.records import RUNNING, Stray, Task, Worker
 from slackwater.core.state.stored import GIVEN_UP, Shelf
 from slackwater.protocol.base import Cause
 from slackwater.protocol.coordination import Process
@@ -26,6 +27,7 @@ class Strays:
 
     A lost worker reports nothing. Its strays count until its lease has run out, or its process is
     seen to be gone. From then on they are held still, and go on only if they are not `superseded`.
+    A held run keeps its locks for a while, so the next run is not blamed if it raises.
     """
 
     slots_changed: Callable[[Worker], None]  # see Membership.fit_slots
@@ -38,10 +40,13 @@ class Strays:
         self._given_up_earlier: set[str] = set()
         self._noted: set[Worker] = set()  # as given up, in a write that is not yet on disk
         self._back: list[Worker] = []  # that are still noted so
+        self._locked: dict[int, float] = {}  # by key: until when a held run may have locks
+        self._excused: dict[int, float] = {}  # likewise, for those that wait until then
 
     def renew(self, worker: Worker, renew: Renew) -> None:
         """Not while recovering: the worker must first be told which of its runs may go on."""
         cluster = self._cluster
+        worker.renewal = renew
         if not cluster.recovering:
             usual = LEASE_SHARE * cluster.settings.worker_timeout
             seconds = max(usual, min(renew.seconds, LONGEST_LEASE_SECONDS))
@@ -89,9 +94,21 @@ class Strays:
         elif worker not in self._noted:
             self._noted.add(worker)
             self.note_given_up([worker.name])
-            history.after_disk(partial(self._end_all, worker))
+            history.after_disk(partial(self._count_as_held, worker))
         elif history.error:
-            self._end_all(worker)
+            self._count_as_held(worker)
+
+    def _count_as_held(self, worker: Worker) -> None:
+        self._locked |= dict.fromkeys(worker.strays, self._cluster.now + LOCKED_SECONDS)
+        self._end_all(worker)
+
+    def excuses(self, task: Task) -> bool:
+        """Whether its error may come from a held run's locks. If so, it waits for their end."""
+        if (until := self._locked.pop(task.key, None)) is None:
+            return False
+        self._excused[task.key] = until
+        self._cluster.strays[task.key] += 1
+        return True
 
     def returned(self, worker: Worker) -> dict[int, Stray]:
         """Takes the strays of its earlier incarnations off the record, and returns them."""
@@ -139,6 +156,12 @@ class Strays:
             self._count_slots(worker)
         if self._back:
             self._trust_again()
+        for key in [key for key, until in self._locked.items() if until < cluster.now]:
+            if (task := cluster.tasks.get(key)) is None or task.state != RUNNING:
+                del self._locked[key]
+        for key in [key for key, until in self._excused.items() if until < cluster.now]:
+            del self._excused[key]
+            self._uncount(key)
 
     def _trust_again(self) -> None:
         """Only once a worker has ended its superseded runs, as the order to may yet be lost."""
@@ -172,12 +195,15 @@ class Strays:
             self._end(worker, key)
 
     def _end(self, worker: Worker, key: int) -> None:
-        cluster = self._cluster
         del worker.strays[key]
         if not worker.strays:
             del self._workers[worker]
         if worker.stray_slots and worker.alive:
             self._count_slots(worker)
+        self._uncount(key)
+
+    def _uncount(self, key: int) -> None:
+        cluster = self._cluster
         cluster.strays[key] -= 1
         if not cluster.strays[key]:
             del cluster.strays[key]

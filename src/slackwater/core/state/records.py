@@ -21,6 +21,7 @@ from slackwater.protocol.clients import Options, ToClient
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.observing import Sighting
 from slackwater.protocol.pauses import HUNG_DISK
+from slackwater.protocol.tasks import Renew
 from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
 
@@ -384,6 +385,7 @@ class Worker:
     stray_slots: int = 0
     all_slots: int = field(init=False)
     lease_ends: float = float("-inf")  # after which its tasks are certain to be held still
+    renewal: Renew | None = None  # its latest request
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered
     asked_bytes: int = 0

@@ -43,6 +43,7 @@ class Shelf(IntEnum):
     PAST_DAY = 14  # name: a hash of its user and day
     WORKER = 15  # name: a hash of its own; one that is here, or may be back with results
     WANTS = 16  # name: a hash of its session and batch
+    LAST_LEASES = 20  # those that a scheduler granted as it stopped
 
 
 PRESENT, DRAINED, GIVEN_UP = range(3)  # the first are waited for after a restart
@@ -131,6 +132,15 @@ class StoredWorker(Struct, array_like=True):
     memory_limit: int = 0
 
 
+class StoredLease(Struct, array_like=True):
+    name: str
+    address: str
+    process: int
+    identity: Process | None
+    keys: list[int]
+    seconds: float
+
+
 class StoredFolder(Struct, array_like=True):
     instances: list[int] = field(default_factory=list)  # the latest whose work is all here
     stamps: Stamps = field(default_factory=Stamps)
@@ -195,6 +205,7 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.FILE: Decoder(StoredFile),
     Shelf.WORKERS: Decoder(list[str]),
     Shelf.WORKER: Decoder(StoredWorker),
+    Shelf.LAST_LEASES: Decoder(list[StoredLease]),
     Shelf.USER: Decoder(StoredUser),
     Shelf.FOLDER: Decoder(StoredFolder),
     Shelf.HEAD: Decoder(Head),

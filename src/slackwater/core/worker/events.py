@@ -140,6 +140,7 @@ class SlotDied(Struct, gc=False):
     code: int
     was_refused: bool = False  # it had asked for one block larger than the cap
     outgrew: int = 0  # what it held, if it was killed for growth that could not be made to wait
+    overheld: bool = False  # it was killed while held still, to free its locks
 
 
 class Ended(Struct, gc=False):

@@ -19,12 +19,14 @@ class Leasing:
     Only a worker that has tasks asks. The driver holds them still whenever the lease has lapsed.
     """
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, drain_timeout: float) -> None:
         self._store = store
+        self._drain_timeout = drain_timeout
         self._asked = -inf
         self._pause = FIRST_SECONDS
         self._round_trip = 0.0
         self._ends = self.lapsed_at = -inf  # the second is the latest end that was not met
+        self._ends_without_last: float | None = None  # while it has a last lease
 
     @property
     def due(self) -> float:
@@ -32,15 +34,23 @@ class Leasing:
 
     def connected(self) -> None:
         self._asked, self._pause = -inf, min(self._pause, FIRST_SECONDS)
+        if self._ends_without_last is not None:
+            self._ends, self._ends_without_last = self._ends_without_last, None
+            self._store.effects.append(Leased(self._ends))
 
     def ask_if_due(self) -> None:
         store = self._store
         if store.now >= self.due and store.connected:
             self._asked = store.now
-            store.outbox.append(Renew(store.now, ROUND_TRIPS * self._round_trip))
+            store.outbox.append(
+                Renew(store.now, ROUND_TRIPS * self._round_trip, self._drain_timeout)
+            )
 
     def granted(self, lease: Lease) -> None:
-        self._round_trip, self._pause = self._store.now - lease.asked, lease.seconds / RENEWALS
+        if lease.is_last:
+            self._ends_without_last = self._ends
+        else:
+            self._round_trip, self._pause = self._store.now - lease.asked, lease.seconds / RENEWALS
         if self._store.now > self._ends:
             self.lapsed_at = self._ends
         self._ends = lease.asked + lease.seconds

@@ -63,7 +63,7 @@ class WorkerMachine:
         self._effects, self._outbox = store.effects, store.outbox
         self.slots = slots = Slots(settings.slots, store)
         self._pausing = pausing = Pausing(settings, store, slots, self._pause_changed)
-        self._leasing = Leasing(store)
+        self._leasing = Leasing(store, settings.drain_timeout)
         self._tasks = tasks = Tasks(store, slots, pausing, self._leasing)
         self.health, self.assigned = pausing.health, tasks.assigned
         self.admission = Admission(store, slots, tasks, 1 - settings.pause_at)

@@ -29,6 +29,12 @@ UNWIND_SECONDS = 5.0  # for a cancelled task's `finally` blocks
 LONG_TASK_SECONDS = 1.0  # between looks at what such a task holds
 
 
+def may_run_again(slot: Process) -> bool:
+    """Whether ending this process costs only the work of its task."""
+    task = slot.task
+    return task is not None and not (task.run.once or task.run.sets_up or slot.kept)
+
+
 class Tasks:
     """Reports each task that it accepts exactly once, as Done, Erred or Returned."""
 
@@ -221,6 +227,8 @@ class Tasks:
         if code == process.DISK_FAILED_EXIT and to_disk:
             self._store.disk.failed("a result could not be written", self._store.now)
             self.refuse(task)
+        elif event.overheld:
+            self.restart(task, Reason.OVERHELD)
         elif event.outgrew:
             task.scratch = self._ledger.usable
             self.restart(task, Reason.OUTGREW)

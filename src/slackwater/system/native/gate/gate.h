@@ -12,11 +12,12 @@
  *   lease.c     holds a task still while its worker's lease has lapsed
  *   waits.c     keeps the signals of those from cutting a task's waits short
  *
- * All that can miss memory, or be switched off by the task. Three parts run outside the task, and
+ * All that can miss memory, or be switched off by the task. Four parts run outside the task, and
  * catch the rest:
  *
  *   family.c    finds a tree's processes, and ends them
  *   survey.c    measures a tree through /proc, for the worker and the guard
+ *   locks.c     tells whether a held tree may be keeping others out
  *   guard.c     a process of its own, which stops a tree that passes its limit
  */
 #define _GNU_SOURCE
@@ -83,6 +84,10 @@ struct page {
     cell in_task;
     cell lease;  /* until when tasks may run, in microseconds of CLOCK_BOOTTIME, */
     cell fenced; /* which counts while the root has this set */
+    cell longest_hold; /* in microseconds, if it may hold locks; 0 if it must not be ended for that */
+    cell reprieves;    /* rises when the worker knows of no second run, and that time starts again */
+    cell overheld;     /* the guard has ended it for that */
+    cell disk_calls;   /* the root adds 1 before and after each call to the spill disk */
     cell shared;     /* shared memory ever mapped */
     cell correction; /* set by a survey: what is gone of that, and what only it has found, */
     cell surveyed;   /* `shared` as it was then, */
@@ -149,6 +154,7 @@ int is_zombie(int pid);
 void add_relative(struct relatives *list, struct relative relative);
 void list_family(int root, struct family *family);
 void forget_family(struct family *family);
+int may_hold_locks(struct family *family);
 void mark_family(struct page *tree);
 EXPORT int slackwater_end_family(struct page *tree);
 int64_t paid_for(struct page *tree, struct file file);
