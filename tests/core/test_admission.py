@@ -377,3 +377,13 @@ def test_what_another_client_has_left_must_leave_room_to_spare(client, left, is_
     node.run(key := (client << COUNTER_BITS) + 2)
     assert len(node.take(End)) == is_replaced
     assert node.running == ([] if is_replaced else [key])
+
+
+@pytest.mark.parametrize("free_heap", [100, 0])  # a trim that is under way has zeroed the count
+def test_a_task_is_not_refused_for_heap_that_it_has_yet_to_give_back(free_heap):
+    node = Busy(slots=1)
+    node.run(1)
+    node.held[0] = FRESH + 100, 100
+    node.tell(events.SlotSaid(0, NeedMemory(1050 * MIB, 1050 * MIB, free_heap=100 * MIB)))
+    node.says(0, NeedMemory(1050 * MIB, 1050 * MIB, free_heap=free_heap * MIB))
+    assert not node.take(Erred) and node.grows(0, 950)

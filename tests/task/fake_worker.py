@@ -132,8 +132,8 @@ class FakeWorker:
             ready := select.select([self.link, self.gate.bell], [], [], 0.002)[0]
         ):
             self.overshoot = max(self.overshoot, self.held_by_tree() - self.gate.limit)
-            if ready:
-                self._grant(self.gate.need())
+            if ready and (need := self.gate.need()):
+                self._grant(need)
         header = self.link.recv(4, socket.MSG_WAITALL)
         if not header:
             raise Died(self.process.wait())

@@ -118,8 +118,10 @@ class Gate:
         page.answers += 1
         wake_sleepers(self._answers)  # also a memory barrier
 
-    def need(self) -> NeedMemory:
+    def need(self) -> NeedMemory | None:
+        """None if it has been denied and has yet to trim its heap. It rings again after that."""
         page = self._page
+        tidying = page.tidying
         with contextlib.suppress(BlockingIOError):
             os.read(self.bell, 4096)
         # The page's total also has the maps made since this survey began, which may be of memory
@@ -130,6 +132,8 @@ class Gate:
         need = NeedMemory(wanted, least, Stage(page.stage), page.free_heap, page.burst)
         if need.wanted <= page.limit:
             self.allow(page.limit, page.denied)
+        elif page.denied and (tidying % 2 or tidying != page.tidying) and not page.stopped:
+            return None
         return need
 
     def lower(self, thoroughly: bool = False) -> Holding:

@@ -160,7 +160,7 @@ class TaskProcess:
 
     def _hear_gate(self) -> None:
         need = self.gate.need()
-        if self.is_up:
+        if need and self.is_up:
             self._said(self.index, need)
 
     async def _execute(self, command: Command) -> _Started | None:

@@ -140,8 +140,9 @@ class SlotDriver:
         for slot in machine.slots.everyone:
             if (process := self._processes.get(slot.index)) and process.is_up:
                 held += process.gate.touched
-                if slot.request or process.gate.is_over:  # whoever waited may have ended
-                    self._report(events.SlotSaid(slot.index, process.gate.need()))
+                may_wait = slot.request or process.gate.is_over  # whoever waited may have ended
+                if may_wait and (need := process.gate.need()):
+                    self._report(events.SlotSaid(slot.index, need))
         self._watchdog.compare_with_cgroup(held)
         held += overhead - self._watchdog.slack + machine.ledger.heap
         machine.health.peak = max(machine.health.peak, held)

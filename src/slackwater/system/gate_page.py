@@ -31,7 +31,7 @@ class Written(ctypes.Structure):
 
 class Page(ctypes.Structure):
     _fields_ = (
-        *_cells("limit denied largest refused free_heap untidy peak waited stage in_task"),
+        *_cells("limit denied largest refused free_heap untidy tidying peak waited stage in_task"),
         *_cells("lease fenced longest_hold reprieves overheld disk_calls"),
         *_cells("shared correction surveyed in_maps foreign surge burst"),
         *_cells("stopped outgrew dozing closed"),

@@ -14,7 +14,7 @@ from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol import slots as process
-from slackwater.protocol.memory import Allow, NeedMemory, Stage
+from slackwater.protocol.memory import LEAST_FREE_HEAP, Allow, NeedMemory, Stage
 
 DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read it back
 # The first in line waits for running tasks about as long as ousting one would lose, within these.
@@ -150,6 +150,10 @@ class Grants:
             self._slots.drop_output(slot)  # a process that was denied asks for that space afresh
             return When.NOW
         if need.wanted > self._most_for(slot):  # so nothing is spilled or waited for in vain
+            if need.free_heap >= LEAST_FREE_HEAP:
+                self._slots.recount(slot, keep=0)
+            if slot.recounting:  # it asks again afterwards, perhaps for less
+                return When.SOON
             self._refuse(slot, need.wanted)
             return When.NOW
         short = need.wanted - slot.allowance - ledger.available

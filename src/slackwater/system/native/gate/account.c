@@ -245,16 +245,23 @@ static int has_room(int64_t allocated, int64_t next) {
     return 1;
 }
 
+static void set_tidying(int is_tidying) {
+    if (is_root && page->tidying % 2 != is_tidying) page->tidying++;
+}
+
 /* Is called with the lock, and gives it up. */
 static void await_room(int64_t allocated, int64_t coming) {
     int saved = errno, may_trim = allocated > 0; /* a tick may have interrupted malloc */
+    if (may_trim) set_tidying(1);
     while (join() && !has_room(allocated, MAX(allocated, coming))) {
+        set_tidying(may_trim); /* a thread that can't trim may be holding up one that can */
         if (page->denied && may_trim) {
             pthread_mutex_unlock(&lock); /* a thread that holds malloc's lock may want ours */
             malloc_trim(may_trim = 0);
             pthread_mutex_lock(&lock);
         } else await_answer();
     }
+    if (allocated > 0) set_tidying(0);
     /* Untouched memory is now only sampled, and huge pages would fill it five times as fast. */
     if ((page->denied && is_sampled()) != huge_pages_off)
         prctl(PR_SET_THP_DISABLE, (long)(huge_pages_off ^= 1), 0L, 0L, 0L);

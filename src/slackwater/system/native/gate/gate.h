@@ -78,6 +78,7 @@ struct page {
     cell refused; /* one such was asked for */
     cell free_heap; /* the part of the total that is freed heap */
     cell untidy;  /* set by the worker until that has been given back */
+    cell tidying; /* rises as the root starts and ends a wait that a denial would make it trim in */
     cell peak;    /* of the total without it, */
     cell waited;  /* and microseconds spent waiting, since the latest task began */
     cell stage;   /* protocol.memory.Stage */
