@@ -1,7 +1,12 @@
 """What tasks write to a file that `client.run` opened must all be there."""
 
+import ctypes
+import fcntl
 import os
+import subprocess
+import sys
 
+import numpy as np
 import pytest
 
 from slackwater import get_worker
@@ -60,7 +65,6 @@ def test_a_task_writes_where_it_has_sought(fleet):
     assert path.read_bytes() == b".1.34"
 
 
-@pytest.mark.xfail(strict=True, reason="a bare descriptor at its file's end has one position")
 def test_each_process_has_its_own_position_in_a_bare_descriptor(fleet):
     client, path = fleet.start(1), fleet.folder / "records"
 
@@ -72,3 +76,101 @@ def test_each_process_has_its_own_position_in_a_bare_descriptor(fleet):
     client.submit(lambda: os.lseek(get_worker().records, 1, os.SEEK_SET)).result(60)
     found = client.run(lambda dask_worker: os.lseek(dask_worker.records, 0, os.SEEK_CUR))
     assert list(found.values()) == [4]
+
+
+RECORDS = [b"%9d\n" % number for number in range(3000)]
+
+
+def test_slots_read_and_add_through_a_bare_descriptor_at_once(fleet):
+    client, path = fleet.start(1, slots=3), fleet.folder / "records"
+
+    def open_records(dask_worker):
+        dask_worker.records = os.open(path, os.O_RDWR | os.O_CREAT)
+        os.write(dask_worker.records, b"".join(RECORDS))
+
+    def copy(first):
+        file = get_worker().records
+        for number in range(first, len(RECORDS), 10):
+            os.lseek(file, 10 * number, os.SEEK_SET)
+            record = os.read(file, 10)
+            os.lseek(file, 0, os.SEEK_END)
+            os.write(file, record)
+
+    client.run(open_records)
+    client.gather(client.map(copy, range(10)))
+    assert sorted(path.read_bytes().splitlines(keepends=True)) == sorted(2 * RECORDS)
+
+
+def test_slots_read_and_add_through_a_c_librarys_stream_at_once(fleet):
+    client, path = fleet.start(1, slots=3), fleet.folder / "records"
+    path.write_bytes(b"".join(RECORDS))
+
+    def open_records(dask_worker):
+        dask_worker.libc = libc = ctypes.CDLL(None)
+        libc.fopen.restype = ctypes.c_void_p
+        dask_worker.records = ctypes.c_void_p(libc.fopen(bytes(path), b"r+"))
+
+    def copy(first):
+        libc, file, record = get_worker().libc, get_worker().records, ctypes.c_buffer(10)
+        for number in range(first, len(RECORDS), 10):
+            libc.fseek(file, ctypes.c_long(10 * number), os.SEEK_SET)
+            libc.fread(record, 1, 10, file)
+            libc.fseek(file, ctypes.c_long(0), os.SEEK_END)
+            libc.fwrite(record, 1, 10, file)
+            libc.fflush(file)
+
+    client.run(open_records)
+    client.gather(client.map(copy, range(10)))
+    assert sorted(path.read_bytes().splitlines(keepends=True)) == sorted(2 * RECORDS)
+
+
+@pytest.mark.parametrize("way", ["write", "tofile"])
+def test_rows_follow_each_other_from_the_middle_of_a_bare_descriptor(fleet, way):
+    client, path = fleet.start(1), fleet.folder / "records"
+    path.write_bytes(b".....")
+
+    def put(row):
+        if way == "write":
+            return os.write(get_worker().records, row)
+        with open(get_worker().records, "r+b", closefd=False) as file:
+            return np.frombuffer(row, "u1").tofile(file)
+
+    client.run(lambda dask_worker: setattr(dask_worker, "records", os.open(path, os.O_RDWR)))
+    for row in b"a", b"b", b"c":
+        client.submit(put, row).result(60)
+        client.run(int)  # which replaces the task process
+    assert path.read_bytes() == b"abc.."
+
+
+def test_slots_that_place_their_records_in_a_growing_file_keep_their_places(fleet):
+    client, path = fleet.start(1, slots=3), fleet.folder / "records"
+
+    def put(first):
+        for number in range(first, len(RECORDS), 3):
+            (file := get_worker().records).seek(10 * number)
+            file.write(RECORDS[number][:4])
+            file.write(RECORDS[number][4:])
+
+    client.run(lambda dask_worker: setattr(dask_worker, "records", path.open("w+b", buffering=0)))
+    client.gather(client.map(put, range(3)))
+    assert path.read_bytes() == b"".join(RECORDS)
+
+
+@pytest.mark.parametrize("lock", ["lockf", "flock"])
+def test_a_lock_on_the_file_lasts_until_it_is_released(fleet, lock):
+    client, path = fleet.start(1), fleet.folder / "count"
+    path.write_text("7")
+    probe = f"import fcntl; fcntl.{lock}(open({str(path)!r}, 'r+'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+
+    def is_locked():
+        return bool(subprocess.run([sys.executable, "-c", probe], capture_output=True).returncode)
+
+    def count():
+        getattr(fcntl, lock)(file := get_worker().count, fcntl.LOCK_EX)
+        file.seek(0)
+        found = file.read(), is_locked()
+        getattr(fcntl, lock)(file, fcntl.LOCK_UN)
+        return *found, is_locked()
+
+    client.run(lambda dask_worker: setattr(dask_worker, "count", path.open("r+")))
+    assert client.submit(count).result(60) == ("7", True, False)

@@ -1,6 +1,11 @@
 """A result that owns no file is an ordinary one, whatever its class could delete."""
 
+import ctypes
+import logging
 import os
+import subprocess
+import warnings
+import weakref
 
 import numpy as np
 import partd
@@ -85,3 +90,48 @@ def test_a_large_one_needs_no_room_for_a_second_process():
     with Rig(1, slots=1, cap=700 * MIB) as rig:
         made = rig.client.submit(make)
         assert rig.client.submit(lambda it: len(it.number), made).result(120) == 400 * MIB
+
+
+def test_one_that_only_talks_as_it_goes_is_ordinary_wherever_it_is(fleet):
+    client, log = fleet.start(2), fleet.folder / "log"
+
+    class Talking:
+        def __del__(self):
+            print("going", flush=True)
+            warnings.warn("going", stacklevel=1)
+            logging.getLogger("talking").error("going")
+            with log.open("a") as file:
+                file.write(f"{len(os.listdir(log.parent))}\n")
+            raise ValueError("gone")
+
+    made = [
+        client.submit(lambda: np.array([Talking()]), workers=w, pure=False) for w in ("w0", "w1")
+    ]
+    wait(made)
+    assert len(log.read_text().split()) == 2
+    assert client.submit(lambda a, b: len(a) + len(b), *made).result(60) == 2
+
+
+@pytest.mark.parametrize("way", ["logs first", "native", "program", "finalize", "in an array"])
+def test_one_keeps_its_file_however_it_would_remove_it(fleet, way):
+    client, path = fleet.start(1), fleet.folder / "scratch"
+
+    def tidy():
+        if way == "logs first":
+            path.with_name("log").write_text("going")
+        if way == "native":
+            ctypes.CDLL(None).unlink(bytes(path))
+        elif way == "program":
+            subprocess.run(["rm", "-f", path], check=True)
+        else:
+            path.unlink(missing_ok=True)
+
+    def make():
+        path.touch()
+        made = type("Owner", (), {} if way == "finalize" else {"__del__": lambda _: tidy()})()
+        if way == "finalize":
+            weakref.finalize(made, lambda: tidy())
+        return np.array([made]) if way == "in an array" else made
+
+    made = client.submit(make)
+    assert client.submit(lambda _: path.exists(), made).result(60)

@@ -5,6 +5,7 @@
  * than the file system has grown.
  */
 #include "gate.h"
+#include "files.h"
 
 #include <errno.h>
 #include <fcntl.h>
@@ -23,6 +24,7 @@ static struct timespec began;
 __attribute__((constructor)) void count_files_from_now(void) {
     clock_gettime(CLOCK_REALTIME_COARSE, &began);
     if (has_charged) memset(charged, 0, sizeof charged), has_charged = 0;
+    begin_task_positions();
 }
 
 static int has_changed(struct timespec at) {
@@ -72,12 +74,15 @@ static int64_t note_closing(int file) {
 static void charge_closing(int file) {
     int saved = errno;
     int64_t size = note_closing(file);
+    note_use(file);
     if (size && (credit -= size) < 0) settle(0, 0);
     errno = saved;
 }
 
-EXPORT int close(int file) { return charge_closing(file), NEXT(close)(file); }
-EXPORT int fclose(FILE *stream) { return charge_closing(fileno(stream)), NEXT(fclose)(stream); }
+EXPORT int close(int file) { return charge_closing(file), close_position(file), NEXT(close)(file); }
+EXPORT int fclose(FILE *stream) {
+    return charge_closing(fileno(stream)), close_stream_position(stream), NEXT(fclose)(stream);
+}
 
 static void note_removal(int folder, const char *path) {
     struct stat status;
@@ -87,10 +92,14 @@ static void note_removal(int folder, const char *path) {
             each->closed -= MIN(each->closed, 512 * status.st_blocks);
 }
 
-EXPORT int unlink(const char *path) { return note_removal(AT_FDCWD, path), NEXT(unlink)(path); }
-EXPORT int remove(const char *path) { return note_removal(AT_FDCWD, path), NEXT(remove)(path); }
+#define REMOVE(folder, kind, call) \
+    return is_withheld(folder, path, kind) ? 0 : (note_removal(folder, path), call)
+
+EXPORT int unlink(const char *path) { REMOVE(AT_FDCWD, OF_FILE, NEXT(unlink)(path)); }
+EXPORT int rmdir(const char *path) { REMOVE(AT_FDCWD, OF_FOLDER, NEXT(rmdir)(path)); }
+EXPORT int remove(const char *path) { REMOVE(AT_FDCWD, OF_EITHER, NEXT(remove)(path)); }
 EXPORT int unlinkat(int folder, const char *path, int flags) {
-    return note_removal(folder, path), NEXT(unlinkat)(folder, path, flags);
+    REMOVE(folder, flags & AT_REMOVEDIR ? OF_FOLDER : OF_FILE, NEXT(unlinkat)(folder, path, flags));
 }
 
 EXPORT int rename(const char *from, const char *to) {
