@@ -86,6 +86,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [requests-that-crash](requests-that-crash.md) | Refusing a request that keeps ending the scheduler | |
 | [locks](locks.md) | Locks and queues that survive faults | Its speeds are from before a `get` was confirmed |
 | [tokens](tokens.md) | A token for each user | |
+| [limits](limits.md) | Where the manual says less than the promises, and why | |
 | [transport-security](transport-security.md) | TLS with nothing but the token | Every handshake in the scheduler's process, by [link-processes](link-processes.md) |
 
 ## Measuring and checking
